@@ -62,6 +62,9 @@ type Config struct {
 	// TLS enables mutual TLS. The files are read again for each new connection, so they may
 	// be replaced at any time; while they are inconsistent, the previous ones stay in use.
 	TLS TLSFiles
+
+	// restoreAttempt is set by NewRestoreClient.
+	restoreAttempt string
 }
 
 // Client is a connection to a cluster. It starts no goroutine before its first call.

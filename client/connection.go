@@ -77,6 +77,9 @@ func (n *connection) recordInput(byteCount int) { n.receivedBytes.Add(int64(byte
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	credentials := observingCredentials{c.certificates.NewClientCredentials(), c}
 	options = append(options, grpc.WithTransportCredentials(credentials), grpc.WithPerRPCCredentials(c.cluster))
+	if c.config.restoreAttempt != "" {
+		options = append(options, grpc.WithPerRPCCredentials(restoreHeader(c.config.restoreAttempt)))
+	}
 	return grpc.NewClient("passthrough:///"+address, append(options, dialOptions...)...)
 }
 

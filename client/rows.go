@@ -40,9 +40,3 @@ func getFirstKey(batch []byte) []byte {
 	rows.ReadRow()
 	return rows.Row.Key
 }
-
-// BeginRestore makes every time before the returned revision fail with ErrExpired, unless a pin precedes it. Package
-// bulk calls it before it restores another cluster's backup into an empty one.
-func (c *Client) BeginRestore(ctx context.Context, request *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
-	return callUnary[cutlinev1.BeginRestoreResponse](ctx, c, cutlinev1.Bulk_BeginRestore_FullMethodName, request)
-}

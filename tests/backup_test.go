@@ -56,18 +56,24 @@ func TestRestoredChainServesTheSameClients(t *testing.T) {
 		"--cut", fmt.Sprint(source.waitForCompleteCut().GetCut())).parseObject(t)
 	requireEqual(t, "stored_row_count", getInteger(t, summary, "stored_row_count"), 3)
 
-	// The principals of the target have other IDs. It writes nothing while the chain is broken.
-	target := startCluster(t, devcluster.Config{UsesTLS: true})
-	target.changeAccess("limit", "set", "other", "1")
-	target.changeAccess("limit", "delete", "other")
+	// The restore writes nothing while the chain is broken.
+	target := startRestoreTarget(t, devcluster.Config{UsesTLS: true})
 	requireNoError(t, os.Rename(fullDirectory, fullDirectory+"-moved"))
 	target.runCommand("restore", incrementalDirectory).requireMessage(t, 2, "read the parent")
-	target.requireValues(nil)
+	target.requireUnstartedRestore()
 	requireNoError(t, os.Rename(fullDirectory+"-moved", fullDirectory))
 
 	target.runCommand("restore", incrementalDirectory).requireExitCode(t, 0)
 	if actual, expected := target.listRestoredFields(), source.listRestoredFields(); !slices.Equal(actual, expected) {
 		t.Fatalf("the restored rows are %q; expected %q", actual, expected)
+	}
+	// The principals of a live cluster have other IDs.
+	live := startCluster(t, devcluster.Config{UsesTLS: true})
+	live.changeAccess("limit", "set", "other", "1")
+	live.changeAccess("limit", "delete", "other")
+	live.runCommand("restore", incrementalDirectory, "--prefix", "").requireExitCode(t, 0)
+	if actual, expected := live.listRestoredFields(), source.listRestoredFields(); !slices.Equal(actual, expected) {
+		t.Fatalf("the imported rows are %q; expected %q", actual, expected)
 	}
 	for _, line := range []string{"grant list", "limit list writer", "pin schedule list"} {
 		list := func(c *testCluster) string {

@@ -120,7 +120,7 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 		t.Helper()
 		partitioned := t.TempDir()
 		runBinary(t, append(arguments, partitioned, "--timeout", "60s")...).requireExitCode(t, 0)
-		restored := startCluster(t, devcluster.Config{})
+		restored := startRestoreTarget(t, devcluster.Config{})
 		restored.runCommand("restore", partitioned, "--timeout", "60s").requireExitCode(t, 0)
 		restored.requireValues(values)
 	}
@@ -163,13 +163,15 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 
 	// A restore that loses its cluster midway is not reported as refused, and a second one completes it.
 	results := make(chan commandResult, 1)
-	go func() { results <- target.runCommand("restore", complete, "--rate", "300", "--timeout", "3s") }()
+	go func() {
+		results <- target.runCommand("restore", complete, "--prefix", "", "--rate", "300", "--timeout", "3s")
+	}()
 	waitUntil(t, "the restore has written a row", func() error {
 		_, err := target.client.Get(t.Context(), "r00/0")
 		return err
 	})
 	target.killNodes(target.listNames()...)
-	(<-results).requireMessage(t, 6, "--prefix ''")
+	(<-results).requireExitCode(t, 6)
 	target.restartNodes(target.listNames()...)
 	counts := target.runCommand("restore", complete, "--prefix", "", "--timeout", "60s").parseObject(t)
 	if rowCount, skippedCount := getInteger(t, counts, "row_count"), getInteger(t, counts, "skipped_count"); rowCount == 0 || skippedCount == 0 || rowCount+skippedCount != 3000 {

@@ -122,7 +122,7 @@ func TestRestoreIntoEmptyAndLiveCluster(t *testing.T) {
 	source.runCommand("backup", directory).requireMessage(t, 2, "is not empty")
 
 	// The last file is damaged, and nothing is written.
-	target := startCluster(t, devcluster.Config{Plan: provision.Plan{CellCount: 2}})
+	target := startRestoreTarget(t, devcluster.Config{Plan: provision.Plan{CellCount: 2}})
 	paths, err := filepath.Glob(filepath.Join(directory, "*.rows"))
 	requireNoError(t, err)
 	lastPath := slices.Max(paths)
@@ -130,7 +130,7 @@ func TestRestoreIntoEmptyAndLiveCluster(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(lastPath, append([]byte{^content[0]}, content[1:]...), 0o600))
 	target.runCommand("restore", directory).requireMessage(t, 2, filepath.Base(lastPath))
-	target.requireValues(nil)
+	target.requireUnstartedRestore()
 	requireNoError(t, os.WriteFile(lastPath, content, 0o600))
 
 	result := target.runCommand("restore", directory)
@@ -150,7 +150,7 @@ func TestRestoreIntoEmptyAndLiveCluster(t *testing.T) {
 	}) {
 		t.Fatalf("the rules are %+v, error %v; expected that of vm/", rules, err)
 	}
-	target.runCommand("restore", directory).requireMessage(t, 4, "the cluster is not empty")
+	target.runCommand("restore", directory).requireMessage(t, 4, "already complete")
 
 	// A restore of a prefix undoes deletes within it, and keeps later writes.
 	for _, arguments := range [][]string{{"delete", "vm/1"}, {"put", "vm/2", "newer"}, {"put", "vm/4", "new"}, {"delete", "vn"}} {

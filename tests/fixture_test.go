@@ -208,7 +208,7 @@ func requireBackupRestores(t *testing.T, backupDirectory string, source observat
 		delete(row, "create_revision")
 		delete(row, "version")
 	}
-	cluster := startCluster(t, devcluster.Config{RegionCount: 2, NoDelay: true})
+	cluster := startRestoreTarget(t, devcluster.Config{RegionCount: 2, NoDelay: true})
 	cluster.runCommand("restore", backupDirectory).requireExitCode(t, 0)
 	requireFields(t, cluster.runCommand("list", ""), expectedRows)
 	rules := cluster.runCommand("rule", "list").parseLines(t)

@@ -59,7 +59,7 @@ func TestWriteFixture(t *testing.T) {
 	t.Setenv("CUTLINE_FLUSH_SIZE", "64KiB")
 	config := getFixtureConfig(t)
 	config.RegionCount = 2
-	cluster := startCluster(t, config)
+	cluster := startRestoreTarget(t, config)
 	timeBeforeRestore := cluster.writeFixtureRestore()
 	cluster.writeFixtureRecovery()
 	leaseID := cluster.writeFixtureLeases()

@@ -177,7 +177,7 @@ func TestBackupKeepsDeadlinesAndLeases(t *testing.T) {
 	directory := t.TempDir()
 	c.runCommand("backup", directory, "--as-of", revision).requireExitCode(t, 0)
 
-	target := startCluster(t, devcluster.Config{})
+	target := startRestoreTarget(t, devcluster.Config{})
 	requireEqual(t, "row_count", getInteger(t, target.runCommand("restore", directory).parseObject(t), "row_count"), 2)
 	target.runCommand("restore", directory, "--prefix", "").requireExitCode(t, 0)
 	restored := target.runCommand("get", "temporary").parseObject(t)

@@ -42,7 +42,7 @@ func TestTenantRestoresRowsOfRuleThatNeedsSplit(t *testing.T) {
 
 func TestRestoredGrantOfTenantPermitsNoSplit(t *testing.T) {
 	t.Parallel()
-	source, target := startCluster(t, devcluster.Config{UsesTLS: true}), startCluster(t, devcluster.Config{UsesTLS: true})
+	source, target := startCluster(t, devcluster.Config{UsesTLS: true}), startRestoreTarget(t, devcluster.Config{UsesTLS: true})
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	tenant := source.newPrincipal("tenant", source.ListEndpoints(), "a/", "admin")
 	tenant.runCommand("grant", "set", "tenant", "a/1/", "admin").requireExitCode(t, 0)

@@ -103,7 +103,7 @@ func TestRestoreRenewsItsLeasesAndLimitsTheirRows(t *testing.T) {
 	directory := c.createBackup()
 	requireNoError(t, session.Close(ctx))
 	startedAt := time.Now()
-	c.runCommand("restore", directory, "--rate", fmt.Sprint(rowsPerSecond)).requireExitCode(t, 0)
+	c.runCommand("restore", directory, "--prefix", "", "--rate", fmt.Sprint(rowsPerSecond)).requireExitCode(t, 0)
 	if elapsed := time.Since(startedAt); elapsed < (rowCount-2)*time.Second/rowsPerSecond {
 		t.Errorf("%d rows took %v at %d rows per second", rowCount, elapsed, rowsPerSecond)
 	}

@@ -158,7 +158,7 @@ func TestRestoreSetsDefaultRegionOfNewCluster(t *testing.T) {
 	config := devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 3}}
 	source := startCluster(t, config)
 	source.runCommand("rule", "set", "", "--region", "r01").requireExitCode(t, 0)
-	directory, target := source.createBackup(), startCluster(t, config)
+	directory, target := source.createBackup(), startRestoreTarget(t, config)
 	target.runCommand("restore", directory).requireExitCode(t, 0)
 	requireEqual(t, "the default region", target.getEffectiveRule("key").Region, "r01")
 }

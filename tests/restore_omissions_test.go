@@ -21,13 +21,8 @@ func TestRestoreNamesWhatItCouldNotSet(t *testing.T) {
 	t.Parallel()
 	target, source := startCluster(t, devcluster.Config{UsesTLS: true}), startCluster(t, devcluster.Config{Plan: provision.Plan{Retention: 2 * time.Hour}})
 	source.runWrite("put", "t/key", "value")
-	directory, prefixDirectory := source.createBackup(), source.createBackup("--prefix", "t/")
+	prefixDirectory := source.createBackup("--prefix", "t/")
 
 	writer := target.newPrincipal("writer", target.ListEndpoints(), "t/", "write")
 	requireOmission(t, target.runCommand(append([]string{"restore", prefixDirectory}, listTLSArguments(writer.files)...)...), "default window of the source")
-
-	target.runWrite("delete", "t/key")
-	stopped := target.listNames()[2]
-	target.killNodes(stopped)
-	requireOmission(t, target.runCommand("restore", directory, "--allow-source-revisions"), stopped)
 }

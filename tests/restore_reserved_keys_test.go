@@ -19,7 +19,7 @@ func TestRestoreStoresReservedKeysThatNoLeaseHas(t *testing.T) {
 		_, err := source.client.WriteRowBatch(t.Context(), cutlinev1.AppendRestoredRow(nil, row), client.RestoreRows(), client.AfterRevision(1))
 		requireNoError(t, err)
 	}
-	target.runCommand("restore", source.createBackup()).requireMessage(t, 1, "1 keys under "+cutlinev1.LeaseKeyPrefix+" were omitted")
+	target.runCommand("restore", source.createBackup(), "--prefix", "").requireMessage(t, 1, "1 keys under "+cutlinev1.LeaseKeyPrefix+" were omitted")
 	target.requireValues(map[string]string{"key": "value", freeKey: "value"})
 	target.runCommand("lease", "show", id).requireExitCode(t, 0)
 }

@@ -1,9 +1,7 @@
 package tests
 
 import (
-	"errors"
 	"fmt"
-	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -49,6 +47,7 @@ func TestRestoreSetsRulesOnlyForItsKeys(t *testing.T) {
 	target.runCommand("restore", tenantDirectory).requireExitCode(t, 0)
 	requireEqual(t, "the rule of another tenant", describeRule(target, "tenants/other/1"), initialRule)
 	requireEqual(t, "the restored rule", describeRule(target, "tenants/acme/1"), describeRule(source, "tenants/acme/1"))
+	target = startRestoreTarget(t, config)
 	target.runCommand("restore", fullDirectory).requireExitCode(t, 0)
 	requireEqual(t, "the default rule", describeRule(target, "key"), describeRule(source, "key"))
 }
@@ -63,8 +62,9 @@ func TestRestoreOfSettingsSurvivesNodeFailureAndIsResumable(t *testing.T) {
 	source.runCommand("pin", "schedule", "create", "billing", "--every", "month", "--ttl", "2160h").requireExitCode(t, 0)
 	values := map[string]string{"tenant0/a": "1", "tenant1/a": "2"}
 	source.writeValues(values)
-	directory := source.createBackup()
+	directory := source.createBackup("--prefix", "tenant")
 
+	// Only a live cluster shows its rules during a restore, and it takes only the backup of a prefix.
 	target := startCluster(t, devcluster.Config{})
 	requireRestored := func() {
 		t.Helper()
@@ -163,100 +163,4 @@ func TestImportAndRestoreWriteEachKeyGroupAtOneRevision(t *testing.T) {
 	counts := c.runCommand("restore", c.createBackup(), "--prefix", "vm/", "--overwrite").parseObject(t)
 	requireEqual(t, "row_count", getInteger(t, counts, "row_count"), groupCount*rowsPerGroup)
 	requireAtomicGroups()
-}
-
-func TestRestoredClusterRefusesRevisionOfSource(t *testing.T) {
-	t.Parallel()
-	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
-	revision := source.runWrite("put", "key", "value")
-	revisionText, directory := fmt.Sprint(revision), source.createBackup()
-	target.runCommand("restore", directory).requireExitCode(t, 0)
-	target.runCommand("get", "key", "--as-of", revisionText).requireExitCode(t, 7)
-	target.runCommand("watch", "", "--from-revision", revisionText).requireExitCode(t, 7)
-	response, err := startEtcdWatch(newContext(t, waitTimeout), t, target.openNodeChannel("r00"), "key", revision).Recv()
-	requireNoError(t, err)
-	requireEqual(t, "whether the etcd watch is compacted", response.Canceled && response.CompactRevision > revision, true)
-	restored, err := target.client.Get(t.Context(), "key")
-	requireNoError(t, err)
-	target.runCommand("get", "key", "--as-of", fmt.Sprint(restored.Revision)).requireExitCode(t, 0)
-
-	// A cluster that restores its own backup keeps its history.
-	source.runWrite("delete", "key")
-	source.runCommand("restore", directory).requireExitCode(t, 0)
-	source.runCommand("get", "key", "--as-of", revisionText).requireExitCode(t, 0)
-}
-
-func TestRestoreExpiresFeedsThatStartedBeforeIt(t *testing.T) {
-	t.Parallel()
-	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
-	source.runWrite("put", "key", "value")
-	directory := source.createBackup()
-	revision := source.runWrite("put", "lost", "value")
-	ctx, cutNumber := newContext(t, waitTimeout), target.waitForCompleteCut().GetCut()
-	// Each function reads its feed through the next write, or one response without isWriteAwaited.
-	type feedReader func(isWriteAwaited bool) (token []byte, _ error)
-	openWatch := func(options client.WatchOptions) feedReader {
-		readNext, stopWatch := iter.Pull2(target.client.Watch(ctx, client.Range{}, options))
-		t.Cleanup(stopWatch)
-		return func(isWriteAwaited bool) ([]byte, error) {
-			for {
-				if update, err, _ := readNext(); err != nil || !isWriteAwaited || len(update.Changes) > 0 {
-					return update.ResumeToken, err
-				}
-			}
-		}
-	}
-	openChanges := func(options client.ChangesOptions) feedReader {
-		readNext, stopFeed := iter.Pull2(target.client.Changes(ctx, client.Range{}, options))
-		t.Cleanup(stopFeed)
-		return func(isWriteAwaited bool) ([]byte, error) {
-			for {
-				if batch, err, _ := readNext(); err != nil || !isWriteAwaited || len(batch.Changes) > 0 {
-					return batch.ResumeToken, err
-				}
-			}
-		}
-	}
-	readToken := func(readFeed feedReader, isWriteAwaited bool) []byte {
-		t.Helper()
-		token, err := readFeed(isWriteAwaited)
-		requireNoError(t, err)
-		return token
-	}
-	watch, changes := openWatch(client.WatchOptions{FromRevision: &revision}), openChanges(client.ChangesOptions{FromCut: &cutNumber})
-	watchToken, changesToken := readToken(watch, false), readToken(changes, false)
-	watchFromNow, changesFromNow := openWatch(client.WatchOptions{}), openChanges(client.ChangesOptions{})
-	readToken(watchFromNow, false)
-	readToken(changesFromNow, false)
-	etcdWatch := startEtcdWatch(ctx, t, target.openNodeChannel("r00"), "key", revision)
-
-	target.runCommand("restore", directory).requireExitCode(t, 0)
-	for name, readFeed := range map[string]feedReader{
-		"open watch": watch, "resumed watch": openWatch(client.WatchOptions{ResumeToken: watchToken}),
-		"open change feed": changes, "resumed change feed": openChanges(client.ChangesOptions{ResumeToken: changesToken}),
-	} {
-		if _, err := readFeed(true); !errors.Is(err, client.ErrExpired) {
-			t.Errorf("the %s has the error %v; expected ErrExpired", name, err)
-		}
-	}
-	response, err := etcdWatch.Recv()
-	requireNoError(t, err)
-	requireEqual(t, "whether the etcd watch is compacted", response.Canceled && response.CompactRevision > revision, true)
-
-	// A feed that names no state of the source continues, and so do its new tokens.
-	watchToken, changesToken = readToken(watchFromNow, true), readToken(changesFromNow, true)
-	target.runWrite("put", "later", "value")
-	readToken(openWatch(client.WatchOptions{ResumeToken: watchToken}), true)
-	readToken(openChanges(client.ChangesOptions{ResumeToken: changesToken}), true)
-	readToken(openWatch(client.WatchOptions{FromRevision: new(int64(0))}), true)
-	readToken(openChanges(client.ChangesOptions{FromCut: &cutNumber}), true)
-}
-
-// A revision names no cluster; see journal/bugs/source-revision-is-valid-on-restored-cluster.md.
-func TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource(t *testing.T) {
-	t.Parallel()
-	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
-	target.runCommand("restore", source.createBackup()).requireExitCode(t, 0)
-	revision := fmt.Sprint(source.runWrite("put", "key", "value"))
-	target.runCommand("get", "key", "--as-of", revision).requireExitCode(t, 3)
 }

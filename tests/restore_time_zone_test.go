@@ -34,7 +34,7 @@ func TestRestoreOfSchedulesWithHostTimeZones(t *testing.T) {
 	// 7bd288b accepted these names.
 	editManifest(t, directory, strings.NewReplacer("Europe/Berlin", "posix/Europe/Berlin", "Asia/Tokyo", "localtime").Replace)
 
-	target := startCluster(t, devcluster.Config{})
+	target := startRestoreTarget(t, devcluster.Config{})
 	target.runCommand("restore", directory).requireExitCode(t, 1)
 	target.requireValues(values)
 	settings, err := target.client.GetSettings(t.Context())

@@ -25,7 +25,7 @@ func TestNewVolumeHoldsDataDirectoryAndBackup(t *testing.T) {
 	c.runCommand("backup", backupDirectory).requireExitCode(t, 0)
 	c.runCommand("backup", backupDirectory).requireMessage(t, 2, "is not empty")
 	c.runWrite("delete", "a")
-	c.runCommand("restore", backupDirectory).requireExitCode(t, 0)
+	c.runCommand("restore", backupDirectory, "--prefix", "").requireExitCode(t, 0)
 	c.requireValues(map[string]string{"a": "1"})
 	for _, volume := range volumes {
 		// This fails if a command has removed the directory, or written to it.

@@ -132,6 +132,11 @@ func describeSnapshot(
 	if err != nil {
 		return nil, fmt.Errorf("read the settings: %w", err)
 	}
+	restore, err := store.GetRestore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifest.CutOffset = restore.CutOffset
 	manifest.ClusterID = store.GetClusterID()
 	return manifest, nil
 }

@@ -4,10 +4,10 @@
 // The memory of each operation is independent of the number of rows. An operation may
 // run for any time, and fails once it has made no progress for the timeout of its client.
 //
-// Restore and Import check their whole input before the first write. They are not
+// Restore and Import check their whole input before the first write. In a live cluster they are not
 // atomic: rows become visible in batches. A failure after the first write wraps
-// client.ErrOutcomeUnknown, and repeating the operation completes it. A repeated Restore of a
-// whole backup needs RestoreOptions.Resume.
+// client.ErrOutcomeUnknown, and repeating the operation completes it. A repeated Restore
+// without a prefix needs RestoreOptions.Resume.
 package bulk
 
 import (
@@ -35,6 +35,8 @@ const (
 	PhaseReading  Phase = "reading"
 	PhaseChecking Phase = "checking"
 	PhaseWriting  Phase = "writing"
+	// PhaseOpening follows the last row of a restored cluster, and counts no rows.
+	PhaseOpening Phase = "opening"
 )
 
 // Progress is the state of a running operation.

@@ -38,6 +38,8 @@ type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	// ClusterID names the source. a30d092 and earlier releases omit it.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// CutOffset is the RestoreStatus.cut_offset of the source.
+	CutOffset uint64 `json:"cut_offset,omitempty"`
 	// The backup holds the rows of [Start, End) at Cut, or as of AsOf.
 	Cut   uint64 `json:"cut,omitempty"`
 	AsOf  int64  `json:"as_of,omitempty"`

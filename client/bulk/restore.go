@@ -13,13 +13,13 @@ import (
 // maxConcurrentLists bounds the requests that check whether the cells are empty.
 const maxConcurrentLists = 64
 
-// RestoreOptions configure Restore. The zero value restores a whole backup into an empty cluster.
+// RestoreOptions configure Restore. The zero value restores a whole backup.
 type RestoreOptions struct {
-	// Prefix, if not nil, restores only the rows with this prefix, and no settings. The cluster
+	// Prefix, if not nil, imports only the rows with this prefix into a live cluster, and no settings. The cluster
 	// may then hold keys. Keys that the backup lacks are never deleted.
 	Prefix *string
-	// Resume completes an interrupted restore of a whole backup: it adds the missing settings and rows,
-	// although the cluster holds keys. It excludes Prefix.
+	// Resume completes an interrupted restore: it adds the missing settings and rows, although the range of the
+	// backup holds keys. It changes nothing in a cluster whose restore is complete. It excludes Prefix.
 	Resume bool
 	// Overwrite replaces the values of existing keys, which are otherwise kept.
 	Overwrite bool
@@ -27,8 +27,6 @@ type RestoreOptions struct {
 	SkipRules bool
 	// SkipSettings leaves its rules, grants, rate limits and pin schedules unchanged.
 	SkipSettings bool
-	// AllowSourceRevisions continues a restore after which a node may answer the revisions of the source with its own state.
-	AllowSourceRevisions bool
 	// RowsPerSecond limits the rate; 0 is unlimited.
 	RowsPerSecond  int64
 	ReportProgress ProgressFunc
@@ -51,79 +49,115 @@ type RestoreResult struct {
 // Each row gets a revision above all of the backup, and keeps its original one as its source revision. A row
 // that creates its key also keeps its version and, if the caller is an administrator of all keys, its writer.
 //
-// Without options.Prefix it fails with client.ErrConditionFailed if the range of the backup
-// holds a key. To complete an interrupted restore, repeat it with options.Resume.
+// A cluster that `cutline init --for-restore` has created takes one backup, and serves no client until Restore has
+// stored all of it. It then refuses every earlier time and cut. A repetition continues an interrupted restore.
 //
-// A restore of all keys into another cluster first expires the earlier times of that cluster on every node. If it
-// cannot, it fails before its first row, unless options.AllowSourceRevisions is set. With options.Resume it expires no
-// further time if the time of the backup is already expired, but every node must still confirm that.
-func Restore(
-	ctx context.Context, store *client.Client, directory string, options RestoreOptions,
-) (result RestoreResult, err error) {
+// Into any other cluster, Restore imports options.Prefix or the backup of a prefix, and expires nothing. It fails with
+// client.ErrConditionFailed for a backup of all keys, and if the range of a backup holds a key without options.Resume.
+func Restore(ctx context.Context, store *client.Client, directory string, options RestoreOptions) (RestoreResult, error) {
 	backups, err := readChain(directory)
 	if err != nil {
-		return result, err
+		return RestoreResult{}, err
 	}
 	manifest := backups[0]
-	keys, err := selectRange(ctx, store, manifest, options)
+	keys, err := selectRange(manifest, options)
 	if err != nil {
-		return result, err
+		return RestoreResult{}, err
 	}
-	check := chainCheck{backups: backups, keys: keys}
-	if err := check.checkChain(ctx, options.ReportProgress); err != nil {
-		return result, err
+	r := &restorer{options: options, check: chainCheck{backups: backups, keys: keys}}
+	if err := r.check.checkChain(ctx, options.ReportProgress); err != nil {
+		return RestoreResult{}, err
 	}
-	deviations := new(deviationList)
-	settings := settingsRestorer{store: store, keys: keys, result: &result, deviations: deviations}
 	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
 		manifest.markNestedGrants()
 	}
-	err = settings.prepareExpiry(ctx, manifest, options)
-	if err == nil {
-		// Rules precede the rows, so that no split separates a key group and rows arrive in their region.
-		err = settings.restoreSelectedRules(ctx, &manifest.Settings, options)
-	}
-	if err == nil && settings.needsExpiry {
-		err = settings.expireAfterRules(ctx, manifest, options)
-	}
-	var principals principalMapping
-	if err == nil {
-		principals, err = settings.restoreSettings(ctx, &manifest.Settings, options)
-	}
-	if err == nil {
-		presplitCells(ctx, store, keys, &check.sample)
-		rows := rowRestorer{options: options, principals: principals, deviations: deviations}
-		writeOptions := WriteOptions{
-			KeepExisting: !options.Overwrite, RowsPerSecond: options.RowsPerSecond, ReportProgress: options.ReportProgress,
-		}
-		writeChain := func(output *writer) error {
-			rows.output = output
-			return rows.restoreChain(backups, keys)
-		}
-		rowCount := check.selectedCount.Load()
-		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, max(manifest.HighestRevision, settings.startRevision), rowCount, writeChain)
-		result.ExpiredCount, result.OmittedCount = rows.expiredCount.Load(), rows.omittedCount.Load()
-	}
-	switch {
+	switch err := r.restoreBackup(ctx, store); {
 	case err == nil:
-		return result, deviations.buildError()
-	case settings.hasEffect && errors.Is(err, client.ErrRefused):
-		return result, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the restore is incomplete: %v", err)
+		return r.result, r.deviations.buildError()
+	case r.hasEffect && errors.Is(err, client.ErrRefused):
+		return r.result, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the restore is incomplete: %v", err)
 	default:
-		return result, err
+		return r.result, err
 	}
 }
 
+// restorer is the state of one call of Restore.
+type restorer struct {
+	options RestoreOptions
+	// check has verified the backups, and holds the keys to restore.
+	check      chainCheck
+	result     RestoreResult
+	deviations deviationList
+	// hasEffect is set once the cluster may have changed.
+	hasEffect bool
+}
+
+// restoreBackup selects between the restore of a cluster and an import.
+func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) error {
+	const conditionFailed = cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+	status, err := store.GetRestore(ctx)
+	if err != nil {
+		return err
+	}
+	isRestoring := status.State == cutlinev1.RestoreState_RESTORE_STATE_INCOMPLETE
+	switch {
+	case r.options.Prefix != nil && isRestoring:
+		return newError(conditionFailed, "the cluster waits for the restore of a whole backup; omit the prefix")
+	case r.options.Prefix != nil:
+		return r.restoreContent(ctx, store)
+	case isRestoring:
+		return r.restoreCluster(ctx, store)
+	case status.Backup == r.check.backups[0].checksum:
+		return r.reportCompleteRestore()
+	case r.check.keys == client.Range{}:
+		return newError(conditionFailed, "a backup of all keys needs a new cluster from `cutline init --for-restore`; "+
+			"to import its rows into this live cluster, give a prefix, which may be empty")
+	case !r.options.Resume:
+		if err := requireEmptyRange(ctx, store, r.check.keys); err != nil {
+			return err
+		}
+	}
+	return r.restoreContent(ctx, store)
+}
+
+// restoreContent writes the settings and the rows.
+func (r *restorer) restoreContent(ctx context.Context, store *client.Client) error {
+	options := r.options
+	manifest, keys := r.check.backups[0], r.check.keys
+	settings := settingsRestorer{store: store, keys: keys, result: &r.result, deviations: &r.deviations}
+	defer func() { r.hasEffect = r.hasEffect || settings.hasEffect }()
+	// Rules precede the rows, so that no split separates a key group and rows arrive in their region.
+	if err := settings.restoreSelectedRules(ctx, &manifest.Settings, options); err != nil {
+		return err
+	}
+	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
+	if err != nil {
+		return err
+	}
+	presplitCells(ctx, store, keys, &r.check.sample)
+	rows := rowRestorer{options: options, principals: principals, deviations: &r.deviations}
+	writeOptions := WriteOptions{
+		KeepExisting: !options.Overwrite, RowsPerSecond: options.RowsPerSecond, ReportProgress: options.ReportProgress,
+	}
+	writeChain := func(output *writer) error {
+		rows.output = output
+		return rows.restoreChain(r.check.backups, keys)
+	}
+	rowCount := r.check.selectedCount.Load()
+	r.result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeChain)
+	r.result.ExpiredCount = rows.expiredCount.Load()
+	r.result.OmittedCount = rows.omittedCount.Load()
+	return err
+}
+
 // selectRange returns the keys that a restore of manifest with options writes.
-func selectRange(ctx context.Context, store *client.Client, manifest *Manifest, options RestoreOptions) (client.Range, error) {
+func selectRange(manifest *Manifest, options RestoreOptions) (client.Range, error) {
 	keys, prefix := manifest.getRange(), options.Prefix
 	switch {
-	case options.Resume && prefix != nil:
-		return keys, newInvalidError("resume excludes a prefix; to complete the restore of prefix %q, repeat it unchanged", *prefix)
-	case options.Resume:
-		return keys, nil
 	case prefix == nil:
-		return keys, requireEmptyRange(ctx, store, keys)
+		return keys, nil
+	case options.Resume:
+		return keys, newInvalidError("resume excludes a prefix; to complete the restore of prefix %q, repeat it unchanged", *prefix)
 	}
 	keys = keys.Intersect(client.Prefix(*prefix))
 	if keys.IsEmpty() {
@@ -147,7 +181,7 @@ func requireEmptyRange(ctx context.Context, store *client.Client, keys client.Ra
 					return err
 				}
 				return newError(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-					"the cluster is not empty: it holds key %q; give a prefix, which may be empty, to restore into a live cluster, or --resume to complete a restore", row.Key)
+					"the range of the backup is not empty: it holds key %q; give a prefix, which may be empty, to restore into a live cluster, or --resume to complete a restore", row.Key)
 			}
 			return nil
 		})

@@ -78,9 +78,6 @@ type settingsRestorer struct {
 	deviations *deviationList
 	// hasEffect is set once a setting may have changed.
 	hasEffect bool
-	// needsExpiry is set if the earlier times are to be expired after the rules. startRevision is the first time that stays valid, or 0.
-	needsExpiry   bool
-	startRevision int64
 }
 
 // restoreSelectedRules adds the rules of settings, if options select them.

@@ -26,8 +26,6 @@ type scriptedNode struct {
 	setRuleError      error
 	writeError        *cutlinev1.Error
 	settingsCallCount *atomic.Int64
-	// restoreQuery is the response to each BeginRestore with is_query.
-	restoreQuery *cutlinev1.BeginRestoreResponse
 }
 
 func (n *scriptedNode) Stream(stream cutlinev1.Store_StreamServer) error {

@@ -13,8 +13,8 @@ import (
 // the state before the first write, and no time.
 func CheckExistedAt(cluster *directory.Directory, name string, revision int64) *cutlinev1.Error {
 	event, startTime := "created", cluster.CreatedAt
-	if cluster.RestoredAt > startTime {
-		event, startTime = "restored", cluster.RestoredAt
+	if restoreTime := cluster.GetRestoreTime(); restoreTime > startTime {
+		event, startTime = "restored", restoreTime
 	}
 	if revision <= 0 || revision >= startTime {
 		return nil
@@ -22,4 +22,14 @@ func CheckExistedAt(cluster *directory.Directory, name string, revision int64) *
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
 		"%s %d is not retained: this cluster was %s later, at %d (%s)",
 		name, revision, event, startTime, time.UnixMicro(startTime).UTC().Format(time.RFC3339))
+}
+
+// CheckCutExisted returns an EXPIRED error if the cut with number precedes the restore that created the cluster.
+// Number 0 names no cut, and is accepted.
+func CheckCutExisted(cluster *directory.Directory, number uint64) *cutlinev1.Error {
+	if firstCut := cluster.GetFirstCut(0); number != 0 && number < firstCut {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+			"cut %d is not retained: this cluster was restored later, and its first cut is %d", number, firstCut)
+	}
+	return nil
 }

@@ -64,7 +64,7 @@ func (o *globalOptions) printOmissions(omissions []string) {
 func newRestoreCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore DIRECTORY",
-		Short: "Restore a backup into an empty cluster, or a prefix of it into a live one",
+		Short: "Restore a backup into a cluster from init --for-restore, or import a prefix of it into a live one",
 		Example: "  cutline restore /backups/2030-01-31\n" +
 			"  cutline restore /backups/2030-01-31 --prefix policy/   # undoes a bulk delete",
 		Args: cobra.ExactArgs(1),
@@ -80,8 +80,6 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.SkipRules, "skip-rules", false, "do not restore placement rules")
 	flags.BoolVar(&settings.SkipSettings, "skip-settings", false,
 		"do not restore placement rules, grants, rate limits or pin schedules")
-	flags.BoolVar(&settings.AllowSourceRevisions, "allow-source-revisions", false,
-		"restore even if a node may still answer reads at the revisions of the source, with its own state")
 	rate, checksOnly := addRateFlag(command), flags.Bool("check", false, "only verify the backup; needs no cluster")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if *checksOnly {
@@ -98,12 +96,11 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
 		}
 		if settings.Prefix != nil && *settings.Prefix == "" && !settings.SkipSettings && err == nil {
-			fmt.Fprintln(options.stderr, "--prefix restores no settings; --resume also adds those that the cluster lacks, "+
-				"and expires its earlier times if the backup is of another cluster")
+			fmt.Fprintln(options.stderr, "--prefix imports rows into a live cluster: it restores no settings, and expires no time or cut")
 		}
 		switch {
 		case errors.Is(err, client.ErrOutcomeUnknown) && settings.Prefix == nil:
-			return fmt.Errorf("%w\nTo complete the restore, repeat it with --resume; --prefix '' would restore no settings", err)
+			return fmt.Errorf("%w\nTo complete the restore, repeat it with --resume", err)
 		case err != nil && !errors.Is(err, bulk.ErrInexactRestore):
 			return err
 		}
@@ -210,6 +207,10 @@ func describeWriteResult(action string, result bulk.WriteResult) (object, string
 }
 
 func (o *globalOptions) printProgress(progress bulk.Progress) {
+	if progress.Phase == bulk.PhaseOpening {
+		fmt.Fprintln(o.stderr, "opening: all rows are stored; after an interrupted restore, its requests can take 80 s to expire")
+		return
+	}
 	var line strings.Builder
 	fmt.Fprintf(&line, "%s: %d", progress.Phase, progress.RowCount)
 	if total := progress.TotalRowCount; total > 0 {

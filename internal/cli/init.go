@@ -21,6 +21,7 @@ type planFlags struct {
 	retention    time.Duration
 	workloadPath string
 	keyCount     int64
+	isForRestore bool
 }
 
 func (f *planFlags) addFlags(command *cobra.Command) {
@@ -29,10 +30,11 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 	flags.DurationVar(&f.retention, "retention", provision.DefaultRetention, "how long each cut stays readable")
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `FILE`, or a built-in name such as control-plane, from which to derive placement rules and cell boundaries")
 	flags.Int64Var(&f.keyCount, "keys", 0, "overrides key_count of the workload")
+	flags.BoolVar(&f.isForRestore, "for-restore", false, "serve no client until the command restore has stored a backup")
 }
 
 func (f *planFlags) buildPlan(command *cobra.Command) (provision.Plan, error) {
-	plan := provision.Plan{CellCount: f.cellCount, Retention: f.retention, Progress: command.ErrOrStderr()}
+	plan := provision.Plan{CellCount: f.cellCount, Retention: f.retention, IsForRestore: f.isForRestore, Progress: command.ErrOrStderr()}
 	hasKeyCount := command.Flags().Changed("keys")
 	switch {
 	case f.retention <= 0:
@@ -85,7 +87,11 @@ initialized, nothing changes and the exit code is 4.`,
 			if err := provision.WaitUntilReady(ctx, options.endpoints, options.tls); err != nil {
 				return fmt.Errorf("the cluster is initialized but not ready; check that the nodes reach each other's peer addresses: %w", err)
 			}
-			return options.printResult(object{{"endpoints", options.endpoints}}, "The cluster is initialized and ready.")
+			text := "The cluster is initialized and ready."
+			if plan.IsForRestore {
+				text = "The cluster is initialized. It serves clients once `cutline restore DIRECTORY` has finished."
+			}
+			return options.printResult(object{{"endpoints", options.endpoints}}, text)
 		},
 	}
 	layout.addFlags(command)

@@ -63,6 +63,7 @@ func convertStatus(status *cutlinev1.Status) object {
 		{"cluster_id", status.ClusterId},
 		{"observer", status.Observer},
 		{"cut_off", status.CutOff},
+		{"restoring", status.Restoring},
 		{"warnings", convertNames(status.Warnings)},
 		{"nodes", convertAll(status.Nodes, convertNode)},
 		{"cells", convertAll(status.Cells, convertCell)},

@@ -12,9 +12,9 @@ func (c *Client) ChangeAccess(change state.AccessChange, timeout time.Duration, 
 	c.changeDirectory(state.Change{Access: &change}, timeout, done)
 }
 
-// RecordRestoreTime raises Directory.RestoredAt, and returns the version of a directory that shows it.
-func (c *Client) RecordRestoreTime(restoredAt int64, timeout time.Duration, done func(version uint64, err error)) {
-	c.changeDirectory(state.Change{RestoreTime: restoredAt}, timeout, done)
+// ChangeRestore applies change, and returns the version of a directory that shows it.
+func (c *Client) ChangeRestore(change state.RestoreChange, timeout time.Duration, done func(version uint64, err error)) {
+	c.changeDirectory(state.Change{Restore: &change}, timeout, done)
 }
 
 // ChangeNamespace applies change at most once, and returns the version of a directory that shows it.

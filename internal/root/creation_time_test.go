@@ -31,7 +31,7 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 	}
 }
 
-func TestRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
+func TestLegacyRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 	c := startCluster(t)
 	c.reportPosition(200)
 	c.enableCheckedState()
@@ -40,8 +40,10 @@ func TestRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 		c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
 	})
 	for _, times := range []struct{ requested, expected int64 }{{60, 60}, {50, 60}, {90, 70}} {
-		runCall(c, codeOK, func(done func(uint64, error)) { c.client.RecordRestoreTime(times.requested, testTimeout, done) })
-		assertEqual(t, "RestoredAt", c.runSync(0).directory.RestoredAt, times.expected)
+		runCall(c, codeOK, func(done func(uint64, error)) {
+			c.client.changeDirectory(state.Change{LegacyRestoreTime: times.requested}, testTimeout, done)
+		})
+		assertEqual(t, "GetRestoreTime", c.runSync(0).directory.GetRestoreTime(), times.expected)
 	}
 }
 

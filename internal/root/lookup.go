@@ -227,6 +227,9 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 		return
 	}
 	m.waitForCut(incoming, query, func() {
+		// A cut before the completion of a restore can satisfy a query for a time.
+		timeQuery := query
+		timeQuery.MinNumber = m.state.Directory.GetFirstCut(0)
 		switch message.Selector.(type) {
 		case nil:
 			incoming.response.isProvisional = !m.isCurrent()
@@ -236,9 +239,9 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 		case *cutlinev1.GetCutRequest_SealedBy:
 			m.findSealedBy(query.MinSealedAt-1, done)
 		case *cutlinev1.GetCutRequest_Containing:
-			m.findContaining(query, done)
+			m.findContaining(timeQuery, done)
 		default:
-			m.findFirst(query, done)
+			m.findFirst(timeQuery, done)
 		}
 	})
 }

@@ -228,7 +228,13 @@ func (m *machine) handleRequest(incoming *request) {
 	reader := codec.NewReader(incoming.payload)
 	header, argument := reader.ReadUint(), reader.ReadRest()
 	incoming.canWait = header&flagNoWait == 0
-	switch callType := header &^ (flagNoWait | flagLarge); callType {
+	callType := header &^ (flagNoWait | flagLarge)
+	if (callType == callGetCut || callType == callListCuts) && m.state.Directory.IsRestoring() {
+		// The cuts of this replica lack rows, and the node that asks may already serve clients.
+		incoming.sendError(newUnavailable("the restore is not complete on the root replica of node %d", m.service.config.Endpoint.GetNodeID()))
+		return
+	}
+	switch callType {
 	case callGetCut:
 		m.serveGetCut(incoming, argument)
 	case callListCuts:

@@ -84,7 +84,8 @@ func (c *Client) CreatePinAs(
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: apimodel.ConvertRange(request.GetRange()),
 	}}
 	change.CreatePin.Principal = c.selectAuthorID(principal)
-	invalid := cmp.Or(validatePinRequest(request), apimodel.CheckExistedAt(c.config.GetDirectory(), "as_of", snapshot.GetAsOf()))
+	invalid := cmp.Or(validatePinRequest(request), apimodel.CheckExistedAt(c.config.GetDirectory(), "as_of", snapshot.GetAsOf()),
+		apimodel.CheckCutExisted(c.config.GetDirectory(), snapshot.GetCut()))
 	deadline := c.config.Clock.GetElapsed() + timeout
 	submitChange := func(refusal *cutlinev1.Error) {
 		remaining := deadline - c.config.Clock.GetElapsed()

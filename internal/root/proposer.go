@@ -157,7 +157,7 @@ func (m *machine) proposeChange(incoming *request, change *state.Change) {
 		return
 	}
 	now, isValid := m.prepareEntryTime()
-	if !isValid && (change.CreatePin != nil || change.Retention != nil || len(change.RecoverCells) > 0) {
+	if !isValid && (change.CreatePin != nil || change.Retention != nil || change.Restore != nil || len(change.RecoverCells) > 0) {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return
 	}
@@ -186,7 +186,8 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.sendError(result.Error)
 		case result.Pin != nil:
 			waiting.request.sendBody(marshalMessage(result.Pin.BuildMessage()))
-		case waiting.change.Access != nil || waiting.change.Namespace != nil || waiting.change.RestoreTime != 0:
+		case waiting.change.Access != nil || waiting.change.Namespace != nil || waiting.change.Restore != nil ||
+			waiting.change.LegacyRestoreTime != 0:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
 			encodeDirectory := m.encodeDirectory

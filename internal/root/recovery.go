@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -56,8 +57,11 @@ func (s *Service) GetDirectory() *directory.Directory { return s.cluster.Load() 
 // SetHeldPins passes the pins of the survivors to the next epoch that the local replica starts.
 func (s *Service) SetHeldPins(held []state.HeldPin) { s.heldPins.Store(&held) }
 
-// checkLostCuts returns an error if a recovery has skipped number.
+// checkLostCuts returns an error if a recovery has skipped number, or if number precedes a restore.
 func (m *machine) checkLostCuts(number uint64) *cutlinev1.Error {
+	if err := apimodel.CheckCutExisted(m.state.Directory, number); err != nil {
+		return err
+	}
 	lost, _ := directory.FindNextLostInterval(m.state.Directory.LostCuts, int64(number))
 	if !lost.Contains(int64(number)) {
 		return nil

@@ -120,7 +120,7 @@ func (r *bulkRun) loadNewCluster(ctx context.Context, name string, arguments ...
 		}
 		r.cluster, r.client = nil, nil
 	}
-	if err := r.startCluster(ctx, provision.Plan{}); err != nil {
+	if err := r.startCluster(ctx, provision.Plan{IsForRestore: arguments[0] == "restore"}); err != nil {
 		return err
 	}
 	if err := r.timeCommand(ctx, name, io.Discard, arguments...); err != nil {

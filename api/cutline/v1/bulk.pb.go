@@ -21,6 +21,112 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RestoreStep int32
+
+const (
+	RestoreStep_RESTORE_STEP_UNSPECIFIED RestoreStep = 0
+	// Starts an attempt, which replaces the current one. Nodes accept its requests for 10 s.
+	RestoreStep_RESTORE_STEP_BEGIN RestoreStep = 1
+	// Restarts those 10 s. It fails with ERROR_CODE_CONDITION_FAILED if the attempt was replaced.
+	RestoreStep_RESTORE_STEP_RENEW RestoreStep = 2
+	// Renews the attempt, and opens the cluster if a cut is complete through after_revision and no request of a
+	// replaced attempt can still take effect. Repeat it until the state is RESTORE_STATE_COMPLETE.
+	RestoreStep_RESTORE_STEP_FINISH RestoreStep = 3
+)
+
+// Enum value maps for RestoreStep.
+var (
+	RestoreStep_name = map[int32]string{
+		0: "RESTORE_STEP_UNSPECIFIED",
+		1: "RESTORE_STEP_BEGIN",
+		2: "RESTORE_STEP_RENEW",
+		3: "RESTORE_STEP_FINISH",
+	}
+	RestoreStep_value = map[string]int32{
+		"RESTORE_STEP_UNSPECIFIED": 0,
+		"RESTORE_STEP_BEGIN":       1,
+		"RESTORE_STEP_RENEW":       2,
+		"RESTORE_STEP_FINISH":      3,
+	}
+)
+
+func (x RestoreStep) Enum() *RestoreStep {
+	p := new(RestoreStep)
+	*p = x
+	return p
+}
+
+func (x RestoreStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_bulk_proto_enumTypes[0].Descriptor()
+}
+
+func (RestoreStep) Type() protoreflect.EnumType {
+	return &file_cutline_v1_bulk_proto_enumTypes[0]
+}
+
+func (x RestoreStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreStep.Descriptor instead.
+func (RestoreStep) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{0}
+}
+
+type RestoreState int32
+
+const (
+	// The cluster was not created for a restore.
+	RestoreState_RESTORE_STATE_UNSPECIFIED RestoreState = 0
+	RestoreState_RESTORE_STATE_INCOMPLETE  RestoreState = 1
+	RestoreState_RESTORE_STATE_COMPLETE    RestoreState = 2
+)
+
+// Enum value maps for RestoreState.
+var (
+	RestoreState_name = map[int32]string{
+		0: "RESTORE_STATE_UNSPECIFIED",
+		1: "RESTORE_STATE_INCOMPLETE",
+		2: "RESTORE_STATE_COMPLETE",
+	}
+	RestoreState_value = map[string]int32{
+		"RESTORE_STATE_UNSPECIFIED": 0,
+		"RESTORE_STATE_INCOMPLETE":  1,
+		"RESTORE_STATE_COMPLETE":    2,
+	}
+)
+
+func (x RestoreState) Enum() *RestoreState {
+	p := new(RestoreState)
+	*p = x
+	return p
+}
+
+func (x RestoreState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_bulk_proto_enumTypes[1].Descriptor()
+}
+
+func (RestoreState) Type() protoreflect.EnumType {
+	return &file_cutline_v1_bulk_proto_enumTypes[1]
+}
+
+func (x RestoreState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreState.Descriptor instead.
+func (RestoreState) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{1}
+}
+
 // RowBatch holds 1 to 4,096 rows in strictly ascending key order, and at most
 // 1,032 KiB. Only key, value and source_revision are read.
 type RowBatch struct {
@@ -718,30 +824,26 @@ func (x *RestoreLeaseRequest) GetOptions() *WriteOptions {
 	return nil
 }
 
-type BeginRestoreRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes nothing, and returns the revision of the last call as far as the node knows it, or 0.
-	IsQuery bool `protobuf:"varint,1,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
-	// With is_query, the node first gets that revision from a majority of the root, and asks every node to confirm it.
-	ChecksNodes   bool `protobuf:"varint,2,opt,name=checks_nodes,json=checksNodes,proto3" json:"checks_nodes,omitempty"`
+type GetRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BeginRestoreRequest) Reset() {
-	*x = BeginRestoreRequest{}
+func (x *GetRestoreRequest) Reset() {
+	*x = GetRestoreRequest{}
 	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeginRestoreRequest) String() string {
+func (x *GetRestoreRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeginRestoreRequest) ProtoMessage() {}
+func (*GetRestoreRequest) ProtoMessage() {}
 
-func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
+func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -753,51 +855,40 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
-func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetRestoreRequest.ProtoReflect.Descriptor instead.
+func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *BeginRestoreRequest) GetIsQuery() bool {
-	if x != nil {
-		return x.IsQuery
-	}
-	return false
-}
-
-func (x *BeginRestoreRequest) GetChecksNodes() bool {
-	if x != nil {
-		return x.ChecksNodes
-	}
-	return false
-}
-
-type BeginRestoreResponse struct {
+type UpdateRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every time from this one on stays valid. Pass it as after_revision with the restored rows.
-	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// These nodes accept the earlier times until they reach the root.
-	PendingNodes []string `protobuf:"bytes,2,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
-	// Set in the response to checks_nodes. A node of c5dc526 ignores that field, and lists no pending node.
-	HasCheckedNodes bool `protobuf:"varint,3,opt,name=has_checked_nodes,json=hasCheckedNodes,proto3" json:"has_checked_nodes,omitempty"`
+	Step  RestoreStep            `protobuf:"varint,1,opt,name=step,proto3,enum=cutline.v1.RestoreStep" json:"step,omitempty"`
+	// A random text of at most 64 bytes that identifies the attempt.
+	Attempt string `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Identifies the backup, in at most 64 bytes. All attempts must have the same.
+	Backup string `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	// For RESTORE_STEP_FINISH: a time above every revision of the backup and of the restored rows.
+	AfterRevision int64 `protobuf:"varint,4,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	// For RESTORE_STEP_FINISH: the RestoreStatus.cut_offset of the source.
+	SourceCutOffset uint64 `protobuf:"varint,5,opt,name=source_cut_offset,json=sourceCutOffset,proto3" json:"source_cut_offset,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *BeginRestoreResponse) Reset() {
-	*x = BeginRestoreResponse{}
+func (x *UpdateRestoreRequest) Reset() {
+	*x = UpdateRestoreRequest{}
 	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeginRestoreResponse) String() string {
+func (x *UpdateRestoreRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeginRestoreResponse) ProtoMessage() {}
+func (*UpdateRestoreRequest) ProtoMessage() {}
 
-func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
+func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -809,30 +900,115 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
-func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use UpdateRestoreRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *BeginRestoreResponse) GetRevision() int64 {
+func (x *UpdateRestoreRequest) GetStep() RestoreStep {
 	if x != nil {
-		return x.Revision
+		return x.Step
+	}
+	return RestoreStep_RESTORE_STEP_UNSPECIFIED
+}
+
+func (x *UpdateRestoreRequest) GetAttempt() string {
+	if x != nil {
+		return x.Attempt
+	}
+	return ""
+}
+
+func (x *UpdateRestoreRequest) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *UpdateRestoreRequest) GetAfterRevision() int64 {
+	if x != nil {
+		return x.AfterRevision
 	}
 	return 0
 }
 
-func (x *BeginRestoreResponse) GetPendingNodes() []string {
+func (x *UpdateRestoreRequest) GetSourceCutOffset() uint64 {
 	if x != nil {
-		return x.PendingNodes
+		return x.SourceCutOffset
 	}
-	return nil
+	return 0
 }
 
-func (x *BeginRestoreResponse) GetHasCheckedNodes() bool {
+type RestoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State RestoreState           `protobuf:"varint,1,opt,name=state,proto3,enum=cutline.v1.RestoreState" json:"state,omitempty"`
+	// As in UpdateRestoreRequest. It is empty before the first attempt.
+	Backup string `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The time until which requests of replaced attempts can take effect, or 0.
+	EarliestCompletion int64 `protobuf:"varint,3,opt,name=earliest_completion,json=earliestCompletion,proto3" json:"earliest_completion,omitempty"`
+	// No cut number of the cluster exceeds its time in Unix microseconds by more than this.
+	CutOffset     uint64 `protobuf:"varint,4,opt,name=cut_offset,json=cutOffset,proto3" json:"cut_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStatus) Reset() {
+	*x = RestoreStatus{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStatus) ProtoMessage() {}
+
+func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
 	if x != nil {
-		return x.HasCheckedNodes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
+func (*RestoreStatus) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RestoreStatus) GetState() RestoreState {
+	if x != nil {
+		return x.State
+	}
+	return RestoreState_RESTORE_STATE_UNSPECIFIED
+}
+
+func (x *RestoreStatus) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *RestoreStatus) GetEarliestCompletion() int64 {
+	if x != nil {
+		return x.EarliestCompletion
+	}
+	return 0
+}
+
+func (x *RestoreStatus) GetCutOffset() uint64 {
+	if x != nil {
+		return x.CutOffset
+	}
+	return 0
 }
 
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
@@ -880,22 +1056,39 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
 	"\x13RestoreLeaseRequest\x121\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
-	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"S\n" +
-	"\x13BeginRestoreRequest\x12\x19\n" +
-	"\bis_query\x18\x01 \x01(\bR\aisQuery\x12!\n" +
-	"\fchecks_nodes\x18\x02 \x01(\bR\vchecksNodes\"\x83\x01\n" +
-	"\x14BeginRestoreResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
-	"\rpending_nodes\x18\x02 \x03(\tR\fpendingNodes\x12*\n" +
-	"\x11has_checked_nodes\x18\x03 \x01(\bR\x0fhasCheckedNodes2\xb4\x04\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x13\n" +
+	"\x11GetRestoreRequest\"\xc8\x01\n" +
+	"\x14UpdateRestoreRequest\x12+\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x17.cutline.v1.RestoreStepR\x04step\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\tR\aattempt\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
+	"\x0eafter_revision\x18\x04 \x01(\x03R\rafterRevision\x12*\n" +
+	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\xa7\x01\n" +
+	"\rRestoreStatus\x12.\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x18.cutline.v1.RestoreStateR\x05state\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\x12/\n" +
+	"\x13earliest_completion\x18\x03 \x01(\x03R\x12earliestCompletion\x12\x1d\n" +
+	"\n" +
+	"cut_offset\x18\x04 \x01(\x04R\tcutOffset*t\n" +
+	"\vRestoreStep\x12\x1c\n" +
+	"\x18RESTORE_STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12RESTORE_STEP_BEGIN\x10\x01\x12\x16\n" +
+	"\x12RESTORE_STEP_RENEW\x10\x02\x12\x17\n" +
+	"\x13RESTORE_STEP_FINISH\x10\x03*g\n" +
+	"\fRestoreState\x12\x1d\n" +
+	"\x19RESTORE_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18RESTORE_STATE_INCOMPLETE\x10\x01\x12\x1a\n" +
+	"\x16RESTORE_STATE_COMPLETE\x10\x022\xf7\x04\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
 	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12N\n" +
 	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponse\x12J\n" +
 	"\vGetKeyLease\x12\x1e.cutline.v1.GetKeyLeaseRequest\x1a\x1b.cutline.v1.LeaseDefinition\x12J\n" +
-	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponse\x12Q\n" +
-	"\fBeginRestore\x12\x1f.cutline.v1.BeginRestoreRequest\x1a .cutline.v1.BeginRestoreResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponse\x12F\n" +
+	"\n" +
+	"GetRestore\x12\x1d.cutline.v1.GetRestoreRequest\x1a\x19.cutline.v1.RestoreStatus\x12L\n" +
+	"\rUpdateRestore\x12 .cutline.v1.UpdateRestoreRequest\x1a\x19.cutline.v1.RestoreStatusB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_bulk_proto_rawDescOnce sync.Once
@@ -909,62 +1102,70 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_bulk_proto_rawDescData
 }
 
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cutline_v1_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cutline_v1_bulk_proto_goTypes = []any{
-	(*RowBatch)(nil),                 // 0: cutline.v1.RowBatch
-	(*WriteRowsRequest)(nil),         // 1: cutline.v1.WriteRowsRequest
-	(*WriteRowsResponse)(nil),        // 2: cutline.v1.WriteRowsResponse
-	(*ListBoundariesRequest)(nil),    // 3: cutline.v1.ListBoundariesRequest
-	(*ListBoundariesResponse)(nil),   // 4: cutline.v1.ListBoundariesResponse
-	(*LocateCellsRequest)(nil),       // 5: cutline.v1.LocateCellsRequest
-	(*LocateCellsResponse)(nil),      // 6: cutline.v1.LocateCellsResponse
-	(*CellLocation)(nil),             // 7: cutline.v1.CellLocation
-	(*GetSettingsRequest)(nil),       // 8: cutline.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 9: cutline.v1.GetSettingsResponse
-	(*LeaseDefinition)(nil),          // 10: cutline.v1.LeaseDefinition
-	(*GetKeyLeaseRequest)(nil),       // 11: cutline.v1.GetKeyLeaseRequest
-	(*RestoreLeaseRequest)(nil),      // 12: cutline.v1.RestoreLeaseRequest
-	(*BeginRestoreRequest)(nil),      // 13: cutline.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),     // 14: cutline.v1.BeginRestoreResponse
-	(*Row)(nil),                      // 15: cutline.v1.Row
-	(*WriteOptions)(nil),             // 16: cutline.v1.WriteOptions
-	(*KeyRange)(nil),                 // 17: cutline.v1.KeyRange
-	(*ListRulesResponse)(nil),        // 18: cutline.v1.ListRulesResponse
-	(*ListPinSchedulesResponse)(nil), // 19: cutline.v1.ListPinSchedulesResponse
-	(*Snapshot)(nil),                 // 20: cutline.v1.Snapshot
-	(*WriteResponse)(nil),            // 21: cutline.v1.WriteResponse
+	(RestoreStep)(0),                 // 0: cutline.v1.RestoreStep
+	(RestoreState)(0),                // 1: cutline.v1.RestoreState
+	(*RowBatch)(nil),                 // 2: cutline.v1.RowBatch
+	(*WriteRowsRequest)(nil),         // 3: cutline.v1.WriteRowsRequest
+	(*WriteRowsResponse)(nil),        // 4: cutline.v1.WriteRowsResponse
+	(*ListBoundariesRequest)(nil),    // 5: cutline.v1.ListBoundariesRequest
+	(*ListBoundariesResponse)(nil),   // 6: cutline.v1.ListBoundariesResponse
+	(*LocateCellsRequest)(nil),       // 7: cutline.v1.LocateCellsRequest
+	(*LocateCellsResponse)(nil),      // 8: cutline.v1.LocateCellsResponse
+	(*CellLocation)(nil),             // 9: cutline.v1.CellLocation
+	(*GetSettingsRequest)(nil),       // 10: cutline.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 11: cutline.v1.GetSettingsResponse
+	(*LeaseDefinition)(nil),          // 12: cutline.v1.LeaseDefinition
+	(*GetKeyLeaseRequest)(nil),       // 13: cutline.v1.GetKeyLeaseRequest
+	(*RestoreLeaseRequest)(nil),      // 14: cutline.v1.RestoreLeaseRequest
+	(*GetRestoreRequest)(nil),        // 15: cutline.v1.GetRestoreRequest
+	(*UpdateRestoreRequest)(nil),     // 16: cutline.v1.UpdateRestoreRequest
+	(*RestoreStatus)(nil),            // 17: cutline.v1.RestoreStatus
+	(*Row)(nil),                      // 18: cutline.v1.Row
+	(*WriteOptions)(nil),             // 19: cutline.v1.WriteOptions
+	(*KeyRange)(nil),                 // 20: cutline.v1.KeyRange
+	(*ListRulesResponse)(nil),        // 21: cutline.v1.ListRulesResponse
+	(*ListPinSchedulesResponse)(nil), // 22: cutline.v1.ListPinSchedulesResponse
+	(*Snapshot)(nil),                 // 23: cutline.v1.Snapshot
+	(*WriteResponse)(nil),            // 24: cutline.v1.WriteResponse
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	15, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
-	0,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	16, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	17, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	17, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
-	7,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
-	18, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
-	19, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
-	20, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
-	10, // 9: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
-	16, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
-	1,  // 11: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
-	3,  // 12: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
-	5,  // 13: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
-	8,  // 14: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
-	11, // 15: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
-	12, // 16: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
-	13, // 17: cutline.v1.Bulk.BeginRestore:input_type -> cutline.v1.BeginRestoreRequest
-	2,  // 18: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	4,  // 19: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	6,  // 20: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
-	9,  // 21: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
-	10, // 22: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
-	21, // 23: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
-	14, // 24: cutline.v1.Bulk.BeginRestore:output_type -> cutline.v1.BeginRestoreResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	2,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
+	19, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	20, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	20, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	9,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
+	21, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
+	22, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
+	23, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
+	12, // 9: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
+	19, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	0,  // 11: cutline.v1.UpdateRestoreRequest.step:type_name -> cutline.v1.RestoreStep
+	1,  // 12: cutline.v1.RestoreStatus.state:type_name -> cutline.v1.RestoreState
+	3,  // 13: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
+	5,  // 14: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
+	7,  // 15: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
+	10, // 16: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
+	13, // 17: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
+	14, // 18: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
+	15, // 19: cutline.v1.Bulk.GetRestore:input_type -> cutline.v1.GetRestoreRequest
+	16, // 20: cutline.v1.Bulk.UpdateRestore:input_type -> cutline.v1.UpdateRestoreRequest
+	4,  // 21: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	6,  // 22: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	8,  // 23: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	11, // 24: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
+	12, // 25: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
+	24, // 26: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
+	17, // 27: cutline.v1.Bulk.GetRestore:output_type -> cutline.v1.RestoreStatus
+	17, // 28: cutline.v1.Bulk.UpdateRestore:output_type -> cutline.v1.RestoreStatus
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_bulk_proto_init() }
@@ -979,13 +1180,14 @@ func file_cutline_v1_bulk_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_cutline_v1_bulk_proto_goTypes,
 		DependencyIndexes: file_cutline_v1_bulk_proto_depIdxs,
+		EnumInfos:         file_cutline_v1_bulk_proto_enumTypes,
 		MessageInfos:      file_cutline_v1_bulk_proto_msgTypes,
 	}.Build()
 	File_cutline_v1_bulk_proto = out.File

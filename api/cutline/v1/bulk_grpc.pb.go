@@ -25,7 +25,8 @@ const (
 	Bulk_GetSettings_FullMethodName    = "/cutline.v1.Bulk/GetSettings"
 	Bulk_GetKeyLease_FullMethodName    = "/cutline.v1.Bulk/GetKeyLease"
 	Bulk_RestoreLease_FullMethodName   = "/cutline.v1.Bulk/RestoreLease"
-	Bulk_BeginRestore_FullMethodName   = "/cutline.v1.Bulk/BeginRestore"
+	Bulk_GetRestore_FullMethodName     = "/cutline.v1.Bulk/GetRestore"
+	Bulk_UpdateRestore_FullMethodName  = "/cutline.v1.Bulk/UpdateRestore"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -51,10 +52,12 @@ type BulkClient interface {
 	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
 	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
 	RestoreLease(ctx context.Context, in *RestoreLeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// BeginRestore precedes the restore of another cluster's backup into an empty one. Every earlier time then
-	// fails as ERROR_CODE_EXPIRED, because it may be a revision of the source. Cuts and pins stay readable.
-	// It needs the admin grant for all keys, and is ERROR_CODE_INVALID until all nodes are upgraded.
-	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
+	// GetRestore returns the state of the restore that creates the cluster, as far as the node knows it.
+	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*RestoreStatus, error)
+	// UpdateRestore runs a step of that restore in the root. It needs the admin grant for all keys, and may be repeated.
+	// Until the restore is complete, the cluster refuses all other calls but those for its status and its nodes as
+	// ERROR_CODE_UNAVAILABLE, unless their header cutline-restore-attempt names the current attempt.
+	UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*RestoreStatus, error)
 }
 
 type bulkClient struct {
@@ -125,10 +128,20 @@ func (c *bulkClient) RestoreLease(ctx context.Context, in *RestoreLeaseRequest, 
 	return out, nil
 }
 
-func (c *bulkClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error) {
+func (c *bulkClient) GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*RestoreStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(BeginRestoreResponse)
-	err := c.cc.Invoke(ctx, Bulk_BeginRestore_FullMethodName, in, out, cOpts...)
+	out := new(RestoreStatus)
+	err := c.cc.Invoke(ctx, Bulk_GetRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*RestoreStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreStatus)
+	err := c.cc.Invoke(ctx, Bulk_UpdateRestore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -158,10 +171,12 @@ type BulkServer interface {
 	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
 	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
 	RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error)
-	// BeginRestore precedes the restore of another cluster's backup into an empty one. Every earlier time then
-	// fails as ERROR_CODE_EXPIRED, because it may be a revision of the source. Cuts and pins stay readable.
-	// It needs the admin grant for all keys, and is ERROR_CODE_INVALID until all nodes are upgraded.
-	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
+	// GetRestore returns the state of the restore that creates the cluster, as far as the node knows it.
+	GetRestore(context.Context, *GetRestoreRequest) (*RestoreStatus, error)
+	// UpdateRestore runs a step of that restore in the root. It needs the admin grant for all keys, and may be repeated.
+	// Until the restore is complete, the cluster refuses all other calls but those for its status and its nodes as
+	// ERROR_CODE_UNAVAILABLE, unless their header cutline-restore-attempt names the current attempt.
+	UpdateRestore(context.Context, *UpdateRestoreRequest) (*RestoreStatus, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -190,8 +205,11 @@ func (UnimplementedBulkServer) GetKeyLease(context.Context, *GetKeyLeaseRequest)
 func (UnimplementedBulkServer) RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreLease not implemented")
 }
-func (UnimplementedBulkServer) BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
+func (UnimplementedBulkServer) GetRestore(context.Context, *GetRestoreRequest) (*RestoreStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRestore not implemented")
+}
+func (UnimplementedBulkServer) UpdateRestore(context.Context, *UpdateRestoreRequest) (*RestoreStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateRestore not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -322,20 +340,38 @@ func _Bulk_RestoreLease_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Bulk_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BeginRestoreRequest)
+func _Bulk_GetRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRestoreRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BulkServer).BeginRestore(ctx, in)
+		return srv.(BulkServer).GetRestore(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Bulk_BeginRestore_FullMethodName,
+		FullMethod: Bulk_GetRestore_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BulkServer).BeginRestore(ctx, req.(*BeginRestoreRequest))
+		return srv.(BulkServer).GetRestore(ctx, req.(*GetRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Bulk_UpdateRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).UpdateRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_UpdateRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).UpdateRestore(ctx, req.(*UpdateRestoreRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -372,8 +408,12 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Bulk_RestoreLease_Handler,
 		},
 		{
-			MethodName: "BeginRestore",
-			Handler:    _Bulk_BeginRestore_Handler,
+			MethodName: "GetRestore",
+			Handler:    _Bulk_GetRestore_Handler,
+		},
+		{
+			MethodName: "UpdateRestore",
+			Handler:    _Bulk_UpdateRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

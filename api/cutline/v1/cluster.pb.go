@@ -733,7 +733,9 @@ type Status struct {
 	// The name of the node that has asked the others.
 	Observer string `protobuf:"bytes,16,opt,name=observer,proto3" json:"observer,omitempty"`
 	// The observer reaches no other node, or too few regions for a quorum of the root.
-	CutOff        bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The cluster was created for a restore that is not complete, and serves no client.
+	Restoring     bool `protobuf:"varint,24,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *Status) GetObserver() string {
 func (x *Status) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
+	}
+	return false
+}
+
+func (x *Status) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
 	}
 	return false
 }
@@ -1166,7 +1175,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
 	"\n" +
 	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
-	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xbb\x02\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xd9\x02\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1176,7 +1185,8 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\v2\x1b.cutline.v1.RetentionStatusR\tretention\x12\x1a\n" +
 	"\bwarnings\x18\x0f \x03(\tR\bwarnings\x12\x1a\n" +
 	"\bobserver\x18\x10 \x01(\tR\bobserver\x12\x17\n" +
-	"\acut_off\x18\x11 \x01(\bR\x06cutOff\"\x15\n" +
+	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12\x1c\n" +
+	"\trestoring\x18\x18 \x01(\bR\trestoring\"\x15\n" +
 	"\x13DescribeNodeRequest\"\xb5\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +

@@ -20,3 +20,7 @@ const (
 	// PositionHeader holds, in decimal, a revision at or above every put and delete that the read reflects.
 	PositionHeader = "cutline-position"
 )
+
+// RestoreAttemptHeader holds the UpdateRestoreRequest.Attempt to which a call belongs. A node serves such a call only
+// while that attempt is the current one of an incomplete restore.
+const RestoreAttemptHeader = "cutline-restore-attempt"

@@ -48,6 +48,7 @@ type Observation struct {
 
 // warningChecks return the warnings of a status. Causes precede their consequences.
 var warningChecks = []func(*Observation) []string{
+	(*Observation).checkRestore,
 	(*Observation).checkIsolation,
 	(*Observation).checkLinks,
 	(*Observation).checkRoot,
@@ -79,6 +80,13 @@ func (o *Observation) hasQuorum(group directory.GroupID, voters []string) bool {
 	// A leader on the minority side of a partition notices it up to a second later than the observer.
 	isConfirmed := o.Groups[group].IsQuorumLive && !o.Status.CutOff
 	return isConfirmed || HasQuorum(liveCount, cmp.Or(o.Groups[group].VoterCount, max(len(voters), minVoterCount)))
+}
+
+func (o *Observation) checkRestore() []string {
+	if !o.Status.Restoring {
+		return nil
+	}
+	return []string{"the cluster waits for `cutline restore` to finish, and serves no client"}
 }
 
 func (o *Observation) checkRoot() []string {

@@ -40,6 +40,8 @@ type Plan struct {
 	Workload LayoutSource
 	// SplitKeys are further cell boundaries. They require Workload.
 	SplitKeys [][]byte
+	// IsForRestore creates a cluster that serves no client until a restore is complete.
+	IsForRestore bool
 	// NodeTimeout limits how long Initialize waits for any one node. By default, only
 	// its context does.
 	NodeTimeout time.Duration

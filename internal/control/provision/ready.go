@@ -9,7 +9,7 @@ import (
 )
 
 // WaitUntilReady returns once every endpoint serves a cut with a non-zero
-// watermark, and the root and every cell have a leader.
+// watermark, and the root and every cell have a leader. A cluster that waits for a restore serves no cut.
 func WaitUntilReady(ctx context.Context, endpoints []string, files certificates.Files) error {
 	nodes, err := connectNodes(endpoints, files, 0)
 	if err != nil {
@@ -27,6 +27,12 @@ func WaitUntilReady(ctx context.Context, endpoints []string, files certificates.
 
 func (n *node) checkLatestCut(ctx context.Context) error {
 	cut, err := cutlinev1.NewStoreClient(n.connection).GetCut(ctx, &cutlinev1.GetCutRequest{})
+	if err != nil {
+		restore, _ := cutlinev1.NewBulkClient(n.connection).GetRestore(ctx, new(cutlinev1.GetRestoreRequest)) // err is reported.
+		if restore.GetState() == cutlinev1.RestoreState_RESTORE_STATE_INCOMPLETE {
+			return nil
+		}
+	}
 	if err == nil && cut.GetWatermark() == 0 {
 		return fmt.Errorf("cut %d has watermark 0: some cell has not reported a position", cut.GetNumber())
 	}

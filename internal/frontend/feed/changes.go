@@ -92,15 +92,13 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	if request.ToCut != nil {
 		f.lastCut = *request.ToCut
 	}
-	f.tokens = newTokenCodec(changesToken, hub.config.GetDirectory().ClusterID, f.keys)
+	f.tokens = newTokenCodec(changesToken, hub.config.GetDirectory(), f.keys)
 	firstCut, positions := request.FromCut, []rangePosition(nil)
-	f.restoredAt = hub.config.GetDirectory().RestoredAt
-	if request.GetFromCut() > 0 || len(request.ResumeToken) > 0 {
-		f.startRevision = unknownStartRevision
-	}
 	if len(request.ResumeToken) > 0 {
 		var token []byte
-		token, f.restoredAt = f.tokens.splitSuffix(request.ResumeToken, restoredAtSuffix)
+		if token, err = f.tokens.splitLegacyRestoreTime(request.ResumeToken); err != nil {
+			return err
+		}
 		firstCut = new(uint64)
 		*firstCut, positions, err = f.tokens.decodeToken(token, f.getMaxTokenParts())
 		f.isMidCut = len(positions) > 0
@@ -289,10 +287,6 @@ func (f *ChangeFeed) sendResponse() bool {
 	if len(f.cursors) == 0 {
 		return false
 	}
-	if err := f.checkRestoreTime(); err != nil {
-		f.state.failConsumer(err)
-		return false
-	}
 	hub, previousCut := f.state.hub, f.completedCut
 	response, remainingBytes := new(cutlinev1.ChangesResponse), hub.getResponseBytes()
 	var changes []*cutlinev1.Change
@@ -327,7 +321,7 @@ func (f *ChangeFeed) sendResponse() bool {
 		hub.positions = f.appendDelivered(hub.positions)
 	}
 	response.CompletedCut, response.ResumeToken = f.completedCut, f.tokens.appendToken(nil, f.completedCut, hub.positions)
-	response.ResumeToken = f.tokens.appendSuffix(response.ResumeToken, 0, restoredAtSuffix, f.restoredAt)
+	response.ResumeToken = f.tokens.appendLegacyRestoreTime(response.ResumeToken, 0)
 	response.Incomplete = f.isMidCut
 	f.state.isDirty = f.state.isDirty || !f.hasResponded || dueErr != nil
 	f.hasResponded, f.hasSentHeartbeat, f.isHeartbeatDue = true, isUnchanged, false

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -100,7 +101,7 @@ func TestTokenDescribesExactlyTheDeliveredChanges(t *testing.T) {
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		s, expected := newRandomSubscription(random)
-		tokens := newTokenCodec(watchToken, "cluster", s.keys)
+		tokens := newTokenCodec(watchToken, &directory.Directory{ClusterID: "cluster"}, s.keys)
 		var delivered []*cutlinev1.Change
 		// With the lower seeds, the first page of each cursor has all its changes.
 		pageChangeCount := math.MaxInt
@@ -149,10 +150,13 @@ func TestTokenDescribesExactlyTheDeliveredChanges(t *testing.T) {
 
 func TestTokenOfAnotherFeedIsInvalid(t *testing.T) {
 	keys := keyspace.NewPrefixRange([]byte("policy/"))
-	issuer := newTokenCodec(watchToken, "cluster", keys)
+	issuer := newTokenCodec(watchToken, &directory.Directory{ClusterID: "cluster"}, keys)
 	token := issuer.appendToken(nil, 0, []rangePosition{{keys.Start, 7}})
 	for name, tokens := range map[string]tokenCodec{
-		"kind": newTokenCodec(changesToken, "cluster", keys), "cluster": newTokenCodec(watchToken, "other", keys), "range": newTokenCodec(watchToken, "cluster", keyspace.Range{}),
+		"kind":    newTokenCodec(changesToken, &directory.Directory{ClusterID: "cluster"}, keys),
+		"cluster": newTokenCodec(watchToken, &directory.Directory{ClusterID: "other"}, keys),
+		"restore": newTokenCodec(watchToken, &directory.Directory{ClusterID: "cluster", Restore: &directory.Restore{FirstCut: 5}}, keys),
+		"range":   newTokenCodec(watchToken, &directory.Directory{ClusterID: "cluster"}, keyspace.Range{}),
 	} {
 		if _, _, err := tokens.decodeToken(token, math.MaxInt); err.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_INVALID {
 			t.Errorf("a token of another %s gave error %v", name, err)
@@ -166,7 +170,7 @@ func TestTokenOfAnotherFeedIsInvalid(t *testing.T) {
 }
 
 func FuzzToken(f *testing.F) {
-	tokens := newTokenCodec(watchToken, "cluster", keyspace.NewPrefixRange([]byte("key-")))
+	tokens := newTokenCodec(watchToken, &directory.Directory{ClusterID: "cluster"}, keyspace.NewPrefixRange([]byte("key-")))
 	token := tokens.appendToken(nil, 3, []rangePosition{{tokens.keys.Start, 7}, {formatKey(1), 9}})
 	f.Add(token[:len(token)-tokenChecksumBytes])
 	f.Fuzz(func(t *testing.T, payload []byte) {

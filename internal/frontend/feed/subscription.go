@@ -32,9 +32,6 @@ type subscription struct {
 	owner interface{ handleProgress() }
 	// cursors are in key order, and cover keys.
 	cursors []*cursor
-	// startRevision is that of the state which the consumer had before its first response, or 0 if it named none.
-	// restoredAt is the Directory.RestoredAt against which that was checked.
-	startRevision, restoredAt int64
 }
 
 type cursorState uint8

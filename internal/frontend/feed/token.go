@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -30,10 +31,17 @@ const (
 type tokenCodec struct {
 	keys keyspace.Range
 	seed uint64
+	// legacyRestoredAt is the suffix of each token, or 0.
+	legacyRestoredAt int64
 }
 
-func newTokenCodec(kind tokenKind, clusterID string, keys keyspace.Range) tokenCodec {
-	return tokenCodec{keys: keys, seed: xxh3.HashSeed(codec.AppendBytes(codec.AppendBytes([]byte(clusterID), keys.Start), keys.End), uint64(kind))}
+func newTokenCodec(kind tokenKind, cluster *directory.Directory, keys keyspace.Range) tokenCodec {
+	scope := codec.AppendBytes(codec.AppendBytes([]byte(cluster.ClusterID), keys.Start), keys.End)
+	if cluster.Restore != nil {
+		// The tokens of the source stay invalid even if an operator has given both clusters one ID.
+		scope = codec.AppendUint(scope, cluster.Restore.FirstCut)
+	}
+	return tokenCodec{keys: keys, seed: xxh3.HashSeed(scope, uint64(kind)), legacyRestoredAt: cluster.LegacyRestoredAt}
 }
 
 // appendToken appends the token of completedCut and positions, which may be empty.
@@ -59,8 +67,8 @@ type suffixKind uint32
 
 const (
 	highestStartSuffix suffixKind = 0xffffffff
-	// restoredAtSuffix is the outer one. It exists only after a restore, which needs FeatureLevelExtendedState.
-	restoredAtSuffix suffixKind = 0x55555555
+	// legacyRestoreTimeSuffix is the outer one.
+	legacyRestoreTimeSuffix suffixKind = 0x55555555
 )
 
 // appendSuffix extends the token at buffer[start:] by revision and a checksum, unless revision is 0.

@@ -162,14 +162,15 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	w.replica, w.withPrevious, w.isOrdered = request.Replica, request.WithPrevious, request.Ordered
 	w.isStarting, w.isProgressDue = len(request.ResumeToken) == 0, true
 	w.markDirty()
-	w.tokens = newTokenCodec(watchToken, config.GetDirectory().ClusterID, w.keys)
+	w.tokens = newTokenCodec(watchToken, config.GetDirectory(), w.keys)
 	positions := []rangePosition{{start: w.keys.Start, position: config.Gateway.GetClusterTime()}}
 	if len(request.ResumeToken) > 0 {
 		var err *cutlinev1.Error
 		var resumedRevision uint64
 		var token []byte
-		w.startRevision = unknownStartRevision
-		token, w.restoredAt = w.tokens.splitSuffix(request.ResumeToken, restoredAtSuffix)
+		if token, err = w.tokens.splitLegacyRestoreTime(request.ResumeToken); err != nil {
+			return err
+		}
 		token, w.highestStart = w.tokens.splitHighestStart(token)
 		resumedRevision, positions, err = w.tokens.decodeToken(token, w.getMaxTokenParts())
 		w.resumedRevision = int64(resumedRevision)
@@ -180,7 +181,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		}
 	} else {
 		if w.startsNow = request.FromRevision == nil; !w.startsNow {
-			positions[0].position, w.startRevision = *request.FromRevision, *request.FromRevision
+			positions[0].position = *request.FromRevision
 		}
 		if err := apimodel.CheckExistedAt(config.GetDirectory(), "from_revision", request.GetFromRevision()); err != nil {
 			return err
@@ -306,7 +307,7 @@ func (w *watch) checkStarted() bool {
 
 func (w *watch) addUpdate(builder *responseBuilder) {
 	if w.err == nil {
-		w.err = cmp.Or(w.session.checkRange(w.keys), w.checkRestoreTime(), w.findDueError())
+		w.err = cmp.Or(w.session.checkRange(w.keys), w.findDueError())
 	}
 	if w.err != nil {
 		builder.updates = append(builder.updates, cutlinev1.WatchUpdate{Id: w.id, Error: w.err})
@@ -358,7 +359,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		announced = 0
 		builder.tokens = w.tokens.appendHighestStart(builder.tokens, tokenStart, w.highestStart)
 	}
-	builder.tokens = w.tokens.appendSuffix(builder.tokens, tokenStart, restoredAtSuffix, w.restoredAt)
+	builder.tokens = w.tokens.appendLegacyRestoreTime(builder.tokens, tokenStart)
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
 		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: announced,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),

@@ -19,6 +19,7 @@ func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, 
 		updated := g.routes.Load().directory
 		status, groups := buildStatus(updated, answers)
 		status.Observer = updated.GetNode(g.self).Name
+		status.Restoring = updated.IsRestoring()
 		g.addUsage(status, current, answers)
 		observation := health.Observation{
 			Status:    status,

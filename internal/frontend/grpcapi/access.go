@@ -8,11 +8,11 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// AccessBackend serves the Access service and Bulk.BeginRestore. Its methods do not block, and call done once.
+// AccessBackend serves the Access service and Bulk.UpdateRestore. Its methods do not block, and call done once.
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
-	BeginRestore(request *cutlinev1.BeginRestoreRequest, timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error))
+	UpdateRestore(request *cutlinev1.UpdateRestoreRequest, timeout time.Duration, done func(*cutlinev1.RestoreStatus, error))
 }
 
 // accessService implements the Access service.

@@ -72,8 +72,19 @@ func (b *bulkService) GetSettings(
 	})
 }
 
-func (b *bulkService) BeginRestore(ctx context.Context, request *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
-	return awaitChange(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.BeginRestoreResponse, error)) {
-		backend.access.BeginRestore(request, getTimeout(ctx), done)
+func (b *bulkService) GetRestore(context.Context, *cutlinev1.GetRestoreRequest) (*cutlinev1.RestoreStatus, error) {
+	backend, err := b.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	return apimodel.BuildRestoreStatus(backend.access.GetDirectory()), nil
+}
+
+func (b *bulkService) UpdateRestore(ctx context.Context, request *cutlinev1.UpdateRestoreRequest) (*cutlinev1.RestoreStatus, error) {
+	if failure := cutlinev1.CheckKnownFields(request); failure != nil {
+		return nil, failure
+	}
+	return awaitChange(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.RestoreStatus, error)) {
+		backend.access.UpdateRestore(request, getTimeout(ctx), done)
 	})
 }

@@ -125,7 +125,7 @@ var foreignRequests = map[string]proto.Message{
 // anyGrantMethods succeed with any grant, and return only what that grant covers.
 var anyGrantMethods = []string{
 	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ListNamespaces", "ServerReflectionInfo", "Feed/Watch",
-	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm", "GetSettings",
+	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm", "GetSettings", "GetRestore",
 	// The cell of a lease checks its owner; see TestLeasesApplyGrants.
 	"GrantLease", "RenewLeases", "RevokeLease", "GetLease", "ListLeases",
 	"LeaseGrant", "LeaseKeepAlive", "LeaseRevoke", "LeaseTimeToLive", "LeaseLeases",

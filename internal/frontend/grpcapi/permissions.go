@@ -64,7 +64,8 @@ var permissions = map[string]permission{
 	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
 	cutlinev1.Bulk_GetKeyLease_FullMethodName:    requireKey(access.Read, (*cutlinev1.GetKeyLeaseRequest).GetKey),
 	cutlinev1.Bulk_RestoreLease_FullMethodName:   require(checkRestoreLease).markEffect(),
-	cutlinev1.Bulk_BeginRestore_FullMethodName:   requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Bulk_GetRestore_FullMethodName:     anyGrant,
+	cutlinev1.Bulk_UpdateRestore_FullMethodName:  requireAllKeys(access.Admin).markEffect(),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix).markEffect(),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix).markEffect(),

@@ -18,7 +18,7 @@ func (s *storeService) Stream(call cutlinev1.Store_StreamServer) error {
 	if err != nil {
 		return err
 	}
-	return backend.streams.ServeCall(call, s.server.getCaller(call.Context()))
+	return backend.streams.ServeCall(call, s.server.getCaller(call.Context()), getRestoreAttempt(call.Context()))
 }
 
 // serveFrames serves a session over frames, and returns once connection is closed.

@@ -44,6 +44,14 @@ func (s *session) admitOperations(operations []*cutlinev1.Operation, messageByte
 		}
 		return nil
 	}
+	if checkAccess := s.loop.server.config.CheckRestoreAccess; checkAccess != nil {
+		if refusal := checkAccess(s.restoreAttempt); refusal != nil {
+			for _, operation := range operations {
+				s.addResult(&cutlinev1.Result{Id: operation.Id, Error: refusal})
+			}
+			return nil
+		}
+	}
 	s.meter.startedCount.Add(uint64(len(operations)))
 	if s.caller != nil {
 		operations = s.caller.AdmitOperations(operations, s.addResult)

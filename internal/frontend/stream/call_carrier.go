@@ -31,7 +31,8 @@ type callCarrier struct {
 }
 
 // ServeCall serves a session on call until either ends. caller is nil without TLS.
-func (s *Server) ServeCall(call cutlinev1.Store_StreamServer, caller *access.Caller) error {
+// restoreAttempt is the cutlinev1.RestoreAttemptHeader of call, or empty.
+func (s *Server) ServeCall(call cutlinev1.Store_StreamServer, caller *access.Caller, restoreAttempt string) error {
 	number, initial := s.registerStream()
 	c := &callCarrier{
 		call:           call,
@@ -42,6 +43,7 @@ func (s *Server) ServeCall(call cutlinev1.Store_StreamServer, caller *access.Cal
 	defer s.releaseLoop(c.loop)
 	c.loop.Post(func() {
 		c.session = c.loop.openSession(c, caller, number)
+		c.session.restoreAttempt = restoreAttempt
 		c.session.requestResponse()
 		// The first response is empty, so it must not wait for a request that arrives in the same turn.
 		c.session.writeResponses()

@@ -43,6 +43,8 @@ type Config struct {
 	Status      NodeStatus
 	ClusterID   string
 	Region      string
+	// CheckRestoreAccess, if set, is gateway.Gateway.CheckRestoreAccess.
+	CheckRestoreAccess func(attempt string) *cutlinev1.Error
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
 }
@@ -85,6 +87,8 @@ func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapse
 		ClusterID:   backend.GetClusterID(),
 		Region:      backend.GetRegion(),
 		GetElapsed:  getElapsed,
+
+		CheckRestoreAccess: backend.CheckRestoreAccess,
 	})
 }
 

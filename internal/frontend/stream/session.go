@@ -44,6 +44,8 @@ type session struct {
 	carrier carrier
 	// caller is nil without TLS.
 	caller *access.Caller
+	// restoreAttempt is empty unless the session belongs to a restore.
+	restoreAttempt string
 	// number distinguishes the sessions for admission. It need not be unique.
 	number uint16
 	// isChanged is set while the session is in clientLoop.changed.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -100,12 +101,15 @@ func (q *Query) IsSatisfiedBy(candidate *Cut) bool {
 }
 
 // NumbersPerEpoch separates the cut numbers of the epochs of the root. An epoch would use them up in 158 years.
-const NumbersPerEpoch = 1_000_000_000_000
+const NumbersPerEpoch = directory.NumbersPerEpoch
 
 // CanFollow reports whether the cut with number can be the one after that with previousNumber.
 func CanFollow(number, previousNumber uint64) bool {
-	return number == previousNumber+1 || number > previousNumber && number%NumbersPerEpoch == 1
+	return number == previousNumber+1 || SpansRecovery(previousNumber, number)
 }
 
-// SpansRecovery reports whether a recovery of the root has skipped numbers that are above after and below later.
-func SpansRecovery(after, later uint64) bool { return after/NumbersPerEpoch != later/NumbersPerEpoch }
+// SpansRecovery reports whether a recovery of the root, or a restore, has skipped numbers that are above after and
+// below later. An epoch of a restored cluster does not start at a multiple of NumbersPerEpoch.
+func SpansRecovery(after, later uint64) bool {
+	return later > after && later-after >= NumbersPerEpoch/2
+}

@@ -73,9 +73,10 @@ type Directory struct {
 	// CreatedAt is a time below every revision of the cluster, in Unix microseconds. It is 0 if the
 	// version that created the cluster did not record it.
 	CreatedAt int64 `json:"created_at,omitempty"`
-	// RestoredAt, unless it is 0, is when the restore of another cluster's backup began. An earlier time may be a
-	// revision of that cluster. It needs FeatureLevelExtendedState.
-	RestoredAt int64 `json:"restored_at,omitempty"`
+	// Restore is nil unless the cluster was created for a restore. It needs FeatureLevelRestoredClusters.
+	Restore *Restore `json:"restore,omitempty"`
+	// LegacyRestoredAt, unless it is 0, is the time before which a restore of 14cca3b or earlier has expired all times.
+	LegacyRestoredAt int64 `json:"restored_at,omitempty"`
 	// Version increases with each change.
 	Version uint64 `json:"version"`
 	// FeatureLevel is the level that nodes may use. It never decreases.

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - The segments hold every cut from the floor through the latest. Only a recovery of the
-//     root skips numbers.
+//     root and the completion of a restore skip numbers.
 //   - A checkpoint lists a file until all its cuts are below the checkpoint's floor.
 //
 // A Log belongs to one event loop: call its methods there. It reads and writes
@@ -114,7 +114,7 @@ func (l *Log) Append(next *cut.Cut) {
 		l.sealSegment()
 		l.builder, l.builderFirstNumber = cut.NewSegmentBuilder(next), next.Number
 	}
-	if next.Number%cut.NumbersPerEpoch == 1 {
+	if len(l.recent) > 0 && next.Number != l.recent[len(l.recent)-1].Number+1 {
 		// ListRecent finds a cut by its distance from the first one.
 		l.recent = nil
 	}

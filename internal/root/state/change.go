@@ -46,8 +46,10 @@ type Change struct {
 	RecordLosses     []CellLosses           `json:"record_losses,omitempty"`
 	// CreationTime needs directory.FeatureLevelCheckedState.
 	CreationTime int64 `json:"creation_time,omitempty"`
-	// RestoreTime needs directory.FeatureLevelExtendedState.
-	RestoreTime int64 `json:"restore_time,omitempty"`
+	// LegacyRestoreTime is proposed only by 14cca3b and earlier releases.
+	LegacyRestoreTime int64 `json:"restore_time,omitempty"`
+	// Restore needs directory.FeatureLevelRestoredClusters.
+	Restore *RestoreChange `json:"restore,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -112,9 +114,11 @@ func (s *State) applyChange(change *Change) *Result {
 	case change.CreationTime != 0:
 		s.recordCreationTime(change.CreationTime)
 		return &Result{ID: change.ID}
-	case change.RestoreTime != 0:
-		s.recordRestoreTime(change.RestoreTime)
+	case change.LegacyRestoreTime != 0:
+		s.applyLegacyRestoreTime(change.LegacyRestoreTime)
 		return &Result{ID: change.ID}
+	case change.Restore != nil:
+		return &Result{ID: change.ID, Error: s.applyRestoreChange(change.Restore)}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}
 	default:

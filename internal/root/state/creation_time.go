@@ -21,15 +21,6 @@ func (s *State) recordCreationTime(createdAt int64) {
 	s.Directory.Version++
 }
 
-// recordRestoreTime raises Directory.RestoredAt to restoredAt, or to the time of an earlier pin.
-func (s *State) recordRestoreTime(restoredAt int64) {
-	if restoredAt = s.limitToPinnedTimes(restoredAt); restoredAt > s.Directory.RestoredAt {
-		s.Directory = s.Directory.Clone()
-		s.Directory.RestoredAt = restoredAt
-		s.Directory.Version++
-	}
-}
-
 // limitToPinnedTimes returns the lowest of revision and the times of all pins.
 func (s *State) limitToPinnedTimes(revision int64) int64 {
 	for _, pin := range s.Pins {

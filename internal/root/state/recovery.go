@@ -86,7 +86,8 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 		next = newest
 	}
 	firstNumber := uint64(epoch)*cut.NumbersPerEpoch + 1
-	lostCuts := directory.LostInterval{After: int64(s.Latest.Number), Through: int64(firstNumber - 1)}
+	firstCut := next.GetFirstCut(uint64(epoch))
+	lostCuts := directory.LostInterval{After: int64(s.Latest.Number), Through: int64(firstCut - 1)}
 	next.Root = recovery.Membership
 	next.RootRecovery = &directory.Recovery{SourceNode: recovery.Membership.Voters[0].GetNode()}
 	next.LostCuts = append(slices.Clip(s.Directory.LostCuts), lostCuts)
@@ -105,7 +106,7 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	}
 	s.Directory = next
 	s.rangeIndexes = indexCells(next)
-	s.Latest = cut.New(firstNumber, s.Time, positions)
+	s.Latest = cut.New(firstCut, s.Time, positions)
 	s.Index = firstNumber
 	s.RetentionIndex = firstNumber
 	s.restorePins(recovery.LostPins)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -39,26 +38,5 @@ func TestKnownBugRelayedScanStaysBelowFloorRate(t *testing.T) {
 		s.require(read.Outcome == checker.OutcomeOK, "the scan ended as %s: %s", read.Outcome, read.Error)
 		rate := putCount * valueBytes / (s.Scheduler.GetTime() - startAt).Seconds()
 		s.require(rate < floorBytesPerSecond, "the scan has %.0f B/s, so the known bug is fixed", rate)
-	})
-}
-
-func TestKnownBugIsolatedNodeReadsTimesBeforeRestore(t *testing.T) {
-	runSeeds(t, scenarioOptions{Config: Config{Retention: time.Minute}}, func(s *scenario) {
-		s.StopLoad()
-		connected, isolated := s.getRoles(s.cell.ID)
-		target := Target{AsOf: s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), connected)).Revision}
-		s.Scheduler.RunFor(2 * time.Second)
-		s.partitionNodes(isolated[0])
-		s.Scheduler.RunFor(failoverTimeout)
-		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
-			Request(connected, 2*recoverTimeout, func(running *node.Node, respond func(*cutlinev1.BeginRestoreResponse, error)) {
-				running.BeginRestore(new(cutlinev1.BeginRestoreRequest), recoverTimeout, respond)
-			}, func(_ *cutlinev1.BeginRestoreResponse, err error) { done(err) })
-		}))
-		for gateway, expected := range map[*Node]bool{connected: false, isolated[0]: true} {
-			err := apimodel.CheckExistedAt(gateway.GetRunning().GetDirectory(), "as_of", target.AsOf)
-			s.require((err == nil) == expected, "%s checks the earlier time with the error %v", gateway.Identity.Name, err)
-		}
-		s.Network.Heal()
 	})
 }
