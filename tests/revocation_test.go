@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -38,15 +39,21 @@ func TestDecommissionRevokesEarlierCertificates(t *testing.T) {
 	requireNoError(t, os.RemoveAll(removed.DataDirectory))
 	runBinary(t, removed.Command[1:]...).requireMessage(t, 2, "the certificate was issued before")
 
-	identity := certificates.Identity{Role: certificates.RoleNode, Name: running}
-	_, err = devcluster.GetAuthority(c.directory).Issue(identity, nil, time.Hour)
-	requireNoError(t, err)
+	// The cluster cannot tell this certificate from an unused one whose issuer had its clock ahead.
+	c.runCerts("node", running)
+	refusal := runBinary(t, removed.Command[1:]...).requireExitCode(t, 2)
+	incarnation := regexp.MustCompile(`--incarnation (\d+)`).FindStringSubmatch(refusal.stderr)
+	if incarnation == nil {
+		t.Fatalf("the refusal names no incarnation: %v", refusal)
+	}
+	c.runCerts("node", running, "--incarnation", incarnation[1])
 	for _, description := range []string{"the new certificate has joined", "it has joined after a disk loss"} {
 		c.restartNodes(running)
 		c.waitForStatus(description, func(status *cutlinev1.Status) bool {
 			return findNode(status, running).GetLive()
 		})
 		c.killNodes(running)
+		c.runCerts("node", running) // A renewal keeps the incarnation.
 		requireNoError(t, os.RemoveAll(removed.DataDirectory))
 	}
 }

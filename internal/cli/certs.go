@@ -69,8 +69,11 @@ To rotate it, finish each step on all nodes and clients before the next:
 
 func newIssueCommand(options *globalOptions, authority *certificates.Authority, role certificates.Role, command *cobra.Command) *cobra.Command {
 	var hosts []string
+	var incarnation int64
 	if role == certificates.RoleNode {
 		command.Flags().StringSliceVar(&hosts, "host", nil, "every DNS name or IP address under which the node is reached, besides loopback")
+		command.Flags().Int64Var(&incarnation, "incarnation", 0,
+			"the `NUMBER` that the cluster requires after a decommission of NAME; renewals keep it")
 	}
 	lifetime := command.Flags().Duration("lifetime", certificates.DefaultLifetime, "how long the certificate is valid")
 	revokesPrevious := command.Flags().Bool("revoke-previous", false,
@@ -78,6 +81,11 @@ func newIssueCommand(options *globalOptions, authority *certificates.Authority, 
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		identity := certificates.Identity{Role: role, Name: arguments[0]}
+		if command.Flags().Changed("incarnation") {
+			if err := authority.SetIncarnation(identity.Name, incarnation); err != nil {
+				return newUsageError("%v", err)
+			}
+		}
 		issueCertificate := authority.Issue
 		if *revokesPrevious {
 			issueCertificate = authority.IssueAndRevokePrevious

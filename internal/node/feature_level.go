@@ -17,19 +17,13 @@ func (n *Node) checkFeatureLevel(current *directory.Directory) error {
 	return current.CheckFeatureLevel(n.config.Identity.Name, n.getSupportedFeatureLevel())
 }
 
-// advertiseFeatureLevel tells the root which level this node supports, and of a certificate with a future issue time,
-// until the directory shows them. It follows each sync with the root, on any goroutine. Once would not be enough: a delayed
-// update of the previous process can be applied after that of this one.
+// advertiseFeatureLevel tells the root which level this node supports, until the directory shows it. It follows each sync
+// with the root, on any goroutine. Once would not be enough: a delayed update of the previous process can be applied after
+// that of this one.
 func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	update := state.FeatureLevelUpdate{Node: n.endpoint.GetNodeID(), Level: n.getSupportedFeatureLevel()}
-	if now, _ := n.clock.GetClusterTime(); n.config.UsesTLS && current.FeatureLevel >= directory.FeatureLevelCheckedState {
-		// A decommission revokes the other certificates by its own time.
-		if issuedAt := n.config.GetCertificateIssueTime(); issuedAt > now {
-			update.CertificateIssuedAt = issuedAt
-		}
-	}
 	self := current.GetNode(update.Node)
-	if self != nil && (self.FeatureLevel != update.Level || self.CertificateIssuedAt < update.CertificateIssuedAt) {
+	if self != nil && self.FeatureLevel != update.Level {
 		// The next sync repeats an update that has failed.
 		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
 	}

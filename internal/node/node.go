@@ -92,9 +92,7 @@ type Config struct {
 	MinPeerFeatureLevel directory.FeatureLevel
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
-	// With UsesTLS, GetCertificateIssueTime returns certificates.GetIssueTime of the node's present certificate.
-	UsesTLS                 bool
-	GetCertificateIssueTime func() int64
+	UsesTLS      bool
 	// OnReady runs on any goroutine once the node accepts requests.
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.

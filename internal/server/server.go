@@ -206,7 +206,7 @@ func (i *instance) runNode(
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
-		UsesTLS: i.guard != nil, GetCertificateIssueTime: i.guard.GetCertificates().GetOwnIssueTime,
+		UsesTLS: i.guard != nil,
 		Tuning: node.Tuning{
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),
 		},

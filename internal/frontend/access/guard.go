@@ -17,8 +17,6 @@ var (
 	// ErrNotTrusted ends a connection whose certificate was valid during the handshake.
 	ErrNotTrusted = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 		"the certificate of this connection has expired, or its authority is no longer trusted")
-	// ErrRevoked refuses the certificate of a decommissioned node.
-	ErrRevoked = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", certificates.ErrRevoked)
 	errNoRules = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the node is starting, or does not belong to a cluster yet (see cutline init, which needs the certificate of the client \"admin\")")
 )
@@ -96,14 +94,15 @@ type Caller struct {
 }
 
 // OpenCaller returns the caller behind a connection with state. ctx must end with the connection.
+// The certificate of a decommissioned node is PERMISSION_DENIED.
 func (g *Guard) OpenCaller(ctx context.Context, state tls.ConnectionState) (*Caller, error) {
 	identity, err := certificates.GetPeerIdentity(state)
 	if err != nil {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "%v", err)
 	}
-	if g.Certificates.IsPeerRevoked(state) {
+	if err := g.Certificates.CheckPeerRevocation(state); err != nil {
 		g.rejectedCount.Add(1)
-		return nil, ErrRevoked
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
 	}
 	if !g.Certificates.IsPeerTrusted(state) {
 		return nil, ErrNotTrusted

@@ -117,4 +117,3 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 	}
 	return admitted
 }
-

@@ -3,7 +3,6 @@ package grpcapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"time"
@@ -112,7 +111,7 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	caller, err := c.server.openCaller(ctx, connection.(cancelingConn).Conn) // handshakeListener has wrapped it.
-	if errors.Is(err, access.ErrRevoked) {
+	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		// After a failed handshake, a joining node would retry without learning the cause.
 		time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() })
 		return finishHandshake(cancelingConn{connection, cancel}, callerInfo{refusal: err})

@@ -39,6 +39,9 @@ type Node struct {
 	// RevokedAt is when the decommissioning of the node ended, in Unix microseconds, or 0. Certificates
 	// that were issued to Name until then are refused.
 	RevokedAt int64 `json:"revoked_at,omitempty"`
+	// IsFullyRevoked extends the revocation to every certificate of the name that does not state the incarnation
+	// RevokedAt + 1. It needs FeatureLevelBoundIdentities.
+	IsFullyRevoked bool `json:"is_fully_revoked,omitempty"`
 	// CertificateIssuedAt is the latest issue time that a certificate of the node has stated while that time was in the
 	// future, or 0. RevokedAt covers it. It needs FeatureLevelCheckedState.
 	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`

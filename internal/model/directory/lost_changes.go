@@ -66,7 +66,8 @@ func (d *Directory) MergeLostChanges(lost *LostChanges) (isChanged bool) {
 		}
 		if d.FindNodeByName(node.Name) != nil {
 			// A retired node runs for as long as a group needs it.
-			node.Retired, node.Decommissioning, node.RevokedAt = true, false, 0
+			node.Retired, node.Decommissioning = true, false
+			node.RevokedAt, node.IsFullyRevoked = 0, false
 		}
 		d.Nodes, isChanged = append(d.Nodes, node), true
 	}

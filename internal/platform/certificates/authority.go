@@ -132,7 +132,11 @@ func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime 
 	}
 	if identity.Role == RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		template.URIs = append(template.URIs, encodeIssueTime(time.Now()))
+		incarnation, err := a.readIncarnation(identity.Name)
+		if err != nil {
+			return nil, err
+		}
+		template.URIs = append(template.URIs, encodeStatedNumber(issueTimePrefix, incarnation))
 		for _, host := range slices.Compact(slices.Sorted(slices.Values(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)))) {
 			if address := net.ParseIP(host); address != nil {
 				template.IPAddresses = append(template.IPAddresses, address)

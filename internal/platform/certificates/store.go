@@ -79,6 +79,10 @@ func (s *Store) applyContents(contents fileContents) error {
 			return fmt.Errorf("%s does not name the advertised host %s: %w", s.files.CertFile, s.requiredHost, err)
 		}
 	}
+	// A renewal without the incarnation would disconnect the node.
+	if err := s.checkRevocation(next.certificate.Leaf); err != nil {
+		return fmt.Errorf("%s: %w", s.files.CertFile, err)
+	}
 	s.current.Store(next)
 	if previous != nil {
 		close(previous.replaced)

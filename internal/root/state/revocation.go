@@ -7,7 +7,7 @@ import (
 )
 
 // revokeCertificates follows every change, so that it also covers the nodes that were
-// decommissioned before the cluster enabled directory.FeatureLevelRevocations.
+// decommissioned at an earlier feature level.
 func (s *State) revokeCertificates() {
 	if s.Directory.FeatureLevel < directory.FeatureLevelRevocations {
 		return
@@ -15,7 +15,8 @@ func (s *State) revokeCertificates() {
 	for index := range s.Directory.Nodes {
 		node := &s.Directory.Nodes[index]
 		// If the name is in use again, a revocation would disconnect a member of the cluster.
-		if !node.IsDecommissioned() || node.RevokedAt != 0 || s.Directory.FindNodeByName(node.Name) != nil {
+		isRecorded := node.RevokedAt != 0 && (node.IsFullyRevoked || s.Directory.FeatureLevel < directory.FeatureLevelBoundIdentities)
+		if !node.IsDecommissioned() || isRecorded || s.Directory.FindNodeByName(node.Name) != nil {
 			continue
 		}
 		s.Directory = s.Directory.Clone()
@@ -30,6 +31,15 @@ func (s *State) recordRevocation(node *directory.Node) {
 		return
 	}
 	node.RevokedAt = s.Time
+	if s.Directory.FeatureLevel >= directory.FeatureLevelBoundIdentities {
+		// The next incarnation must differ from that of an earlier decommission.
+		node.IsFullyRevoked = true
+		for index := range s.Directory.Nodes {
+			if other := &s.Directory.Nodes[index]; other != node && other.Name == node.Name {
+				node.RevokedAt = max(node.RevokedAt, other.RevokedAt+1)
+			}
+		}
+	}
 	// The clock of an issuer may have been ahead. Earlier disks of the node have entries of their own.
 	for index := range s.Directory.Nodes {
 		if other := &s.Directory.Nodes[index]; other.Name == node.Name {
@@ -42,9 +52,8 @@ func (s *State) recordRevocation(node *directory.Node) {
 // outdated. A revoked certificate could otherwise retire the node that now has its name.
 func (s *State) checkJoinCertificate(nodeName string, issuedAt int64) *cutlinev1.Error {
 	revocations := certificates.Revocations(directory.CollectRevocations(s.Directory.Nodes))
-	if issuedAt == 0 || !revocations.IsRevoked(nodeName, issuedAt) {
-		return nil
+	if err := revocations.CheckCertificate(nodeName, issuedAt); err != nil && issuedAt != 0 {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err)
 	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"the certificate was issued before node %q was decommissioned; issue a new one", nodeName)
+	return nil
 }

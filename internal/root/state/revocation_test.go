@@ -62,16 +62,49 @@ func TestDecommissionRevokesCertificateFromClockAhead(t *testing.T) {
 	}
 }
 
-// The root cannot tell a certificate that it has never seen from one that was issued after the decommission.
-func TestKnownBugUnusedCertificateFromClockAheadOutlivesDecommission(t *testing.T) {
-	const level = directory.FeatureLevelCheckedState
+func TestDecommissionRevokesUnusedCertificateFromClockAhead(t *testing.T) {
+	const level = directory.FeatureLevelBoundIdentities
+	// At the earlier level, the revocation is completed after the upgrade.
+	for _, initialLevel := range []directory.FeatureLevel{directory.FeatureLevelExtendedState, level} {
+		root := New(newDirectory(1))
+		applyChanges := func(changes ...Change) {
+			for _, change := range changes {
+				assertEqual(t, "change", applyNewChange(t, root, 100, change), codeOK)
+				root = reloadState(t, root)
+			}
+		}
+		decommissionNode := func(id directory.NodeID) {
+			applyChanges(Change{Placement: &PlacementChange{UpdateNode: &policy.NodeUpdate{Name: "n2"}}},
+				Change{Placement: &PlacementChange{RetireNode: id}})
+		}
+		joinNode := func(diskID string, incarnation int64) cutlinev1.ErrorCode {
+			change := newJoin("n2", diskID, level)
+			change.CertificateIssuedAt = incarnation
+			return applyNewChange(t, root, 100, change)
+		}
+		applyChanges(newLevelUpdate(1, initialLevel), newJoin("n2", "second", level))
+		decommissionNode(2)
+		applyChanges(newLevelUpdate(1, level))
+		for _, incarnation := range []int64{100, 102, 5000} {
+			assertEqual(t, "join with another incarnation", joinNode("third", incarnation), codeDenied)
+		}
+		assertEqual(t, "join with the next incarnation", joinNode("third", 101), codeOK)
+		decommissionNode(3)
+		assertEqual(t, "join after the second decommission", joinNode("fourth", 101), codeDenied)
+		assertEqual(t, "join with the third incarnation", joinNode("fourth", 102), codeOK)
+	}
+}
+
+func TestUpgradeKeepsCertificateOfReusedName(t *testing.T) {
+	const earlierLevel, level = directory.FeatureLevelExtendedState, directory.FeatureLevelBoundIdentities
 	root, join := New(newDirectory(1)), newJoin("n2", "third", level)
 	join.CertificateIssuedAt = 5000
 	for _, change := range []Change{
-		newLevelUpdate(1, level), newJoin("n2", "second", level),
+		newLevelUpdate(1, earlierLevel), newJoin("n2", "second", level),
 		{Placement: &PlacementChange{UpdateNode: &policy.NodeUpdate{Name: "n2"}}},
-		{Placement: &PlacementChange{RetireNode: 2}}, join,
+		{Placement: &PlacementChange{RetireNode: 2}}, join, newLevelUpdate(1, level), join,
 	} {
 		assertEqual(t, "change", applyNewChange(t, root, 100, change), codeOK)
 	}
+	assertEqual(t, "feature level", root.Directory.FeatureLevel, level)
 }
