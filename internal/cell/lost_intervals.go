@@ -28,9 +28,15 @@ func (c *Cell) applyLossEntry(data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("loss entry of %d bytes: %w", len(data), err)
 	}
-	if lost.Through > lost.After {
-		c.lostIntervals = append(slices.Clip(c.lostIntervals), lost)
+	if lost.Through <= lost.After {
+		return nil
 	}
+	earlier := c.lostIntervals
+	// Only DeriveState leaves a cell at the end of an interval.
+	if last := len(earlier) - 1; last >= 0 && earlier[last].Through == c.revision {
+		earlier, lost.After = earlier[:last], earlier[last].After
+	}
+	c.lostIntervals = append(slices.Clip(earlier), lost)
 	return nil
 }
 

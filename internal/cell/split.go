@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -67,14 +68,21 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 		return split, nil, nil
 	}
 	split.Generation, split.Revision = uint32(len(c.splits)+1), c.revision
-	childState = c.CaptureState()
-	childState.Range.Start, childState.Splits = split.Key, nil
+	childState = c.captureChildState(keyspace.Range{Start: split.Key, End: c.keys.End})
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
-	childState.expiry.locks = c.expiry.locks.selectRange(childState.Range)
 	c.expiry.locks = c.expiry.locks.selectRange(c.keys)
-	childState.expiry.acquisitions = c.expiry.acquisitions.selectRange(childState.Range)
 	c.expiry.acquisitions = c.expiry.acquisitions.selectRange(c.keys)
 	return split, childState, nil
+}
+
+// captureChildState is CaptureState for a new cell that owns only keys.
+func (c *Cell) captureChildState(keys keyspace.Range) *State {
+	childState := c.CaptureState()
+	childState.Range = keys
+	childState.Splits = nil
+	childState.expiry.locks = c.expiry.locks.selectRange(childState.Range)
+	childState.expiry.acquisitions = c.expiry.acquisitions.selectRange(childState.Range)
+	return childState
 }
 
 // ListSplits returns the splits of the cell, oldest first. The result is immutable.

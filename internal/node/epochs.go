@@ -6,7 +6,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -29,7 +28,7 @@ type epochState struct {
 	searchCount int
 	// rootEpoch is that of the last directory.
 	rootEpoch directory.Epoch
-	// pendingSources holds the cells whose empty source is being created.
+	// pendingSources holds the cells whose source is being created.
 	pendingSources map[directory.GroupID]bool
 	// unloadedStarts holds the first keys that findOwnerOfUnloaded has read, and nil while it reads.
 	unloadedStarts                                 map[directory.GroupID][]byte
@@ -153,14 +152,8 @@ func (n *Node) followCellEpoch(current *directory.Directory, cell *directory.Cel
 		group.StartEpoch(cell.Membership, current, func() {})
 	case group != nil:
 		observeLaterEpoch(group, cell.Membership)
-	case isSourceNode && cell.Recovery.SourceCell == 0 && !n.pendingSources[cell.ID] && n.isRecoverySaved(current):
-		n.pendingSources[cell.ID] = true
-		n.Host.CreateEmptySource(cell.ID, cell.Membership, replica.NewInitialState(*cell), func(err error) {
-			if err != nil {
-				n.config.Logger.Warn("could not create an empty cell", "cell", cell.ID, "error", err)
-			}
-			n.controlLoop.Post(func() { delete(n.pendingSources, cell.ID) })
-		})
+	case isSourceNode && n.isRecoverySaved(current):
+		n.createSource(cell)
 	}
 }
 

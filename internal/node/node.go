@@ -97,6 +97,8 @@ type Config struct {
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
 	OnFailure func(error)
+	// ObserveDerivation is multiraft.Config.ObserveDerivation.
+	ObserveDerivation func(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)
 	// ObserveLeadership, if set, sees each term that a replica begins to lead.
@@ -274,6 +276,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ReadSplits:          replica.ReadSplits,
 		WasRestored:         disk.identity.WasRestored,
 		RecordSource:        n.recordSource,
+		MustKeepKeys:        n.mustKeepKeys,
+		ObserveDerivation:   config.ObserveDerivation,
 		IsSourceRecorded:    disk.sources.hasSource,
 		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
 		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,

@@ -60,7 +60,7 @@ func MatchesRecovery(
 
 // publishLostIntervals must precede the position of each entry.
 func (r *replica) publishLostIntervals() {
-	if len(r.cell.ListLostIntervals()) != len(r.descriptor.Load().lostIntervals) {
+	if !slices.Equal(r.cell.ListLostIntervals(), r.descriptor.Load().lostIntervals) {
 		r.publishDescriptor()
 	}
 }

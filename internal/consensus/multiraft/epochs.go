@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 // EpochMachine is a Machine whose group can continue from one replica after it has lost its majority.
@@ -121,38 +120,4 @@ func (g *Group) forceCommit(term uint64, entries []raftpb.Entry, proposals [][]b
 		Entries: entries, Commit: g.applied.index + uint64(len(entries)),
 	})
 	g.drainRaft()
-}
-
-// CreateEmptySource creates the voter of first, with state as its checkpoint, unless this node has a replica of
-// the group with id or has removed that voter. The replica is still in the epoch before first, and is not admitted.
-// done runs on any goroutine. Calls for one group must not overlap.
-func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membership, state []byte, done func(error)) {
-	source := first.Voters[0]
-	if h.GetGroup(id) != nil || h.HasRemoved(id, source) {
-		done(nil)
-		return
-	}
-	// The source is a learner of a voter that does not exist, so it cannot lead before StartEpoch.
-	image := newInitialImage(source, directory.Membership{
-		Generation: first.Generation - 2,
-		Voters:     []directory.ReplicaID{directory.NewReplicaID(source.GetNode(), first.Generation-2)},
-		Learners:   first.Voters,
-	})
-	image.storeNumber = getFirstStoreNumber(source) + 1
-	h.config.Workers.Post(func() {
-		manifest := checkpoint.Manifest{Metadata: image.base, State: state}
-		store, err := checkpoint.Create(h.config.FS, h.getStorePath(id, image.storeNumber), manifest)
-		if err != nil {
-			done(err)
-			return
-		}
-		store.Close()
-		owner := h.getLoop(id)
-		owner.executor.Post(func() {
-			if h.GetGroup(id) == nil && !h.HasRemoved(id, source) {
-				owner.addGroup(id, image).writeBase(nil)
-			}
-			done(nil)
-		})
-	})
 }

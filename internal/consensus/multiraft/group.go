@@ -225,6 +225,12 @@ func (g *Group) IsLeader() bool { return g.GetLeader() == g.replicaID.GetNode() 
 // GetMembership returns the applied membership. It is safe for concurrent use.
 func (g *Group) GetMembership() directory.Membership { return *g.membership.Load() }
 
+// GetReplicaID returns the ID of this replica.
+func (g *Group) GetReplicaID() directory.ReplicaID { return g.replicaID }
+
+// IsLoaded reports whether the replica has a Machine. It is safe for concurrent use.
+func (g *Group) IsLoaded() bool { return g.isLoaded.Load() }
+
 // IsServing reports whether the replica is admitted and has a Machine. It is safe
 // for concurrent use.
 func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }

@@ -67,6 +67,11 @@ type Config struct {
 	IsSourceRecorded func(group directory.GroupID, epoch directory.Epoch) bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
+	// MustKeepKeys, if set, reports whether a recovery of another group may need the keys of a loaded replica, which
+	// is about to be deleted because of removedBy, or to be replaced by a copy if that is nil.
+	MustKeepKeys func(replica *Group, removedBy *directory.Membership) bool
+	// ObserveDerivation, if set, sees each attempt to derive the source of group from donor.
+	ObserveDerivation func(group directory.GroupID, donor *Group, request Derivation)
 	// IsRecoveryPending, if set, reports whether a recovery that no directory has yet may supersede epoch of group.
 	IsRecoveryPending func(group directory.GroupID, epoch directory.Epoch) bool
 	// IsEligible reports whether node, which may be this one, may get a replica.

@@ -170,7 +170,7 @@ func (r *recovery) handleTick(now time.Duration) {
 		r.cancelSlowCopy(class, now)
 	case g.machine != nil && !r.isBehindOffer() && !r.isDegraded():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
-	case g.admission.needsFloors():
+	case g.admission.needsFloors() || g.mustKeepKeys(nil):
 	case g.machine == nil && r.hasLocalStore && r.failureCount%2 == 0:
 		// After an I/O error the own checkpoint and the peers are tried in turn.
 		r.openLocalStore()
@@ -378,6 +378,8 @@ func (r *recovery) checkReplacement(loaded *loadedMachine) error {
 		return errRemoved
 	case loaded.storeNumber != g.storeNumber && loaded.metadata.Membership.GetEpoch() < g.fence.newestEpoch:
 		return fmt.Errorf("the copied checkpoint at index %d precedes epoch %d", index, g.fence.newestEpoch)
+	case g.mustKeepKeys(nil):
+		return fmt.Errorf("the checkpoint at index %d may lack keys that a recovery needs", index)
 	case index < g.base.Index:
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
 			codec.ErrCorrupt, index, g.base.Index)

@@ -105,7 +105,7 @@ func (r *removal) deleteReplica() {
 		return
 	}
 	isLoading := g.machine == nil && g.recovery.hasLocalStore
-	if isLoading || g.splits.hasUnsavedChildren() || !g.fence.preserveReplica(r.removedBy) {
+	if isLoading || g.splits.hasUnsavedChildren() || g.mustKeepKeys(r.removedBy) || !g.fence.preserveReplica(r.removedBy) {
 		return
 	}
 	membership := *r.removedBy

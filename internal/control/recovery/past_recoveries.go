@@ -37,6 +37,13 @@ func (s *survey) selectRecoveredCells(keys keyspace.Range) map[directory.GroupID
 	for id, source := range sources {
 		isListed[id] = isSelected[source]
 	}
+	for index := range s.cluster.Cells {
+		// The cell of a donor precedes the cell that it has given keys to.
+		if cell := &s.cluster.Cells[index]; cell.Recovery != nil && isListed[cell.Recovery.SourceCell] {
+			donorEpoch := s.cluster.GetMembership(cell.Recovery.SourceCell).GetEpoch()
+			isListed[cell.ID] = isListed[cell.ID] || donorEpoch == cell.Membership.GetEpoch()
+		}
+	}
 	return isListed
 }
 

@@ -248,7 +248,7 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 			// A leader without a majority steps down within two seconds, and the client tries again.
 			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
-			return nil, newUnavailableError("the replica of group %d on node %s is still loading", group, name)
+			return nil, s.newLoadingError(survivor)
 		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt:
 		case source == nil || compareLogs(survivor, source) > 0:
 			source = survivor

@@ -18,6 +18,8 @@ type lostCell struct {
 	*directory.Cell
 	// source is a replica of the cell, or of an ancestor that has not applied the split. It is nil if there is neither.
 	source *replicaReport
+	// isDerived is set if source is a donor: it gives its keys to a new replica, and is not the source of its own cell.
+	isDerived bool
 	// err tells why the source cannot be selected yet.
 	err error
 }
@@ -74,15 +76,19 @@ func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 		if !s.isLost(cell) {
 			continue
 		}
-		source, err := s.selectCellSource(cell, lostCells)
-		lostCells = append(lostCells, lostCell{Cell: cell, source: source, err: err})
-		if source != nil && cell.Range.Overlaps(keys) {
-			isSelected[s.findOrigin(source)] = true
+		lost := s.selectCellSource(cell, lostCells)
+		lostCells = append(lostCells, lost)
+		if lost.source != nil && cell.Range.Overlaps(keys) {
+			isSelected[s.findOrigin(lost.source)] = true
 		}
 	}
-	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool {
-		return !lost.Range.Overlaps(keys) && !isSelected[s.findOrigin(lost.source)]
-	})
+	isPlanned := make(map[directory.GroupID]bool)
+	for _, lost := range lostCells {
+		// A donor precedes its cell. It stays on its node until that cell is recovered, even if it is fenced.
+		hasFencedDonor := lost.isDerived && isPlanned[lost.source.Group]
+		isPlanned[lost.ID] = lost.Range.Overlaps(keys) || isSelected[s.findOrigin(lost.source)] || hasFencedDonor
+	}
+	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool { return !isPlanned[lost.ID] })
 	for _, lost := range lostCells {
 		if err := cmp.Or(lost.err, s.checkSplitsAreRecorded(lost.Cell)); err != nil {
 			return nil, err
@@ -107,8 +113,12 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 	}
 	// The last recovery is decided, and the question is whether its source can carry it out.
 	node := cell.Recovery.SourceNode
-	if own := s.findReplica(cell.ID, node); own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
+	own := s.findReplica(cell.ID, node)
+	if own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
 		return own.Data == multiraft.DataAbsent
+	}
+	if cell.GetDonorID() != 0 {
+		return !s.canDeriveSource(cell, own)
 	}
 	if cell.Recovery.SourceCell == 0 {
 		return s.reports[node] == nil
@@ -120,36 +130,6 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 	hasStarted := source.Membership.GetEpoch() >= membership.GetEpoch()
 	return source.Data == multiraft.DataLoaded && !hasStarted &&
 		!replica.MatchesRecovery(s.cluster, s.cluster.FindCellByID(source.Group), source.Keys, source.SplitCount)
-}
-
-// selectCellSource returns the source of cell, or nil. preceding holds the lost cells with lower keys.
-func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*replicaReport, error) {
-	source, err := s.selectSource(cell.ID)
-	if source != nil && source.Data == multiraft.DataUnverified && source.Keys.Equal(keyspace.Range{}) {
-		// The parent of this child is still deriving its Machine, or its node runs an earlier release. If this
-		// assumption is wrong, the source does not start. It is loaded by then, so the next plan is right.
-		source.Keys, source.hasAssumedKeys = cell.Range, true
-		source.SplitCount = int(cell.Generation)
-	}
-	if source != nil || err != nil {
-		return source, err
-	}
-	for _, ancestor := range slices.Backward(preceding) {
-		if ancestor.err != nil && cell.ID >= directory.FirstChildID {
-			// The source of that cell is not known yet, and may hold these keys.
-			return nil, ancestor.err
-		}
-		if ancestor.source == nil || !ancestor.source.Keys.Contains(cell.Range.Start) {
-			continue
-		}
-		node := ancestor.source.ID.GetNode()
-		if other := s.findReplica(cell.ID, node); other != nil && other.ID != directory.NewChildReplicaID(node) {
-			err = newUnavailableError("an empty replica of cell %d on node %s prevents the split of its source",
-				cell.ID, s.cluster.GetNode(node).Name)
-		}
-		return ancestor.source, err
-	}
-	return nil, nil
 }
 
 // checkSplitsAreRecorded fails while a replica has applied a split of cell that the directory lacks. Its node
@@ -187,6 +167,8 @@ func (s *survey) planCell(
 	case source == nil:
 		voter = directory.NewReplicaID(s.selectEmptyNode(lost.Cell, len(planned.cells)), epoch.GetFirstGeneration())
 		described.Empty = true
+	case lost.isDerived:
+		voter = directory.NewReplicaID(source.ID.GetNode(), epoch.GetFirstGeneration())
 	case source.Group == lost.ID:
 		voter = source.ID
 		recovery.SplitCount = uint32(source.SplitCount + len(s.cluster.ListCellsInside(source.Keys)))

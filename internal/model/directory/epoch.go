@@ -76,6 +76,16 @@ type Recovery struct {
 	LostThrough int64 `json:"lost_through,omitempty"`
 }
 
+// GetDonorID returns the cell of the replica from which the source of c gets its keys. It is 0 unless c is at the start
+// of its epoch, and its source is a new replica that no split creates.
+func (c *Cell) GetDonorID() GroupID {
+	if c.Recovery == nil || c.Recovery.SourceCell == c.ID || !c.Membership.IsEpochStart() ||
+		c.Membership.Voters[0].GetEpoch() != c.Membership.GetEpoch() {
+		return 0
+	}
+	return c.Recovery.SourceCell
+}
+
 // IsEpochStart reports whether m is the first membership after a recovery.
 func (m Membership) IsEpochStart() bool {
 	return m.GetEpoch() > 0 && m.Generation == m.GetEpoch().GetFirstGeneration() && len(m.Voters) == 1

@@ -61,4 +61,7 @@ func (r Range) Intersect(other Range) Range {
 // Overlaps reports whether some key lies in both r and other.
 func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
 
+// Includes reports whether r has every key of other, which is not empty.
+func (r Range) Includes(other Range) bool { return r.Intersect(other).Equal(other) }
+
 func (r Range) String() string { return fmt.Sprintf("[%q, %q)", r.Start, r.End) }

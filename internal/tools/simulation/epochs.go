@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
@@ -23,7 +24,7 @@ type epochLog struct {
 	earlier *referenceLog
 	// startTerm is the term in which the source of a recovery applies the entries that it had not known as committed.
 	startTerm uint64
-	// isEmptyStart marks an epoch that has started without the keys of the earlier one.
+	// isEmptyStart marks an epoch that has started without the log of the earlier one.
 	isEmptyStart bool
 	// ruleRegionCount is the number of regions that the rule named when the last change of membership began.
 	ruleRegionCount int
@@ -50,6 +51,28 @@ func (i *invariants) newEmptyLog(keys keyspace.Range, membership directory.Membe
 	}
 	log.cell = log.newCell()
 	return log
+}
+
+// derivedReplica identifies the source that a donor on node has given its keys in epoch.
+type derivedReplica struct {
+	group directory.GroupID
+	node  directory.NodeID
+	epoch directory.Epoch
+}
+
+// recordDerivation computes the first state of the source of group from the reference log of donor.
+func (i *invariants) recordDerivation(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation) {
+	donorLog := i.groups[donor.GetID()].findEpoch(donor.GetMembership().GetEpoch())
+	log := &referenceLog{memberships: []directory.Membership{request.Metadata.Membership}}
+	log.isEmptyStart = true
+	log.newCell = func() *cell.Cell {
+		replayed := i.replayCell(donorLog, int(request.DonorIndex)-1)
+		derived, err := replayed.DeriveState(request.Keys, request.Uncommitted, discardingObserver{})
+		i.cluster.requireSuccess(err)
+		return copyCell(replayed, derived)
+	}
+	source := request.Metadata.Membership.Learners[0]
+	i.derivedLogs[derivedReplica{group, source.GetNode(), source.GetEpoch()}] = log
 }
 
 // appliedEntry is the last entry that any replica was about to apply.
@@ -92,7 +115,13 @@ func (i *invariants) startEpoch(applier *Node, group directory.GroupID, first di
 	}
 	source := replaced.findEpoch(start.epoch)
 	described := applier.started.GetDirectory().FindCellByID(group)
+	var derived *referenceLog
+	if start.index == 2 {
+		derived = i.derivedLogs[derivedReplica{group, first.Voters[0].GetNode(), first.Voters[0].GetEpoch()}]
+	}
 	switch {
+	case derived != nil:
+		source = derived
 	case replaced.getEpoch() == first.GetEpoch() && replaced.isEmptyStart:
 		// The source has restarted, and its saved directory may be from before the recovery.
 		source = replaced

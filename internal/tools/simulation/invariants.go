@@ -36,6 +36,8 @@ type invariants struct {
 
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
+	// derivedLogs holds the logs, without entries, with which the sources that have donors start.
+	derivedLogs map[derivedReplica]*referenceLog
 	// termLeaders names the node that has led each term.
 	termLeaders map[groupTerm]string
 	// root has applied the entries of the root, and children lists the cells from splits.
@@ -81,6 +83,7 @@ type referenceEntry struct{ term, dataHash uint64 }
 func newInvariants(cluster *Cluster) invariants {
 	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
 	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
+	created.derivedLogs = make(map[derivedReplica]*referenceLog)
 	created.termLeaders = make(map[groupTerm]string)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)

@@ -235,7 +235,8 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID
 			}
 		},
-		OnFailure: func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
+		OnFailure:         func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
+		ObserveDerivation: n.cluster.invariants.recordDerivation,
 		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
 			c.invariants.checkMembership(n, group, membership)
 		},

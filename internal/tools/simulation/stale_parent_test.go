@@ -6,47 +6,135 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// One mirror has applied a split and has given up the child. The other has missed the split, and has the keys of both.
-func TestKnownBugChildInStaleParentHasNoSource(t *testing.T) {
-	runSeeds(t, getLightRecoveryOptions(), func(s *scenario) {
-		s.MirrorPrefix("r02", "r00", "r01")
-		s.StopLoad()
-		lostNodes, childKey := s.ListRegionNodes(2), formatKey(s.cell, "child")
-		childWrite := s.waitForPut(failoverTimeout, childKey, lostNodes...)
-		s.Scheduler.RunFor(time.Second)
-		mirrors := s.findNodes(s.GetMembership(s.cell.ID).ListMirrors())
-		staleMirror := excludeNodes(mirrors, s.ListRegionNodes(1)...)[0]
-		startStaleNodes := cutPower(s.ListRegionNodes(0))
-		s.splitAt(childKey, lostNodes...)
-		var child directory.Cell
-		s.WaitUntil(RecoveryTimeout, "the directory has the split", func() bool {
-			cluster := lostNodes[0].GetRunning().GetDirectory()
-			child = cluster.Cells[cluster.FindCellIndex([]byte(childKey))]
-			return child.ID != s.cell.ID
-		})
-		operator := s.NewClient("operator", lostNodes...)
-		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetMirrors(childKey, []string{"r00"}, done) }))
-		s.WaitUntil(RecoveryTimeout, "region r01 has no replica of the child", func() bool {
-			for _, holder := range s.ListRegionNodes(1) {
-				if holder.GetRunning().Host.GetGroup(child.ID) != nil {
-					return false
-				}
-			}
-			return true
-		})
-		parentWrite := s.waitForPut(failoverTimeout, formatKey(s.cell, "a"), lostNodes...)
-		s.Scheduler.RunFor(time.Second)
-		cutPower(lostNodes)
-		startStaleNodes()
-		s.Scheduler.RunFor(5 * time.Second)
-		response, err := s.requestRecovery(newPrefixRecovery("r02"), s.ListRegionNodes(1)...)
-		s.requireSuccess(err)
-		s.Scheduler.RunFor(failoverTimeout)
-		s.requireValue(parentWrite, s.ListRegionNodes(1)...)
-		state := findRecovery(response, child.ID).GetState()
-		s.require(state == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE, "the child has the state %v, so the known bug is fixed", state)
-		s.require(s.hasFencedWrite(staleMirror, s.cell.ID, childWrite), "the fenced mirror lacks the key of the child")
+// staleParent is a cell of region r02 that has split while its mirror in r00 was down. Its mirror in r01 has applied
+// the split and has given up the child, so only the stale mirror and region r02 have the keys of the child.
+type staleParent struct {
+	*scenario
+	child                   directory.Cell
+	staleMirror             *Node
+	startStaleNodes         func()
+	lostNodes, survivors    []*Node
+	parentWrite, childWrite *checker.Operation
+	// lastWrite is a write to the child that the stale mirror has received, and does not know to be committed.
+	lastWrite *checker.Operation
+}
+
+func newStaleParent(s *scenario) *staleParent {
+	s.MirrorPrefix("r02", "r00", "r01")
+	s.StopLoad()
+	p := &staleParent{scenario: s, lostNodes: s.ListRegionNodes(2), survivors: s.ListRegionNodes(1)}
+	childKey := formatKey(s.cell, "child")
+	p.childWrite = s.waitForPut(failoverTimeout, childKey, p.lostNodes...)
+	s.Scheduler.RunFor(time.Second)
+	p.staleMirror = excludeNodes(s.findNodes(s.GetMembership(s.cell.ID).ListMirrors()), p.survivors...)[0]
+	p.lastWrite = s.waitForPut(failoverTimeout, formatKey(s.cell, "child-last"), p.lostNodes...)
+	// The commit index reaches the disk of the mirror only with the next entry.
+	s.Scheduler.RunFor(300 * time.Millisecond)
+	p.startStaleNodes = cutPower(s.ListRegionNodes(0))
+	s.splitAt(childKey, p.lostNodes...)
+	s.WaitUntil(RecoveryTimeout, "the directory has the split", func() bool {
+		cluster := p.lostNodes[0].GetRunning().GetDirectory()
+		p.child = cluster.Cells[cluster.FindCellIndex([]byte(childKey))]
+		return p.child.ID != s.cell.ID
 	})
+	operator := s.NewClient("operator", p.lostNodes...)
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetMirrors(childKey, []string{"r00"}, done) }))
+	s.WaitUntil(RecoveryTimeout, "region r01 has no replica of the child", func() bool {
+		for _, holder := range p.survivors {
+			if holder.GetRunning().Host.GetGroup(p.child.ID) != nil {
+				return false
+			}
+		}
+		return true
+	})
+	p.parentWrite = s.waitForPut(failoverTimeout, formatKey(s.cell, "a"), p.lostNodes...)
+	s.Scheduler.RunFor(time.Second)
+	return p
+}
+
+// recoverChild recovers prefix, and requires that both cells have their keys and accept writes.
+func (p *staleParent) recoverChild(prefix string) {
+	recovered := findRecovery(p.RecoverGroups(newPrefixRecovery(prefix), p.survivors...), p.child.ID)
+	p.require(recovered.GetSource() == p.staleMirror.Identity.Name && !recovered.Empty, "the child has the recovery {%v}", recovered)
+	p.require(len(recovered.EarlierIntervals) == 0 && recovered.LostAfter >= p.childWrite.Revision,
+		"the child has the recovery {%v}; expected one interval after revision %d", recovered, p.childWrite.Revision)
+	p.waitForPut(RecoveryTimeout, formatKey(p.cell, "child-new"), p.survivors...)
+	p.requireValue(p.childWrite, p.survivors...)
+	p.requireValue(p.lastWrite, p.survivors...)
+	p.requireRowAt(p.survivors[0], Target{AsOf: p.childWrite.Revision}, p.childWrite)
+	p.requireLostInterval(p.survivors[0], Target{AsOf: recovered.LostAfter + 1}, p.child.Range)
+}
+
+func (p *staleParent) requireParent() {
+	p.waitForPut(RecoveryTimeout, formatKey(p.cell, "b"), p.survivors...)
+	p.requireValue(p.parentWrite, p.survivors...)
+}
+
+func (p *staleParent) swapRegions() {
+	cutPower(p.lostNodes)
+	p.startStaleNodes()
+	p.Scheduler.RunFor(5 * time.Second)
+}
+
+func TestStaleParentGivesKeysToChild(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]func(p *staleParent){
+		"one command": func(p *staleParent) {
+			p.swapRegions()
+			p.recoverChild("r02")
+		},
+		"prefix of the parent": func(p *staleParent) {
+			p.swapRegions()
+			p.recoverChild(formatKey(p.cell, "a"))
+		},
+		"child first": func(p *staleParent) {
+			p.swapRegions()
+			p.recoverChild(formatKey(p.cell, "child"))
+			p.RecoverGroups(newPrefixRecovery("r02"), p.survivors...)
+		},
+		"donor restarts": func(p *staleParent) {
+			p.swapRegions()
+			// The recovery is decided after two surveys of 2 s and the delay between them.
+			for _, delay := range []time.Duration{6500 * time.Millisecond, 9 * time.Second} {
+				p.Scheduler.Schedule(delay+chooseDuration(p.random, 0, time.Second), func() { restartNodes(p.staleMirror) })
+			}
+			p.recoverChild("r02")
+		},
+		"donor returns after the recovery of the parent": func(p *staleParent) {
+			p.swapRegions()
+			p.staleMirror.PowerLoss()
+			p.runRecovery(newRootRecovery(), true, p.survivors)
+			p.RecoverGroups(newPrefixRecovery(formatKey(p.cell, "a")), p.survivors...)
+			response, err := p.requestRecovery(newPrefixRecovery("r02"), p.survivors...)
+			p.requireSuccess(err)
+			state := findRecovery(response, p.child.ID).GetState()
+			p.require(state == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE, "the child has the state %v", state)
+			p.staleMirror.Start()
+			p.Scheduler.RunFor(20 * time.Second)
+			p.recoverChild("r02")
+		},
+		"parent has its majority": func(p *staleParent) {
+			operator := p.NewClient("operator", p.lostNodes...)
+			p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion(formatKey(p.cell, "child"), "r02", done) }))
+			p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
+			p.WaitUntil(2*RecoveryTimeout, "the parent is in region r01", func() bool {
+				membership := p.GetMembership(p.cell.ID)
+				return !membership.IsChanging() && len(excludeNodes(p.findNodes(membership.Voters), p.survivors...)) == 0
+			})
+			p.Scheduler.RunFor(10 * time.Second)
+			p.swapRegions()
+			p.recoverChild("r02")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, getLightRecoveryOptions(), func(s *scenario) {
+				parent := newStaleParent(s)
+				run(parent)
+				parent.requireParent()
+			})
+		})
+	}
 }

@@ -1,0 +1,39 @@
+package cell
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// DeriveState returns the first state of the recovered cell with keys, which has split off from c after the last entry
+// that c has applied. It first applies uncommitted to c, so c must be a private copy. The caller must release the state.
+//
+// The entries are applied to all keys of c, because a command can depend on keys outside keys. Their revisions form a
+// lost interval, which the loss entry of the recovery extends.
+func (c *Cell) DeriveState(keys keyspace.Range, uncommitted [][]byte, observer Observer) (*State, error) {
+	committedRevision := c.revision
+	for _, entry := range uncommitted {
+		if !IsSplitEntry(entry) {
+			if err := c.Apply(entry, observer); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		_, split, err := DecodeSplitEntry(entry)
+		if err != nil {
+			return nil, err
+		}
+		if split.Child != 0 && bytes.Compare(split.Key, keys.Start) <= 0 {
+			// The parent has refused each later command on keys.
+			break
+		}
+	}
+	if c.revision > committedRevision {
+		lost := directory.LostInterval{After: committedRevision, Through: c.revision}
+		c.lostIntervals = append(slices.Clip(c.lostIntervals), lost)
+	}
+	return c.captureChildState(keys), nil
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+// DeriveCheckpoint implements multiraft.Donor. It changes nothing in r. For the time of the call, the node holds a
+// second copy of the records of r.
+func (r *replica) DeriveCheckpoint(request multiraft.Derivation, done func(error)) {
+	if owned := r.cell.GetRange(); !owned.Includes(request.Keys) {
+		done(fmt.Errorf("the replica of cell %d has the keys %v, which do not include %v", r.id, owned, request.Keys))
+		return
+	}
+	versions, store, err := r.history.Branch(r.cell.GetRange(), request.Path)
+	if err != nil {
+		done(fmt.Errorf("branch the history of cell %d: %w", r.id, err))
+		return
+	}
+	state, hashSeed := r.cell.CaptureState(), r.random.Uint64()
+	r.config.FlushWorkers.Post(func() {
+		err := r.manager.writeDerivedCheckpoint(versions, state, hashSeed, request)
+		state.Release()
+		versions.Close()
+		store.Close()
+		store.ReleaseOrigin()
+		if errors.Is(err, codec.ErrCorrupt) {
+			r.group.ReportCorruption(err)
+		}
+		done(err)
+	})
+}
+
+// writeDerivedCheckpoint narrows versions, the branch of a donor with donorState, to request.Keys.
+func (m *Manager) writeDerivedCheckpoint(
+	versions *history.History, donorState *cell.State, hashSeed uint64, request multiraft.Derivation,
+) error {
+	// LoadLatest reads only what is flushed.
+	if err := versions.StartFlush(donorState.Revision).Run(checkpoint.Metadata{}, donorState); err != nil {
+		return err
+	}
+	donorCopy, err := cell.Restore(donorState.Encode(), hashSeed, m.memory)
+	if err != nil {
+		return err
+	}
+	defer donorCopy.Release()
+	if err := versions.LoadLatest(donorCopy.LoadRecord); err != nil {
+		return err
+	}
+	versions.SetRange(request.Keys)
+	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, historyAppender{versions, request.Keys})
+	if err != nil {
+		return err
+	}
+	defer state.Release()
+	return versions.StartFlush(state.Revision).Run(request.Metadata, state)
+}
+
+// historyAppender is a cell.Observer that appends the versions of keys to a history.
+type historyAppender struct {
+	versions *history.History
+	keys     keyspace.Range
+}
+
+func (a historyAppender) HandleVersion(version *record.Record) {
+	if a.keys.Contains(version.Key) {
+		a.versions.Append(version)
+	}
+}
+
+func (historyAppender) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
