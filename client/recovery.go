@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,14 +17,15 @@ const (
 	// minRecoveryTimeout covers two surveys of unreachable nodes, and the wait between them.
 	minRecoveryTimeout   = 20 * time.Second
 	recoveryPollInterval = 200 * time.Millisecond
-	// minRootCoordinatorLevel is directory.FeatureLevelCheckedState, which the client must not import.
-	minRootCoordinatorLevel = 7
+	// minCoordinatorLevel is the lowest feature level of a node that checks RecoverRequest.StoppedNodes.
+	minCoordinatorLevel = 9
 )
 
 // Recover continues the cells of a prefix, or the root, that have lost their majority. Without
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
-// It fails with ErrConditionFailed if no group needs a recovery or has had one, or if a node of an earlier
-// release would recover the root. It may be repeated after any error.
+// It fails with ErrConditionFailed if no group needs a recovery or has had one, if request.StoppedNodes lacks one of
+// the SilentNodes of the plan or names a node that answers, or if the called node runs an earlier release.
+// It may be repeated after any error.
 // If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.
 func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
 	response, err := c.callRecover(ctx, request)
@@ -50,6 +52,7 @@ func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest)
 			if pendingIDs[group.Id] && group.State == cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED {
 				hasSameID := func(started *cutlinev1.GroupRecovery) bool { return started.Id == group.Id }
 				response.Groups[slices.IndexFunc(response.Groups, hasSameID)] = group
+				response.PinLoss = cmp.Or(response.PinLoss, polled.PinLoss)
 				delete(pendingIDs, group.Id)
 				progressAt = time.Now()
 			}
@@ -66,24 +69,24 @@ func (c *Client) callRecover(
 	ctx, cancel := context.WithTimeout(ctx, c.getRecoveryTimeout())
 	defer cancel()
 	var change any = request
-	if request.GetRoot() && request.AcceptDataLoss {
-		change = guardedChange{request: request, checkNode: checkRootCoordinator}
+	if request.AcceptDataLoss {
+		change = guardedChange{request: request, checkNode: checkCoordinator}
 	}
 	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, change)
 }
 
-// checkRootCoordinator fails if the node of channel would recover the root without checking the releases of the survivors.
-func checkRootCoordinator(ctx context.Context, channel *grpc.ClientConn) error {
+// checkCoordinator fails if the node of channel would ignore RecoverRequest.StoppedNodes.
+func checkCoordinator(ctx context.Context, channel *grpc.ClientConn) error {
 	described, err := cutlinev1.NewClusterClient(channel).DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest))
 	switch identity := described.GetIdentity(); {
 	case cutlinev1.FindError(err) != nil:
 		return err
 	case err != nil:
 		return newUnavailable("the request was not sent: %s", status.Convert(err).Message())
-	case identity.GetFeatureLevel() < minRootCoordinatorLevel:
+	case identity.GetFeatureLevel() < minCoordinatorLevel:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"node %q runs an earlier release, whose recovery of the root could reuse the IDs of lost nodes and principals; "+
-				"upgrade the surviving nodes, one at a time, and repeat the command", identity.GetName())
+			"node %q runs an earlier release, which does not check that the named nodes are stopped; "+
+				"upgrade it, or send the command to an upgraded node", identity.GetName())
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func TestRecoverWaitsForRestartingSource(t *testing.T) {
 		0,
 		cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED,
 	}}
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node, cluster: currentNode}).address}})
 	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
 	response, err := store.Recover(t.Context(), request)
 	if err != nil || response.Groups[0].State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED {
@@ -53,7 +53,7 @@ func TestUnfinishedRecoveryReturnsItsGroups(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	node := &startingNode{onPoll: cancel}
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node, cluster: currentNode}).address}})
 	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
 	if response, err := store.Recover(ctx, request); !errors.Is(err, ErrOutcomeUnknown) || len(response.GetGroups()) != 1 {
 		t.Fatalf("Recover returned {%v} and error %v", response, err)
@@ -82,18 +82,20 @@ type describedNode struct {
 	featureLevel directory.FeatureLevel
 }
 
+var currentNode = describedNode{featureLevel: directory.SupportedFeatureLevel}
+
 func (n describedNode) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
 	return &cutlinev1.DescribeNodeResponse{Identity: &cutlinev1.NodeIdentity{FeatureLevel: uint32(n.featureLevel)}}, nil
 }
 
-func TestRootRecoveryRefusesCoordinatorOfEarlierRelease(t *testing.T) {
+func TestRecoveryRefusesCoordinatorOfEarlierRelease(t *testing.T) {
 	for level, expected := range map[directory.FeatureLevel]struct {
 		err           error
 		acceptedCount int64
 	}{
-		directory.FeatureLevelLeases:       {err: ErrConditionFailed},
-		directory.FeatureLevelStrictApply:  {err: ErrConditionFailed},
-		directory.FeatureLevelCheckedState: {acceptedCount: 1},
+		directory.FeatureLevelCheckedState:  {err: ErrConditionFailed},
+		directory.FeatureLevelExtendedState: {err: ErrConditionFailed},
+		directory.SupportedFeatureLevel:     {acceptedCount: 1},
 	} {
 		node := &recoveringNode{states: []cutlinev1.RecoveryState{cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED}}
 		address := startNode(t, &fakeNode{placement: node, cluster: describedNode{featureLevel: level}}).address
@@ -125,7 +127,7 @@ func (n *refusingNode) Recover(ctx context.Context, _ *cutlinev1.RecoverRequest)
 func TestInterruptedChangeReportsEarlierRefusal(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: &refusingNode{onRepetition: cancel}}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: &refusingNode{onRepetition: cancel}, cluster: currentNode}).address}})
 	_, err := store.Recover(ctx, &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true})
 	if !errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "node n2") {
 		t.Fatalf("Recover returned %v, expected an unknown outcome that names node n2", err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,11 +16,19 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-// recoverGroups runs `recover --accept-data-loss`, and records its result for recordAndVerify.
+// stoppedFlagPattern matches the end of the command that a refused recovery prints.
+var stoppedFlagPattern = regexp.MustCompile(`--accept-data-loss --stopped (\S+)\n$`)
+
+// recoverGroups runs `recover --accept-data-loss` with the nodes that it asks for, and records its result for recordAndVerify.
 func (c *testCluster) recoverGroups(arguments ...string) []jsonObject {
 	c.t.Helper()
 	call := checker.Timestamp(time.Now().UnixNano())
 	result := c.runCommand(append([]string{"recover", "--accept-data-loss"}, arguments...)...)
+	if match := stoppedFlagPattern.FindStringSubmatch(result.stderr); match != nil {
+		result.requireExitCode(c.t, 4)
+		call = checker.Timestamp(time.Now().UnixNano())
+		result = c.runCommand(append([]string{"recover", "--accept-data-loss", "--stopped", match[1]}, arguments...)...)
+	}
 	groups := result.requireExitCode(c.t, 0).parseLines(c.t)
 	response := new(cutlinev1.RecoverResponse)
 	for _, group := range groups {
@@ -49,6 +58,14 @@ func TestMirroredRegionIsRecoveredAndReturns(t *testing.T) {
 		c.killNodes(lostNames...)
 		requireNoError(t, c.Heal())
 		c.runCommand("get", "r02/kept", "--cut", keptCut).requireExitCode(t, 0)
+		stoppedNames := strings.Join(lostNames, ",")
+		for _, named := range []string{lostNames[0], stoppedNames + "," + c.listNames()[0]} {
+			refusal := c.runCommand("recover", "--prefix", "r02/", "--accept-data-loss", "--stopped", named).requireExitCode(t, 4)
+			if !strings.HasSuffix(refusal.stderr, " --accept-data-loss --stopped "+stoppedNames+"\n") ||
+				!strings.Contains(refusal.stderr, " --prefix r02/") {
+				t.Fatalf("the refusal of --stopped %s lacks the command: %v", named, refusal)
+			}
+		}
 		for _, planned := range c.runCommand("recover", "--prefix", "r02/").requireExitCode(t, 0).parseLines(t) {
 			requireEqual(t, "state", getField[string](t, planned, "state"), "planned")
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -16,22 +17,24 @@ import (
 
 func newRecoverCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover --prefix PREFIX | --root [--accept-data-loss]",
+		Use:   "recover --prefix PREFIX | --root [--accept-data-loss --stopped NODES]",
 		Short: "Continue cells or the root that have lost their majority",
 		Long: `Continue the cells of a prefix, or the root, that have lost their majority for good.
 
 Each group continues from its surviving replica or mirror with the most recent log. Without
---accept-data-loss the command prints its plan and changes nothing. With it, you assert that the
-nodes which do not answer are stopped. Recover the root before any cell. The command may be repeated
-after an interruption. The exit code is 4 if every group has a majority, and none was ever recovered.
+--accept-data-loss the command prints its plan and changes nothing. With it, --stopped must name each
+silent node of those groups. You assert that these nodes are stopped for good, and not only cut off.
+Recover the root before any cell. The command may be repeated after an interruption. The exit code is 4
+if --stopped lacks a node or names one that answers, or if no group needs a recovery or has had one.
 A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 20s.`,
-		Example: "  cutline recover --prefix r01/\n  cutline recover --prefix r01/ --accept-data-loss",
+		Example: "  cutline recover --prefix r01/\n  cutline recover --prefix r01/ --accept-data-loss --stopped r01-n0,r01-n1,r01-n2",
 		Args:    cobra.ExactArgs(0),
 	}
 	request, flags := new(cutlinev1.RecoverRequest), command.Flags()
 	prefix := flags.String("prefix", "", "recover the cells with keys of `PREFIX`, which may be empty")
 	isRoot := flags.Bool("root", false, "recover the root")
 	flags.BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "carry out the plan")
+	flags.StringSliceVar(&request.StoppedNodes, "stopped", nil, "the names of the `NODES` that are stopped for good")
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "let cells without any replica start again without keys")
 	flags.BoolVar(&request.ReplaceSource, "replace-source", false,
 		"also lose everything since an earlier recovery whose source does not answer")
@@ -44,13 +47,16 @@ A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 
 			request.Target = &cutlinev1.RecoverRequest_Prefix{Prefix: []byte(*prefix)}
 		}
 		response, err := store.Recover(ctx, request)
+		if request.AcceptDataLoss && errors.Is(err, client.ErrConditionFailed) {
+			return addCorrectedCommand(ctx, err, store, request, flags)
+		}
 		if response == nil {
 			return err
 		}
-		if err := cmp.Or(options.printRecoveries(expandIntervals(response.Groups)), err); err != nil {
+		if err := cmp.Or(options.printRecoveries(expandIntervals(response.Groups), response.PinLoss), err); err != nil {
 			return err
 		}
-		return options.summarizeRecovery(request, response)
+		return options.summarizeRecovery(request, response, flags)
 	})
 	return command
 }
@@ -70,27 +76,56 @@ func expandIntervals(groups []*cutlinev1.GroupRecovery) (expanded []*cutlinev1.G
 	return expanded
 }
 
-func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery) error {
+func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery, pinLoss *cutlinev1.PinLoss) error {
 	table := [][]string{{"GROUP", "STATE", "SOURCE", "LOST AFTER", "LOST THROUGH", "RANGE"}}
-	for _, group := range groups {
+	for index, group := range groups {
 		state := strings.ToLower(strings.TrimPrefix(group.State.String(), "RECOVERY_STATE_"))
 		if !o.isJSON() {
 			table = append(table, formatRecovery(group, state))
 			continue
 		}
-		err := o.printJSON(object{
+		fields := object{
 			{"id", group.Id}, {"source", group.Source}, {"state", state}, {"empty", group.Empty},
 			{"start", string(group.Start)}, {"end", string(group.End)},
 			{"lost_after", group.LostAfter}, {"lost_through", group.LostThrough},
-		})
-		if err != nil {
+		}
+		if pinLoss != nil && index == len(groups)-1 {
+			fields = append(fields, object{
+				{"pins_lost_after", pinLoss.LostAfterTime},
+				{"pins", append([]string{}, pinLoss.Pins...)}, {"schedules", append([]string{}, pinLoss.Schedules...)},
+			}...)
+		}
+		if err := o.printJSON(fields); err != nil {
 			return err
 		}
 	}
 	if o.isJSON() {
 		return nil
 	}
-	return o.printResult(nil, formatTable(table))
+	return o.printResult(nil, formatTable(table)+formatPinLoss(pinLoss))
+}
+
+// formatPinLoss returns the paragraph that follows the recovery of the root. loss may be nil.
+func formatPinLoss(loss *cutlinev1.PinLoss) string {
+	if loss == nil {
+		return ""
+	}
+	start := "the cut LOST AFTER"
+	if loss.LostAfterTime != 0 {
+		start = formatTime(loss.LostAfterTime)
+	}
+	text := "\n\nEvery creation and deletion of a pin or schedule after " + start + " may be lost."
+	if len(loss.Pins)+len(loss.Schedules) == 0 {
+		return text + " No surviving node knows of one."
+	}
+	table := [][]string{{"MAY BE LOST", "NAME"}}
+	for _, name := range loss.Pins {
+		table = append(table, []string{"pin", name})
+	}
+	for _, name := range loss.Schedules {
+		table = append(table, []string{"schedule", name})
+	}
+	return text + " The surviving nodes know of these:\n" + formatTable(table)
 }
 
 func formatRecovery(group *cutlinev1.GroupRecovery, state string) []string {
@@ -116,16 +151,15 @@ func formatRecovery(group *cutlinev1.GroupRecovery, state string) []string {
 
 // summarizeRecovery tells the operator what remains to do. It fails if an accepted recovery has left groups out.
 func (o *globalOptions) summarizeRecovery(
-	request *cutlinev1.RecoverRequest, response *cutlinev1.RecoverResponse,
+	request *cutlinev1.RecoverRequest, response *cutlinev1.RecoverResponse, flags *pflag.FlagSet,
 ) error {
 	counts := make(map[cutlinev1.RecoveryState]int)
 	for _, group := range response.Groups {
 		counts[group.State]++
 	}
 	if plannedCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED]; plannedCount > 0 {
-		fmt.Fprintf(o.stderr, "Nothing was changed. %d groups would lose what they committed after LOST AFTER.\n"+
-			"Make sure that none of %s still runs with its data, and then add --accept-data-loss.\n",
-			plannedCount, formatText(formatNames(response.SilentNodes...)))
+		fmt.Fprintf(o.stderr, "Nothing was changed. %d groups would lose what they committed after LOST AFTER.\n%s\n",
+			plannedCount, formatAcceptance(response, flags))
 	}
 	if len(response.SilentSources) > 0 && !request.AcceptDataLoss {
 		fmt.Fprintf(o.stderr, "Everything since an earlier recovery is only on %s. Start those nodes, "+

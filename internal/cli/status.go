@@ -36,7 +36,7 @@ func formatCellState(state cutlinev1.CellState) string {
 
 func formatLiveness(node *cutlinev1.NodeStatus) string {
 	if node.LivenessUnknown {
-		return "unknown"
+		return cutlinev1.UnreachableState
 	}
 	return strconv.FormatBool(node.Live)
 }
@@ -120,8 +120,12 @@ func formatStatus(status *cutlinev1.Status) string {
 	}
 	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "MIRRORS", "RANGE"}}
 	for _, cell := range status.Cells {
+		state := formatCellState(cell.State)
+		if cell.State == cutlinev1.CellState_CELL_STATE_UNKNOWN {
+			state = cutlinev1.UnreachableState
+		}
 		cells = append(cells, []string{
-			strconv.FormatUint(cell.Id, 10), formatCellState(cell.State), cell.Region, formatNames(cell.Leader),
+			strconv.FormatUint(cell.Id, 10), state, cell.Region, formatNames(cell.Leader),
 			formatNames(cell.Replicas...), formatNames(cell.Learners...),
 			formatNames(convertAll(cell.Mirrors, formatMirror)...), formatRange(getCellRange(cell)),
 		})

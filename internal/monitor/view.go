@@ -84,7 +84,7 @@ type cellView struct {
 	Lag time.Duration
 }
 
-// IsUnknown reports whether the observer is cut off from all replicas of the cell.
+// IsUnknown reports whether all voters of the cell may be on the other side of a partition.
 func (c *cellView) IsUnknown() bool { return c.State == cutlinev1.CellState_CELL_STATE_UNKNOWN }
 
 func (c *cellView) getWork() uint64 { return c.WritesPerS*readsPerWrite + c.ReadsPerS }
@@ -101,11 +101,14 @@ func newPageView(self string, observed observation, showsAll bool) *pageView {
 	slices.SortStableFunc(view.HotCells, func(left, right *cellView) int { return cmp.Compare(right.getWork(), left.getWork()) })
 	view.HotCells = view.HotCells[:min(len(view.HotCells), maxHotCellCount)]
 	isDown := func(node *nodeView) bool { return !node.Live && !node.LivenessUnknown }
-	hasProblem := func(cell *cellView) bool { return cell.Problem != "" }
+	// An observer that is cut off lists its own side first, because it knows nothing about the other.
+	isSilent := func(node *nodeView) bool { return isDown(node) || !node.Live && !observed.status.CutOff }
+	hasProblem := func(cell *cellView) bool { return cell.Problem != "" || cell.IsUnknown() && !observed.status.CutOff }
 	countCells := func(problem string) int {
 		return len(selectRows(cells, func(cell *cellView) bool { return cell.Problem == problem }))
 	}
 	view.addProblem(len(selectRows(nodes, isDown)), len(nodes), "nodes down")
+	view.addProblem(len(selectRows(cells, (*cellView).IsUnknown)), len(cells), "cells "+cutlinev1.UnreachableState)
 	view.addProblem(countCells(noLeader), len(cells), "cells without a leader")
 	view.addProblem(countCells(refusingPuts), len(cells), "cells refusing puts")
 	view.addProblem(countCells(underReplicated), len(cells), "cells under-replicated")
@@ -119,7 +122,7 @@ func newPageView(self string, observed observation, showsAll bool) *pageView {
 	} else {
 		view.Problems = append(view.Problems, observed.status.Warnings...)
 	}
-	view.Nodes, view.Cells = newTable(moveToFront(nodes, isDown), showsAll), newTable(moveToFront(cells, hasProblem), showsAll)
+	view.Nodes, view.Cells = newTable(moveToFront(nodes, isSilent), showsAll), newTable(moveToFront(cells, hasProblem), showsAll)
 	view.Stragglers = newTable(stragglers, showsAll)
 	return view
 }
@@ -238,7 +241,8 @@ func moveToFront[Row any](rows []Row, isMoved func(Row) bool) []Row {
 
 var pageFunctions = template.FuncMap{
 	"formatCount": formatCount, "formatBytes": formatBytes, "formatDuration": formatDuration, "formatRange": formatRange, "join": strings.Join,
-	"formatTime": func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format("15:04:05.000") },
+	"getUnreachableState": func() string { return cutlinev1.UnreachableState },
+	"formatTime":          func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format("15:04:05.000") },
 }
 
 func formatCount(count uint64) string {

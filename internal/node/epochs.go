@@ -46,7 +46,7 @@ func (n *Node) startRecoveryService() {
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
-		SetHeldPins: n.rootService.SetHeldPins,
+		SetHeldPins: n.rootService.SetHeldPins, InspectPins: n.rootService.InspectPins,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)

@@ -44,7 +44,8 @@ type Client struct {
 	throttles    [readClassCount]throttle
 	slowReplicas *peer.SlowPeers
 	// retention is the result of the last Sync.
-	retention atomic.Pointer[cut.Retention]
+	retention      atomic.Pointer[cut.Retention]
+	sentPinChanges sentPinChanges
 }
 
 // NewClient returns a Client.
@@ -116,6 +117,7 @@ func newChange(change state.Change) func(*call) {
 				commit.done(nil, err)
 				return
 			}
+			commit.client.recordPinChange(&change, commit)
 			commit.request, commit.leader = append([]byte{callCommit}, prepared.body...), prepared.leader
 			commit.startAttempt()
 		}}

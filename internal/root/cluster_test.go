@@ -115,6 +115,7 @@ func (n *testNode) IsLeader() bool                                 { return n.le
 func (n *testNode) IsAdmitted() bool                               { return n.isAdmitted }
 func (n *testNode) ReportCorruption(err error)                     { n.t.Fatal(err) }
 func (n *testNode) YieldLeadership(cause error)                    { n.t.Fatal(cause) }
+func (*testNode) ListUncommitted() [][]byte                        { return nil }
 func (n *testNode) RequestFlush()                                  { n.loop.Post(n.machine.Flush) }
 
 func (n *testNode) GetMembership() directory.Membership {

@@ -38,6 +38,7 @@ type raftGroup interface {
 	ReportCorruption(err error)
 	YieldLeadership(cause error)
 	RequestFlush()
+	ListUncommitted() [][]byte
 	Propose(data []byte) error
 	ConfirmRead(done func(error))
 }

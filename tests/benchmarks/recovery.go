@@ -101,6 +101,7 @@ func (r *regionRecovery) recoverRegion(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: true}, AcceptDataLoss: true}
+	request.StoppedNodes = slices.Compact(slices.Sorted(slices.Values(r.removedNodes)))
 	if _, err := r.survivor.Recover(ctx, request); err != nil {
 		return fmt.Errorf("recover the root: %w", err)
 	}

@@ -34,7 +34,7 @@ const (
 	CellState_CELL_STATE_UNAVAILABLE CellState = 4
 	// The leader refuses puts and increments for lack of memory or disk space.
 	CellState_CELL_STATE_REFUSING_PUTS CellState = 5
-	// The observer is cut off from all replicas of the cell.
+	// All voters of the cell have liveness_unknown, so it may still be serving.
 	CellState_CELL_STATE_UNKNOWN CellState = 6
 )
 
@@ -240,7 +240,7 @@ type NodeStatus struct {
 	Decommissioning bool   `protobuf:"varint,14,opt,name=decommissioning,proto3" json:"decommissioning,omitempty"`
 	// The replicas of cells and of the root on the node.
 	ReplicaCount uint32 `protobuf:"varint,15,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	// The node has not answered, but may be running, because the observer is cut off.
+	// The node has not answered, but may be running, because its region or the observer is cut off.
 	LivenessUnknown bool `protobuf:"varint,16,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

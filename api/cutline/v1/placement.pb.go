@@ -774,6 +774,9 @@ type RecoverRequest struct {
 	AllowEmpty bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	// Accepts the loss of everything since an earlier recovery; see RecoverResponse.silent_sources.
 	ReplaceSource bool `protobuf:"varint,5,opt,name=replace_source,json=replaceSource,proto3" json:"replace_source,omitempty"`
+	// The names of the nodes that are stopped for good. A request with accept_data_loss fails as CONDITION_FAILED unless
+	// it lists all RecoverResponse.silent_nodes, and no node that answers.
+	StoppedNodes  []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +855,13 @@ func (x *RecoverRequest) GetReplaceSource() bool {
 		return x.ReplaceSource
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetStoppedNodes() []string {
+	if x != nil {
+		return x.StoppedNodes
+	}
+	return nil
 }
 
 type isRecoverRequest_Target interface {
@@ -1046,6 +1056,8 @@ type RecoverResponse struct {
 	// Those of silent_nodes that alone have what a group has committed since an earlier recovery. If there are any,
 	// a request with accept_data_loss fails as CONDITION_FAILED, unless it sets replace_source.
 	SilentSources []string `protobuf:"bytes,3,rep,name=silent_sources,json=silentSources,proto3" json:"silent_sources,omitempty"`
+	// Set for a recovery of the root that is planned, starting or recovered.
+	PinLoss       *PinLoss `protobuf:"bytes,4,opt,name=pin_loss,json=pinLoss,proto3" json:"pin_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1113,78 @@ func (x *RecoverResponse) GetSilentSources() []string {
 	return nil
 }
 
+func (x *RecoverResponse) GetPinLoss() *PinLoss {
+	if x != nil {
+		return x.PinLoss
+	}
+	return nil
+}
+
+// PinLoss describes the changes of pins and schedules that a recovery of the root may lose.
+type PinLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each creation and deletion after this time, in Unix microseconds, may be lost, and no earlier one. It is the
+	// seal time of the cut lost_after, or 0 if that cut is no longer retained.
+	LostAfterTime int64 `protobuf:"varint,1,opt,name=lost_after_time,json=lostAfterTime,proto3" json:"lost_after_time,omitempty"`
+	// The pins and schedules with such a change of which a surviving node knows. A change that only the lost nodes have
+	// seen is in neither list.
+	Pins          []string `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
+	Schedules     []string `protobuf:"bytes,3,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinLoss) Reset() {
+	*x = PinLoss{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinLoss) ProtoMessage() {}
+
+func (x *PinLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinLoss.ProtoReflect.Descriptor instead.
+func (*PinLoss) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PinLoss) GetLostAfterTime() int64 {
+	if x != nil {
+		return x.LostAfterTime
+	}
+	return 0
+}
+
+func (x *PinLoss) GetPins() []string {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+func (x *PinLoss) GetSchedules() []string {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
 var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_placement_proto_rawDesc = "" +
@@ -1150,14 +1234,15 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x11CheckStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12#\n" +
 	"\rproblem_count\x18\x02 \x01(\rR\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xbc\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xe1\x01\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\x06prefix\x18\x01 \x01(\fH\x00R\x06prefix\x12\x14\n" +
 	"\x04root\x18\x02 \x01(\bH\x00R\x04root\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12%\n" +
-	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSourceB\b\n" +
+	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSource\x12#\n" +
+	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodesB\b\n" +
 	"\x06target\"\xb3\x02\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1173,11 +1258,16 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
-	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\x8e\x01\n" +
+	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\xbe\x01\n" +
 	"\x0fRecoverResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.cutline.v1.GroupRecoveryR\x06groups\x12!\n" +
 	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\x12%\n" +
-	"\x0esilent_sources\x18\x03 \x03(\tR\rsilentSources*\xa4\x01\n" +
+	"\x0esilent_sources\x18\x03 \x03(\tR\rsilentSources\x12.\n" +
+	"\bpin_loss\x18\x04 \x01(\v2\x13.cutline.v1.PinLossR\apinLoss\"c\n" +
+	"\aPinLoss\x12&\n" +
+	"\x0flost_after_time\x18\x01 \x01(\x03R\rlostAfterTime\x12\x12\n" +
+	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x1c\n" +
+	"\tschedules\x18\x03 \x03(\tR\tschedules*\xa4\x01\n" +
 	"\rRecoveryState\x12\x1e\n" +
 	"\x1aRECOVERY_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RECOVERY_STATE_PLANNED\x10\x01\x12\x1c\n" +
@@ -1207,7 +1297,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
 	(*Rule)(nil),                     // 1: cutline.v1.Rule
@@ -1227,6 +1317,7 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*GroupRecovery)(nil),            // 15: cutline.v1.GroupRecovery
 	(*RecoveryInterval)(nil),         // 16: cutline.v1.RecoveryInterval
 	(*RecoverResponse)(nil),          // 17: cutline.v1.RecoverResponse
+	(*PinLoss)(nil),                  // 18: cutline.v1.PinLoss
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
@@ -1234,25 +1325,26 @@ var file_cutline_v1_placement_proto_depIdxs = []int32{
 	0,  // 2: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
 	16, // 3: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
 	15, // 4: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	3,  // 5: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 6: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 7: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 8: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 9: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	12, // 10: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	14, // 11: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 12: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 13: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 14: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 15: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 16: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	13, // 17: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	17, // 18: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	18, // 5: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	3,  // 6: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 7: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 8: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 9: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 10: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	12, // 11: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	14, // 12: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 13: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 14: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 15: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 16: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 17: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	13, // 18: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	17, // 19: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -1271,7 +1363,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,7 +40,7 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 			return
 		}
 		isDropped := func(proposal []byte) bool { return !machine.MayKeepUncommitted(proposal) }
-		proposals := machine.BuildEpochEntries(first, cluster, slices.DeleteFunc(g.listUncommitted(), isDropped))
+		proposals := machine.BuildEpochEntries(first, cluster, slices.DeleteFunc(g.ListUncommitted(), isDropped))
 		if proposals == nil {
 			return
 		}
@@ -95,8 +95,8 @@ func (image *replicaImage) findNewestEpoch() directory.Epoch {
 	return epoch
 }
 
-// listUncommitted returns the proposals after the commit index.
-func (g *Group) listUncommitted() (proposals [][]byte) {
+// ListUncommitted returns the proposals after the commit index.
+func (g *Group) ListUncommitted() (proposals [][]byte) {
 	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {
 		if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
 			proposals = append(proposals, bytes.Clone(entry.Data))

@@ -145,7 +145,7 @@ func (f *fence) applyUncommitted() {
 	g := f.group
 	f.state = fenceSaving
 	if g.machine != nil && !g.options.PublishesEntries {
-		g.forceCommit(g.hardState.Term+1, nil, g.listUncommitted())
+		g.forceCommit(g.hardState.Term+1, nil, g.ListUncommitted())
 	}
 }
 

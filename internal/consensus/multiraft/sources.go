@@ -53,7 +53,7 @@ func (g *Group) DeriveSource(id directory.GroupID, first directory.Membership, k
 				return
 			}
 			request := Derivation{
-				Keys: keys, Path: path, Metadata: metadata, DonorIndex: g.applied.index, Uncommitted: g.listUncommitted(),
+				Keys: keys, Path: path, Metadata: metadata, DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(),
 			}
 			if observe := g.host.config.ObserveDerivation; observe != nil {
 				observe(id, g, request)

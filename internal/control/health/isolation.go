@@ -25,7 +25,8 @@ func IsRegionCutOff(voterRegions []string, reachableRegions map[string]bool) boo
 	return reachableCount < len(voterRegions) && !HasQuorum(reachableCount, len(voterRegions))
 }
 
-// MarkIsolation sets status.CutOff, and LivenessUnknown of the nodes on the other side of the partition.
+// MarkIsolation sets status.CutOff, and LivenessUnknown of the nodes that may be on the other side of a partition.
+// That includes each silent region, because the majority cannot tell its failure from a partition either.
 func MarkIsolation(status *cutlinev1.Status) {
 	var voterRegions []string
 	for _, node := range status.Nodes {
@@ -37,7 +38,7 @@ func MarkIsolation(status *cutlinev1.Status) {
 	isAlone := isNodeCutOff(status)
 	status.CutOff = isAlone || IsRegionCutOff(voterRegions, reachableRegions)
 	for _, node := range status.Nodes {
-		node.LivenessUnknown = status.CutOff && !node.Live && (isAlone || !reachableRegions[node.Region])
+		node.LivenessUnknown = !node.Live && (isAlone || !reachableRegions[node.Region])
 	}
 }
 
@@ -75,7 +76,8 @@ func (o *Observation) checkIsolation() []string {
 			"local cells with a leader still serve, but no new cut arrives",
 			o.Status.Observer, formatNames("region", silentRegions))}
 	case len(silentRegions) > 0:
-		return []string{"no node answers in " + formatNames("region", silentRegions)}
+		return []string{"no node answers in " + formatNames("region", silentRegions) + ": " + cutlinev1.UnreachableState +
+			" its own clients; reads and writes of its keys fail from here"}
 	default:
 		return nil
 	}

@@ -20,7 +20,7 @@ const (
 // call is a request to another node. Without any field, it asks for a nodeReport.
 type call struct {
 	GetDirectory bool `json:"get_directory,omitempty"`
-	// WithHeldPins adds HeldPins to the nodeReport.
+	// WithHeldPins adds HeldPins and Pins to the nodeReport.
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool `json:"get_saved_version,omitempty"`
@@ -116,9 +116,10 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		default:
 			s.buildReport(func(report *nodeReport) {
 				if request.WithHeldPins {
-					report.HeldPins = state.ListHeldPins(s.config.Replicas.GetRetention())
+					s.addPins(report, func() { respond(json.Marshal(report)) })
+				} else {
+					respond(json.Marshal(report))
 				}
-				respond(json.Marshal(report))
 			})
 		}
 	})

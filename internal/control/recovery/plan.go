@@ -90,6 +90,7 @@ func (s *survey) planRoot(planned *plan) error {
 	described.State = statePlanned
 	described.Source = s.cluster.GetNode(source.ID.GetNode()).Name
 	described.LostAfter = source.Position
+	planned.response.PinLoss = s.planPinLoss(source, epoch)
 	return err
 }
 

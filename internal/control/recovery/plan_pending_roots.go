@@ -32,6 +32,7 @@ func (s *survey) planUndecidedRoots(planned *plan, membership directory.Membersh
 			highest = max(highest, pending.Epoch)
 			if source := s.cluster.GetNode(pending.Source); source != nil && s.reports[pending.Source] == nil {
 				planned.response.SilentSources = append(planned.response.SilentSources, source.Name)
+				planned.response.SilentNodes = append(planned.response.SilentNodes, source.Name)
 			}
 		}
 	}

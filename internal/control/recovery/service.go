@@ -49,6 +49,8 @@ type Config struct {
 	StorePending func(pending Pending, done func())
 	// ListPending returns the stored and received recoveries that are unresolved.
 	ListPending func() []Pending
+	// InspectPins is root.Service.InspectPins.
+	InspectPins func(done func(root.PinLog))
 	// SetHeldPins is root.Service.SetHeldPins.
 	SetHeldPins func([]state.HeldPin)
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
@@ -103,11 +105,17 @@ func (s *Service) Recover(
 func (c *command) surveyAndPlan(next func(*plan)) {
 	c.surveyNodes(func() {
 		planned, err := c.survey.planRecovery(c.request)
+		isAccepted := err == nil && c.request.AcceptDataLoss && planned.hasWork()
+		if isAccepted {
+			err = c.survey.checkStoppedNodes(c.request.StoppedNodes, planned.response)
+		}
 		switch {
 		case err != nil:
 			c.done(nil, err)
-		case c.request.AcceptDataLoss && planned.hasWork():
+		case isAccepted:
 			next(planned)
+		case c.request.GetRoot() && planned.response.Groups[0].State == stateRecovered:
+			c.describePastPinLoss(planned.response)
 		default:
 			c.done(planned.response, nil)
 		}

@@ -24,6 +24,7 @@ type nodeReport struct {
 	PendingRoots   []Pending       `json:"pending_roots,omitempty"`
 	IsRootAdmitted bool            `json:"is_root_admitted,omitempty"`
 	HeldPins       []state.HeldPin `json:"held_pins,omitempty"`
+	Pins           pinReport       `json:"pins,omitzero"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -133,7 +134,7 @@ func (c *command) surveyNodes(done func()) {
 			asked = append(asked, node.ID)
 		}
 	}
-	c.callNodes(asked, &call{WithHeldPins: c.request.GetRoot() && c.request.AcceptDataLoss}, func(responses map[directory.NodeID][]byte) {
+	c.callNodes(asked, &call{WithHeldPins: c.request.GetRoot()}, func(responses map[directory.NodeID][]byte) {
 		newestNode, newestVersion := directory.NodeID(0), cluster.Version
 		for _, node := range asked {
 			report := new(nodeReport)

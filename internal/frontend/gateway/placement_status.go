@@ -52,7 +52,7 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		cell.Misplaced = cell.Misplaced || hasOtherRule || !hasExpectedMirrors(current, cell)
 		needsFullReplica := fullCount > 0 && liveCount-fullCount <= len(cell.Replicas)/2
 		switch {
-		case cell.Leader == "" && status.CutOff && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
+		case cell.Leader == "" && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
 			cell.State = cutlinev1.CellState_CELL_STATE_UNKNOWN
 		case cell.Leader == "":
 			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE

@@ -71,7 +71,7 @@ func TestPendingRecoveryWithoutDecisionIsAbandoned(t *testing.T) {
 		request := newPrefixRecovery("r02")
 		request.AcceptDataLoss = true
 		Request(gateway, recoverTimeout, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
-			running.Recover(request, recoverTimeout, respond)
+			gateway.sendRecovery(running, request, respond)
 		}, func(*cutlinev1.RecoverResponse, error) {})
 		s.Scheduler.RunFor(4 * time.Second)
 		restartNodes(gateway, stalled)
@@ -88,7 +88,7 @@ func TestPendingRecoveryWithoutDecisionIsAbandoned(t *testing.T) {
 func startRecovery(gateway *Node, request *cutlinev1.RecoverRequest) *error {
 	result := new(error)
 	Request(gateway, recoverTimeout, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
-		running.Recover(request, recoverTimeout, respond)
+		gateway.sendRecovery(running, request, respond)
 	}, func(_ *cutlinev1.RecoverResponse, err error) { *result = err })
 	return result
 }

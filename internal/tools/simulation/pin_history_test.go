@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,8 +66,8 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 }
 
 // recoverRootThatMissedPin creates the pin "audit" while one root voter is down, and recovers the root from that voter.
-// It returns a survivor, and the write that the pin keeps.
-func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *checker.Operation) {
+// It returns a survivor, the write that the pin keeps, and the loss that the plan has reported.
+func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *checker.Operation, *cutlinev1.PinLoss) {
 	s.StopLoad()
 	rootNodes := s.ListReplicaNodes(rootID)
 	source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
@@ -81,10 +82,11 @@ func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *check
 	s.Scheduler.RunFor(pinAge)
 	startLostNodes := cutPower(lostNodes)
 	source.Start()
+	loss := s.planPinLoss(survivors...)
 	s.RecoverGroups(newRootRecovery(), survivors...)
 	startLostNodes()
 	s.waitForHealth()
-	return survivors[0], write
+	return survivors[0], write, loss
 }
 
 func newMissedPinOptions() scenarioOptions {
@@ -95,7 +97,8 @@ func newMissedPinOptions() scenarioOptions {
 
 func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
-		survivor, write := s.recoverRootThatMissedPin(3 * shortRetention.Retention)
+		survivor, write, loss := s.recoverRootThatMissedPin(3 * shortRetention.Retention)
+		s.require(slices.Equal(loss.Pins, []string{"audit"}), "the plan reports {%v}; expected the pin audit", loss)
 		s.waitForCollection(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivor).Revision, s.ListReplicaNodes(s.cell.ID)...)
 		pin, err := awaitRequest(s, survivor, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
 			running.Root.GetPin("audit", attemptTimeout, respond)
@@ -107,10 +110,12 @@ func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
 	})
 }
 
-func TestKnownBugRecoveredRootLosesPinWithinWindow(t *testing.T) {
+func TestRecoveryOfRootReportsLostPinWithinWindow(t *testing.T) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
-		survivor, _ := s.recoverRootThatMissedPin(0)
+		survivor, write, loss := s.recoverRootThatMissedPin(0)
 		code := cutlinev1.ConvertError(s.getPinError("audit", survivor)).GetCode()
-		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the pin has the code %v, so the known bug is fixed", code)
+		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the pin has the code %v; expected NOT_FOUND", code)
+		isReported := slices.Equal(loss.Pins, []string{"audit"}) && 0 < loss.LostAfterTime && loss.LostAfterTime < write.Revision
+		s.require(isReported, "the plan reports {%v}; expected the pin audit, and a time before %d", loss, write.Revision)
 	})
 }

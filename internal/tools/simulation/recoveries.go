@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -23,15 +24,42 @@ func newPrefixRecovery(prefix string) *cutlinev1.RecoverRequest {
 	return &cutlinev1.RecoverRequest{Target: target, AcceptDataLoss: true}
 }
 
+// sendRecovery passes request to running, the process of n. If request accepts a loss and has no StoppedNodes, it
+// names the nodes that n cannot reach, like an operator who takes them all for stopped.
+func (n *Node) sendRecovery(
+	running *node.Node, request *cutlinev1.RecoverRequest, respond func(*cutlinev1.RecoverResponse, error),
+) {
+	if request.AcceptDataLoss && len(request.StoppedNodes) == 0 {
+		request = proto.CloneOf(request)
+		request.StoppedNodes = n.listUnreachableNames(running.GetDirectory())
+	}
+	running.Recover(request, recoverTimeout, respond)
+}
+
+func (n *Node) listUnreachableNames(cluster *directory.Directory) (names []string) {
+	network := n.cluster.Network
+	for _, described := range cluster.Nodes {
+		isReachable := func(other *Node) bool {
+			return other.GetID() == described.ID && other.GetRunning() != nil &&
+				!network.IsBlocked(n.Machine, other.Machine) && !network.IsBlocked(other.Machine, n.Machine)
+		}
+		isAsked := !described.Retired || cluster.HasReplicaOn(described.ID)
+		if isAsked && !slices.ContainsFunc(n.cluster.Nodes, isReachable) {
+			names = append(names, described.Name)
+		}
+	}
+	return names
+}
+
 // requestRecovery sends request once, to a random one of gateways.
 func (c *Cluster) requestRecovery(
 	request *cutlinev1.RecoverRequest, gateways ...*Node,
 ) (response *cutlinev1.RecoverResponse, err error) {
-	send := func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
-		running.Recover(request, recoverTimeout, respond)
-	}
 	err = Await(c, func(done func(error)) {
 		gateway := chooseElement(c.random, gateways)
+		send := func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
+			gateway.sendRecovery(running, request, respond)
+		}
 		Request(gateway, 2*recoverTimeout, send, func(received *cutlinev1.RecoverResponse, err error) {
 			response = received
 			done(err)

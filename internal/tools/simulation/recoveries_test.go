@@ -265,7 +265,7 @@ func TestConcurrentRecoveriesAgreeOnOneSource(t *testing.T) {
 		s.Scheduler.RunFor(3 * time.Second)
 		for _, request := range []*cutlinev1.RecoverRequest{newRootRecovery(), newPrefixRecovery("")} {
 			for _, gateway := range survivors[1:] {
-				gateway.GetRunning().Recover(request, recoverTimeout, func(*cutlinev1.RecoverResponse, error) {})
+				gateway.sendRecovery(gateway.GetRunning(), request, func(*cutlinev1.RecoverResponse, error) {})
 			}
 			s.RecoverGroups(request, survivors[0])
 		}

@@ -23,7 +23,7 @@ func (s *scenario) stopSurvivorsAtEpochStart(
 	s.Scheduler.RunFor(time.Second)
 	request.AcceptDataLoss = true
 	Request(survivors[0], 2*recoverTimeout, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
-		running.Recover(request, recoverTimeout, respond)
+		survivors[0].sendRecovery(running, request, respond)
 	}, func(*cutlinev1.RecoverResponse, error) {})
 	s.WaitUntil(2*RecoveryTimeout, "the epoch has started", func() bool {
 		return slices.ContainsFunc(survivors, func(survivor *Node) bool {

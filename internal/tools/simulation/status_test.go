@@ -140,7 +140,9 @@ func TestStatusOfIsolatedRegionNamesThePartition(t *testing.T) {
 			observer := s.ListRegionNodes(1)[0]
 			status := s.waitForWarnings(observer, "no node answers in region "+formatRegion(regionIndex), "lagging")
 			s.require(!status.CutOff, "the majority side has the status %v", status)
-			s.requireCellStates(status, regionIndex, cutlinev1.CellState_CELL_STATE_UNAVAILABLE)
+			s.require(hasWarning(status, "unreachable; may still be serving") && !hasWarning(status, "is down|for cell"),
+				"the majority side has the warnings %q", status.Warnings)
+			s.requireCellStates(status, regionIndex, cutlinev1.CellState_CELL_STATE_UNKNOWN)
 			s.Heal()
 			s.waitForNoWarning(isolatedNodes[0])
 		}

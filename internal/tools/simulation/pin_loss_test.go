@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// planPinLoss waits for the plan of a recovery of the root, and returns its PinLoss.
+func (s *scenario) planPinLoss(gateways ...*Node) (loss *cutlinev1.PinLoss) {
+	request := newRootRecovery()
+	request.AcceptDataLoss = false
+	s.WaitUntil(RecoveryTimeout, "a recovery of the root is planned", func() bool {
+		response, _ := s.requestRecovery(request, gateways...)
+		loss = response.GetPinLoss()
+		return loss != nil
+	})
+	return loss
+}
+
+// createPinAndSchedule creates both with name through gateway, and returns the pin.
+func (s *scenario) createPinAndSchedule(name string, gateway *Node) *cutlinev1.Pin {
+	_, err := awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.PinSchedule, error)) {
+		schedule := &cutlinev1.PinSchedule{Name: name, Period: "daily", TtlMs: (48 * time.Hour).Milliseconds()}
+		running.Root.CreatePinSchedule(schedule, attemptTimeout, respond)
+	})
+	s.requireSuccess(err)
+	pin, err := awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+		running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: name}, attemptTimeout, respond)
+	})
+	s.requireSuccess(err)
+	return pin
+}
+
+func TestRecoveryOfRootReportsEachChangeThatItMayLose(t *testing.T) {
+	runSeeds(t, newMissedPinOptions(), func(s *scenario) {
+		s.StopLoad()
+		source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
+		rootNodes := s.ListReplicaNodes(rootID)
+		lostNodes, survivors := excludeNodes(rootNodes, source), excludeNodes(s.Nodes, rootNodes...)
+		kept := s.createPinAndSchedule("kept", survivors[0])
+		s.createPinAndSchedule("deleted", survivors[0])
+		s.Scheduler.RunFor(3 * time.Second)
+		source.Kill()
+		s.createPinAndSchedule("known", survivors[0])
+		_, err := awaitRequest(s, survivors[1], func(running *node.Node, respond func(struct{}, error)) {
+			running.Root.DeletePinSchedule("deleted", nil, attemptTimeout, func(err error) { respond(struct{}{}, err) })
+		})
+		s.requireSuccess(err)
+		unknown := s.createPinAndSchedule("unknown", lostNodes[0])
+		startLostNodes := cutPower(lostNodes)
+		source.Start()
+
+		planned := s.planPinLoss(survivors...)
+		for _, loss := range []*cutlinev1.PinLoss{planned, s.RecoverGroups(newRootRecovery(), survivors...).PinLoss} {
+			hasNames := slices.Equal(loss.Pins, []string{"known"}) && slices.Equal(loss.Schedules, []string{"deleted", "known"})
+			s.require(hasNames && kept.CreatedAt < loss.LostAfterTime && loss.LostAfterTime < unknown.CreatedAt,
+				"the loss is {%v}; expected a time between %d and %d", loss, kept.CreatedAt, unknown.CreatedAt)
+		}
+		s.requireSuccess(s.getPinError("kept", survivors[0]))
+		startLostNodes()
+	})
+}
+
+// Only the log of the source shows this pin, because the node that has acknowledged it is lost.
+func TestRecoveryOfRootReportsUncommittedPin(t *testing.T) {
+	runSeeds(t, newMissedPinOptions(), func(s *scenario) {
+		s.StopLoad()
+		leader := s.FindLeader(rootID)
+		rootNodes := s.ListReplicaNodes(rootID)
+		source := excludeNodes(s.ListRegionNodes(0), leader)[0]
+		lostNodes, survivors := excludeNodes(rootNodes, source), excludeNodes(s.Nodes, rootNodes...)
+		startFollowers := cutPower(excludeNodes(lostNodes, leader))
+		s.blockLinks([]*Node{source}, []*Node{leader})
+		s.Network.SetBlocked(leader.Machine, source.Machine, false)
+		request := &cutlinev1.CreatePinRequest{
+			Name: "audit", Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: s.GetTrueTime()}},
+		}
+		leader.GetRunning().Root.CreatePin(request, attemptTimeout, func(*cutlinev1.Pin, error) {})
+		s.Scheduler.RunFor(100 * time.Millisecond)
+		leader.PowerLoss()
+		loss := s.planPinLoss(survivors...)
+		s.require(slices.Equal(loss.Pins, []string{"audit"}), "the plan reports {%v}; expected the pin audit", loss)
+		startFollowers()
+	})
+}
