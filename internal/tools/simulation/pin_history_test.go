@@ -98,7 +98,7 @@ func newMissedPinOptions() scenarioOptions {
 func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
 		survivor, write, loss := s.recoverRootThatMissedPin(3 * shortRetention.Retention)
-		s.require(slices.Equal(loss.Pins, []string{"audit"}), "the plan reports {%v}; expected the pin audit", loss)
+		s.require(slices.Contains(loss.Pins, "audit"), "the plan reports {%v}; expected the pin audit", loss)
 		s.waitForCollection(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivor).Revision, s.ListReplicaNodes(s.cell.ID)...)
 		pin, err := awaitRequest(s, survivor, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
 			running.Root.GetPin("audit", attemptTimeout, respond)

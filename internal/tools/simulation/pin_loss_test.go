@@ -24,7 +24,7 @@ func (s *scenario) planPinLoss(gateways ...*Node) (loss *cutlinev1.PinLoss) {
 // createPinAndSchedule creates both with name through gateway, and returns the pin.
 func (s *scenario) createPinAndSchedule(name string, gateway *Node) *cutlinev1.Pin {
 	_, err := awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.PinSchedule, error)) {
-		schedule := &cutlinev1.PinSchedule{Name: name, Period: "daily", TtlMs: (48 * time.Hour).Milliseconds()}
+		schedule := &cutlinev1.PinSchedule{Name: name, Period: cutlinev1.PinPeriod_PIN_PERIOD_DAILY, TtlMs: uint64((48 * time.Hour).Milliseconds())}
 		running.Root.CreatePinSchedule(schedule, attemptTimeout, respond)
 	})
 	s.requireSuccess(err)
