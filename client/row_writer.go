@@ -49,7 +49,7 @@ func (c *Client) OpenRowWriter(ctx context.Context, keys Range) (*RowWriter, err
 func (w *RowWriter) RefreshCells(ctx context.Context) error {
 	cells, err := w.locateLeaders(ctx)
 	if err != nil && !errors.Is(err, ErrRefused) {
-		// The caller has no grant for some of the keys, or the node is of an earlier release.
+		// The caller has no grant for some of the keys.
 		cells, err = w.listCells(ctx)
 	}
 	if err != nil {

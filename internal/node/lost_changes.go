@@ -85,7 +85,7 @@ func (n *Node) saveLostChanges(pending []*directory.LostChanges) error {
 // reportLostChanges sends the head of the queue to the root. The next call repeats a report that has failed.
 func (n *Node) reportLostChanges() {
 	queue := &n.lostChanges
-	if len(queue.pending) == 0 || queue.isReporting || n.GetDirectory().FeatureLevel < directory.FeatureLevelStrictApply {
+	if len(queue.pending) == 0 || queue.isReporting {
 		return
 	}
 	if queue.pending[0].Namespaces != nil && n.GetDirectory().FeatureLevel < directory.FeatureLevelNamespaces {

@@ -58,8 +58,7 @@ func (n *Node) isEligible(id directory.NodeID) bool {
 
 // DecommissionNode starts or cancels a decommissioning. done runs once, on any goroutine.
 func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
-	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel}}
-	change.UpdateNode.ChecksMirrors = n.GetDirectory().FeatureLevel >= directory.FeatureLevelStrictApply
+	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel, ChecksMirrors: true}}
 	n.changePlacement(change, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			done(nil, err)

@@ -19,10 +19,6 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
 	if request.Mirrors != nil {
-		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "mirrors"); err != nil {
-			done(nil, err)
-			return
-		}
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
 	}
@@ -74,7 +70,7 @@ func (n *Node) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettin
 // updateRule runs the steps of a change of a rule.
 func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
 	deadline, current := n.clock.GetElapsed()+timeout, n.GetDirectory()
-	update.GroupsOmitLeases = current.FeatureLevel >= directory.FeatureLevelStrictApply
+	update.GroupsOmitLeases = true
 	n.keepLeasesInRegions(listDisplacedLeaseRegions(current, update), deadline, func(err error) {
 		if err != nil {
 			done(nil, err)

@@ -173,7 +173,7 @@ func (c *call) relayCommit() bool {
 	config := &c.client.config
 	remaining := c.getRemainingTime()
 	needsRelay := !slices.Contains(c.tried, c.leader) && !route.IsReachable(config.Endpoint, c.leader)
-	if !needsRelay || len(c.tried) == 0 || remaining <= 0 || !peer.CanRelayCalls(config.GetDirectory()) {
+	if !needsRelay || len(c.tried) == 0 || remaining <= 0 {
 		return false
 	}
 	relay := c.tried[len(c.tried)-1]

@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -83,7 +82,7 @@ func (c *Client) CreatePinAs(
 		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: apimodel.ConvertRange(request.GetRange()),
 	}}
-	change.CreatePin.Principal = c.selectAuthorID(principal)
+	change.CreatePin.Principal = principal
 	invalid := cmp.Or(validatePinRequest(request), apimodel.CheckExistedAt(c.config.GetDirectory(), "as_of", snapshot.GetAsOf()),
 		apimodel.CheckCutExisted(c.config.GetDirectory(), snapshot.GetCut()))
 	deadline := c.config.Clock.GetElapsed() + timeout
@@ -100,14 +99,6 @@ func (c *Client) CreatePinAs(
 	c.startCutRead(lookup, refuseInIsolation(c.newCutRead(lookup)), timeout, func(_ *cutlinev1.Cut, err error) {
 		submitChange(cutlinev1.ConvertError(err))
 	})
-}
-
-// selectAuthorID returns principal, or 0 while a root replica may not support the authors of changes.
-func (c *Client) selectAuthorID(principal uint32) uint32 {
-	if c.config.GetDirectory().FeatureLevel < directory.FeatureLevelStrictApply {
-		return 0
-	}
-	return principal
 }
 
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
@@ -155,7 +146,7 @@ func (c *Client) CreatePinScheduleAs(
 ) {
 	schedule := state.Schedule{
 		Name: request.GetName(), Period: request.GetPeriod(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
-		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(), Principal: c.selectAuthorID(principal),
+		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(), Principal: principal,
 	}
 	invalid := cmp.Or(validateName("schedule", schedule.Name, state.MaxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
 	if invalid == nil && strings.Contains(schedule.Name, "@") {

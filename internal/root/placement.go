@@ -11,7 +11,6 @@ import (
 
 // ChangePlacement applies change, and returns a directory that shows it.
 func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
-	change.AuthorID = c.selectAuthorID(change.AuthorID)
 	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), directory.Decode, done)
 }
 

@@ -30,16 +30,11 @@ func checkUnreservedKey(key []byte) *Error {
 	return nil
 }
 
-// StoresKeyWithLeasePrefix reports whether o, which is valid, may store a key that starts with LeaseKeyPrefix.
-func (o *Operation) StoresKeyWithLeasePrefix() bool {
-	return o.findStoredKey(func(key []byte, _ int64) bool { return hasLeasePrefix(key) }) != nil
-}
-
 // FindReservedKey returns the first reserved key that o may store and that matches, or nil. sourceRevision is 0
-// unless the row is restored. A nil matches accepts every key.
+// unless the row is restored.
 func (o *Operation) FindReservedKey(matches func(key []byte, sourceRevision int64) bool) []byte {
 	return o.findStoredKey(func(key []byte, sourceRevision int64) bool {
-		return IsReservedKey(key) && (matches == nil || matches(key, sourceRevision))
+		return IsReservedKey(key) && matches(key, sourceRevision)
 	})
 }
 

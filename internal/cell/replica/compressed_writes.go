@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/cell"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // compressRowBatches returns the form in which entry, which holds the commands of attempts, is proposed. It
@@ -13,7 +12,7 @@ func (r *replica) compressRowBatches(entry []byte, attempts []Attempt) []byte {
 	hasRowBatch := slices.ContainsFunc(attempts, func(attempt Attempt) bool {
 		return attempt.Operation.Type.IsRowWrite()
 	})
-	if hasRowBatch && !r.manager.config.UsesTLS && r.manager.hasFeatureLevel(directory.FeatureLevelCompressedEntries) {
+	if hasRowBatch && !r.manager.config.UsesTLS {
 		return cell.CompressEntry(entry)
 	}
 	return entry

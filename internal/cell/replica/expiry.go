@@ -10,7 +10,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -72,23 +71,6 @@ type expiryState struct {
 	nextLeaseID int64
 	repair      attachmentRepair
 	timing      expiryTiming
-}
-
-// CheckLeaseSupport refuses a write that some node of the cluster could not apply.
-func (m *Manager) CheckLeaseSupport(operation *cutlinev1.Operation) *cutlinev1.Error {
-	if !m.hasFeatureLevel(directory.FeatureLevelStrictApply) && cell.IsLeaseRestore(operation) {
-		return newUnavailableError("restoring a lease or its keys needs feature level %d; upgrade all nodes",
-			directory.FeatureLevelStrictApply)
-	}
-	if !m.hasFeatureLevel(directory.FeatureLevelCheckedState) && operation.StoresKeyWithLeasePrefix() {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "a key with the prefix %q needs feature level %d; upgrade all nodes",
-			lease.KeyPrefix, directory.FeatureLevelCheckedState)
-	}
-	if m.hasFeatureLevel(directory.FeatureLevelLeases) || !operation.NeedsLeaseSupport() {
-		return nil
-	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-		"TTLs, leases and range deletes need feature level %d; upgrade all nodes", directory.FeatureLevelLeases)
 }
 
 func (r *replica) leadsExpiries() bool { return r.cell.HasExpiries() && r.mayProposeLeaseCommands() }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,7 +19,8 @@ func TestOverloadPostponesEachFlushOnce(t *testing.T) {
 				f.manager.RecordOverload(f.now)
 			}
 			previousBytes = getPendingBytes()
-			f.commitWrite(f.newPut("key", "value"))
+			// The stored results of smaller writes would outgrow FlushBytes, and change the period during a measurement.
+			f.commitWrite(f.newPut("key", strings.Repeat("value", 100)))
 		}
 		return previousBytes, getPendingBytes()
 	}

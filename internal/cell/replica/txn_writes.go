@@ -94,9 +94,8 @@ type txnState struct {
 
 // txnProposal is one proposal of an attempt, and replaces its Done.
 type txnProposal struct {
-	owner   *replica
-	attempt Attempt
-	// costLimit is 0 while the cluster has not enabled commands with a limit.
+	owner              *replica
+	attempt            Attempt
 	costLimit          int64
 	reservation        txnReservation
 	proposalCount      int
@@ -116,12 +115,9 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
 	proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation)
-	proposal.reservation.resultBytes = cutlinev1.MaxTxnBytes
-	if r.manager.hasFeatureLevel(directory.FeatureLevelBoundedTxn) {
-		spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
-		proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
-		proposal.reservation.resultBytes = proposal.costLimit
-	}
+	spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
+	proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
+	proposal.reservation.resultBytes = proposal.costLimit
 	*attempt = proposal.getAttempt()
 	return proposal.reserveCost() && (!proposal.needsRevisionClass || r.admitToSlot(proposal))
 }
@@ -184,9 +180,6 @@ func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []b
 	proposal.entryTime = entryTime
 	r.txns.dropReleased()
 	r.txns.proposed = append(r.txns.proposed, proposal)
-	if proposal.costLimit == 0 {
-		return cell.AppendCommand(entry, attempt.Operation)
-	}
 	commandStart := len(entry)
 	entry = cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
 	if proposal.needsRevisionClass {

@@ -78,18 +78,11 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
-	if err := r.manager.CheckLeaseSupport(operation); err != nil {
-		return err
-	}
 	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}
 	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
-	}
-	isRestore := operation.Type == cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
-	if isRestore && !r.manager.hasFeatureLevel(directory.FeatureLevelRecovery) {
-		return newUnavailableError("cell %d restores rows only once all nodes have been upgraded", r.id)
 	}
 	if err := r.checkSpace(operation); err != nil {
 		return err
@@ -163,8 +156,6 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
-	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
-	hasCheckedRules := r.manager.hasFeatureLevel(directory.FeatureLevelCheckedState)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
@@ -175,12 +166,8 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		} else {
 			entry = cell.AppendCommand(entry, attempt.Operation)
 		}
-		if hasFingerprints {
-			cell.EnableFingerprint(entry[commandStart:])
-		}
-		if hasCheckedRules {
-			cell.EnableCheckedRules(entry[commandStart:])
-		}
+		cell.EnableFingerprint(entry[commandStart:])
+		cell.EnableCheckedRules(entry[commandStart:])
 	}
 	r.loop.entryBuffer = entry
 	entry = r.compressRowBatches(entry, attempts[:proposedCount])

@@ -164,7 +164,7 @@ func (a *admission) handleTick(now time.Duration) {
 		// The highest generation comes from whichever witness replies, so all are asked.
 		for _, queried := range a.witnesses {
 			if queried.replica != g.replicaID {
-				g.sendControl(queried.replica, admissionQuery{startID: g.host.config.Endpoint.GetQueryStartID()})
+				g.sendControl(queried.replica, admissionQuery{startID: g.host.config.Endpoint.GetStartID()})
 			}
 		}
 	}
@@ -324,7 +324,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 
 func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
 	// A delayed reply to an earlier start omits what its sender has seen of this disk since.
-	if a.isAdmitted.Load() || reply.startID != a.group.host.config.Endpoint.GetQueryStartID() {
+	if a.isAdmitted.Load() || reply.startID != a.group.host.config.Endpoint.GetStartID() {
 		return
 	}
 	*a.addWitness(sender) = witness{replica: sender, hasReplied: true, isUnconfirmedCopy: reply.isUnconfirmedCopy}

@@ -41,7 +41,7 @@ type checkpointOffer struct {
 
 // admissionQuery asks for an admissionReply.
 type admissionQuery struct {
-	// startID is the result of peer.Endpoint.GetQueryStartID on the sender. The encoding omits 0.
+	// startID is the result of peer.Endpoint.GetStartID on the sender. The encoding omits 0.
 	startID uint64
 }
 
@@ -52,7 +52,7 @@ type admissionReply struct {
 	membership directory.Membership
 	// startID is that of the query.
 	startID uint64
-	// isUnconfirmedCopy is encoded only if it is set. Releases up to 7437957 then drop the reply, instead of trusting it.
+	// isUnconfirmedCopy is encoded only if it is set.
 	isUnconfirmedCopy bool
 }
 
@@ -74,7 +74,7 @@ type creditMark struct {
 	isReturned bool
 }
 
-// logRequest asks for a logSegment. Releases up to a30d092 drop it.
+// logRequest asks for a logSegment.
 type logRequest struct {
 	// The log of the sender ends at last, and has previous. The segment follows previous if the recipient has that
 	// entry too, and otherwise commitIndex.

@@ -24,7 +24,7 @@ func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
-	reply := admissionReply{term: term, lastEntry: last, membership: g.GetMembership()}
+	reply := admissionReply{term: term, lastEntry: last, membership: g.GetMembership(), startID: g.host.config.Endpoint.GetStartID()}
 	g.admission.handleReply(directory.ReplicaID(from), reply)
 	g.admission.handleTick(0)
 }

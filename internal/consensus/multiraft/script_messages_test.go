@@ -106,7 +106,7 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 		return admissionQuery{startID: fields.getNumber("start", 0)}
 	case "admissionReply":
 		return admissionReply{
-			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getNumber("start", 0),
+			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getNumber("start", 1),
 			isUnconfirmedCopy: fields.data.HasArg("copy"),
 		}
 	case "membershipNotice":

@@ -101,10 +101,6 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "disconnect":
 		s.group.host.config.Endpoint.HandleDisconnect(directory.NodeID(command.getNumber("node", 0)))
 		s.scheduler.RunFor(time.Millisecond)
-	case "upgrade":
-		upgraded := newTestDirectory()
-		upgraded.FeatureLevel = directory.SupportedFeatureLevel
-		s.group.host.config.Endpoint.SetDirectory(upgraded)
 	case "drain":
 		s.group.host.Drain()
 	case "propose":

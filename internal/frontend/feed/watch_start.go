@@ -8,7 +8,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -50,33 +49,22 @@ func (w *watch) rewindSilentCursors() bool {
 		w.handleFailure(newUnavailableError("a cell of %v is silent, and this node reaches no cut with its position", w.keys))
 		return false
 	}
-	// Earlier releases cannot read highestStart in a token, so until all nodes are upgraded all cursors start at one position.
-	hasCommonStart := hub.config.GetDirectory().FeatureLevel < directory.FeatureLevelCheckedState
-	commonStart := int64(math.MaxInt64)
-	for _, c := range w.cursors {
-		if hasCommonStart && !c.hasAnswered() {
-			commonStart = min(commonStart, lookup.getLowestPosition(c.keys))
-		}
-	}
 	for index := 0; index < len(w.cursors); index++ {
-		replaced, position := w.cursors[index], commonStart
-		isSilent := !replaced.hasAnswered()
-		if isSilent {
-			position = min(position, lookup.getLowestPosition(replaced.keys))
+		replaced := w.cursors[index]
+		if replaced.hasAnswered() {
+			continue
 		}
+		position := lookup.getLowestPosition(replaced.keys)
 		if position >= replaced.delivered {
 			continue
 		}
-		if !hasCommonStart {
-			w.highestStart = replaced.delivered
-		}
+		w.highestStart = replaced.delivered
 		// A read in progress is valid only for the higher position, so the cursor is replaced.
 		replaced.closeCursor()
 		rewound := w.newCursors([]rangePosition{{start: replaced.keys.Start, position: position}}, replaced.keys.End)
 		for _, c := range rewound {
-			if c.progressedAt = replaced.progressedAt; isSilent {
-				c.recordReadResult(replaced.progressedAt, errSilentCell)
-			}
+			c.progressedAt = replaced.progressedAt
+			c.recordReadResult(replaced.progressedAt, errSilentCell)
 			hub.scheduleCatchUp(c)
 		}
 		w.cursors = slices.Replace(w.cursors, index, index+1, rewound...)

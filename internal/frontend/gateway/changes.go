@@ -104,10 +104,6 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 	return func(request replica.ChangeRequest, done func(history.ChangePage, error)) {
 		payload := encodeChangeRequest(&request)
-		// Earlier releases reject a longer request.
-		if g.routes.Load().directory.FeatureLevel >= directory.FeatureLevelExtendedState {
-			payload = codec.AppendUint(codec.AppendUint(payload, uint64(request.MaxPartBytes)), uint64(request.WindowBytes))
-		}
 		var maxWait time.Duration
 		if request.CanWait {
 			maxWait = replica.MaxChangeWait
@@ -161,7 +157,8 @@ func encodeChangeRequest(request *replica.ChangeRequest) []byte {
 	payload := make([]byte, 0, 32+len(request.Range.Start)+len(request.Range.End))
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(payload, request.After), request.Range.Start), request.Range.End)
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(payload, request.WithPrevious), request.IsKeyHistory), request.CanWait)
+	payload = codec.AppendBool(codec.AppendBool(codec.AppendBool(payload, request.WithPrevious), request.IsKeyHistory), request.CanWait)
+	return codec.AppendUint(codec.AppendUint(payload, uint64(request.MaxPartBytes)), uint64(request.WindowBytes))
 }
 
 func decodeChangeRequest(payload []byte) (request replica.ChangeRequest, _ error) {

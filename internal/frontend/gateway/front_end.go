@@ -7,7 +7,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -128,13 +127,6 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 	if err := operation.Validate(); err != nil {
 		c.failCall(err)
 		return
-	}
-	// A replica of an earlier release would let such a write replace a lease.
-	if f.routes.directory.FeatureLevel < directory.FeatureLevelExtendedState {
-		if key := operation.FindReservedKey(nil); key != nil {
-			c.failCall(cutlinev1.NewReservedKeyError(key))
-			return
-		}
 	}
 	c.route = f.routes.findRoute(operation.Key)
 	// A refused operation is not copied.

@@ -119,7 +119,6 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
 	if request.IncludesLeases || request.IsInteractive || request.UsesCurrentDeadlines {
-		// A node of an earlier release rejects this byte, instead of answering without the lease.
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
 	if request.IsInteractive || request.UsesCurrentDeadlines {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +19,6 @@ type Scan struct {
 	snapshot     *cutlinev1.Snapshot
 	timeout      time.Duration
 	isDigestOnly bool
-	// refusesDeadlines is set if the caller needs current deadlines, which some node cannot return.
-	refusesDeadlines bool
 
 	mutex sync.Mutex
 	// segments are the unread parts, in key order.
@@ -45,21 +42,18 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
-// MarkInteractive sets replica.PageRequest.IsInteractive, if all nodes support that. It must precede ReadNext.
+// MarkInteractive sets replica.PageRequest.IsInteractive. It must precede ReadNext.
 func (s *Scan) MarkInteractive() {
 	for _, unread := range s.segments {
-		unread.request.IsInteractive = s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelStrictApply
+		unread.request.IsInteractive = true
 	}
 }
 
-// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. Unless all nodes support that, the scan instead
-// fails at the first row with a deadline. It must precede ReadNext.
+// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. It must precede ReadNext.
 func (s *Scan) UseCurrentDeadlines() {
-	isSupported := s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelStrictApply
 	for _, unread := range s.segments {
-		unread.request.UsesCurrentDeadlines = isSupported
+		unread.request.UsesCurrentDeadlines = true
 	}
-	s.refusesDeadlines = !isSupported
 }
 
 // GetHighestPosition returns the highest position at which an unread part of the scan is read.
@@ -141,9 +135,6 @@ func (s *Scan) takePage() (*replica.Page, error) {
 	switch {
 	case first.err != nil:
 		return nil, first.err
-	case s.refusesDeadlines && slices.ContainsFunc(page.Rows, func(row *cutlinev1.Row) bool { return row.ExpiresAt != 0 }):
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"the current deadline of a key, which a backup stores, needs feature level %d; upgrade all nodes", directory.FeatureLevelStrictApply)
 	case len(page.NextKey) > 0:
 		first.request.Range.Start = page.NextKey
 		first.request.IsContinuation = true

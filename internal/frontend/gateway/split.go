@@ -51,7 +51,7 @@ func (r *splitRequest) startAttempt() {
 	// After one round, a voter that is down for this node is asked through another, because it may be the leader.
 	voters := owner.cell.Membership.Voters
 	destination := voters[r.attemptCount%len(voters)].GetNode()
-	if roundCount := r.attemptCount / len(voters); roundCount > 0 && destination != target && peer.CanRelayCalls(g.GetRoutedDirectory()) {
+	if roundCount := r.attemptCount / len(voters); roundCount > 0 && destination != target {
 		relay := findVoter(owner.cell, roundCount, func(node directory.NodeID) bool { return node != g.self && endpoint.IsLive(node) })
 		if relay != 0 {
 			endpoint.Call(relay, peer.MethodRelay, peer.EncodeRelayRequest(destination, peer.MethodSplit, r.key, timeout), timeout, r.finishAttempt)

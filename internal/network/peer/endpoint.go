@@ -163,14 +163,6 @@ func (e *Endpoint) GetNodeID() directory.NodeID { return e.config.Self }
 // GetStartID returns a number that differs between the starts of this node.
 func (e *Endpoint) GetStartID() uint64 { return e.config.Starts[len(e.config.Starts)-1].StartID }
 
-// GetQueryStartID is GetStartID once all nodes can return that in their replies to admission queries, and 0 before.
-func (e *Endpoint) GetQueryStartID() uint64 {
-	if e.directory.Load().FeatureLevel < directory.FeatureLevelStrictApply {
-		return 0
-	}
-	return e.GetStartID()
-}
-
 // Subscribe sets the handler of kind. The handler runs on any goroutine, must not
 // block, and owns the payload.
 func (e *Endpoint) Subscribe(kind Kind, handler func(from directory.NodeID, payload []byte)) {
@@ -222,7 +214,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
 	case kind == kindStampQuery:
-		e.handleStampQuery(sender, stamp, payload)
+		e.handleStampQuery(sender, stamp)
 	case kind == kindStampReply:
 		e.handleStampReply(sender, payload)
 	case kind == kindDirectory:

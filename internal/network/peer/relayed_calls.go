@@ -9,13 +9,8 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// relayedMethods concern a leader. c5dc526 and earlier releases refuse to relay MethodSurveyClock.
+// relayedMethods concern a leader.
 var relayedMethods = []Method{MethodRoot, MethodSplit, MethodSurveyClock}
-
-// CanRelayCalls reports whether every node of cluster serves MethodRelay.
-func CanRelayCalls(cluster *directory.Directory) bool {
-	return cluster.FeatureLevel >= directory.FeatureLevelStrictApply
-}
 
 // EncodeRelayRequest returns the request of a MethodRelay call, whose receiver calls method on destination and returns
 // the result. method is one of relayedMethods.

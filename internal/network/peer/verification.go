@@ -110,11 +110,12 @@ func (e *Endpoint) removePendingWitnesses(matches func(directory.NodeID) bool) {
 // sendStampQuery asks for a reply that ends with the result of KnowsAllRecoveries. A node that does not know that
 // field ignores the payload, and sends no payload in its own queries.
 func (e *Endpoint) sendStampQuery(witness directory.NodeID) {
+	// 14cca3b omits its recoveries from the reply to a query without a payload.
 	e.Send(witness, kindStampQuery, codec.AppendBool(nil, true))
 }
 
 // handleStampQuery replies with the start ID of the query, and the Stamp that this node holds for sender.
-func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload []byte) {
+func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp) {
 	sender.lastQueryAt.Store(int64(e.config.Clock.GetElapsed()))
 	// These are read first, so that the version below is at least as new.
 	knowsAllRecoveries := e.KnowsAllRecoveries()
@@ -126,10 +127,7 @@ func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload
 	defer sender.witnessMutex.Unlock()
 	reply := sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID))
 	reply = appendFixed(reply, e.getRecoveryVersion())
-	if len(payload) > 0 {
-		// 7437957 drops a reply with pendingRecoveries, and so treats this node as silent.
-		reply = append(codec.AppendBool(reply, knowsAllRecoveries), pendingRecoveries...)
-	}
+	reply = append(codec.AppendBool(reply, knowsAllRecoveries), pendingRecoveries...)
 	e.Send(sender.id, kindStampReply, reply)
 }
 
@@ -138,7 +136,7 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 	startID := readFixed(reader)
 	seen := readStamp(reader)
 	recoveryVersion := readFixed(reader)
-	knowsAllRecoveries := reader.HasMore() && reader.ReadBool()
+	knowsAllRecoveries := reader.ReadBool()
 	pendingRecoveries := reader.ReadRest()
 	// A delayed reply to an earlier start omits what the witness has seen since.
 	if reader.Finish() != nil || startID != e.GetStartID() {

@@ -4,13 +4,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
-func TestRowsAreCompressedAfterUpgradeAndSurvivePowerLoss(t *testing.T) {
-	const level = directory.FeatureLevelCompressedEntries
-	runScenario(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}}, func(s *scenario) {
+func TestRowsAreCompressedAndSurvivePowerLoss(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		load := &rowLoad{scenario: s, counts: make(map[string]int)}
 		client := s.NewClient("rows", s.Nodes...)
 		s.workload.runClient(client, func(done func()) {
@@ -20,13 +17,7 @@ func TestRowsAreCompressedAfterUpgradeAndSurvivePowerLoss(t *testing.T) {
 			}
 			load.writeRows(client, keys, func() { s.Scheduler.Schedule(50*time.Millisecond, done) })
 		})
-		for _, member := range s.Nodes {
-			s.Scheduler.RunFor(time.Second)
-			s.require(s.invariants.highestEntryLevel < level, "an entry was compressed before the last upgrade")
-			restartWithLevel(member, directory.SupportedFeatureLevel)
-			s.waitForHealth()
-		}
-		s.WaitUntil(RecoveryTimeout, "an entry is compressed", func() bool { return s.invariants.highestEntryLevel >= level })
+		s.WaitUntil(RecoveryTimeout, "an entry is compressed", func() bool { return s.invariants.hasCompressedEntry })
 		for range 3 {
 			s.Scheduler.RunFor(chooseDuration(s.random, 300*time.Millisecond, time.Second))
 			restartNodes(s.Nodes...)

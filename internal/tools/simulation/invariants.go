@@ -55,8 +55,8 @@ type invariants struct {
 	onSplit  func(applier *Node, split directory.Split)
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
-	// highestEntryLevel is the highest feature level that an applied cell entry needs.
-	highestEntryLevel directory.FeatureLevel
+	// hasCompressedEntry is set once a cell has applied such an entry.
+	hasCompressedEntry bool
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
 	injectedRootEntry []byte
 	lastApplied       appliedEntry
@@ -115,7 +115,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if cell.IsSplitEntry(data) {
 			i.applySplitEntry(applier, log, index, data)
 		} else if len(data) > 0 {
-			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
+			i.hasCompressedEntry = i.hasCompressedEntry || cell.GetFeatureLevel(data) == directory.FeatureLevelCompressedEntries
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
 			i.applyCellEntry(log, data, observer)
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())

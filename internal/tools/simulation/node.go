@@ -245,7 +245,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		},
 		ObserveApply: func(group directory.GroupID, index, term uint64, data []byte) {
 			if group != directory.RootGroupID && n.Identity.FeatureLevel < uint32(directory.SupportedFeatureLevel) &&
-				n.Identity.FeatureLevel < uint32(cell.GetFeatureLevel(data)) {
+				max(n.Identity.FeatureLevel, uint32(directory.MinPeerFeatureLevel)) < uint32(cell.GetFeatureLevel(data)) {
 				c.Failf("entry %d of group %d needs a feature level that node %s lacks", index, group, n.Identity.Name)
 			}
 			c.invariants.checkEntry(n, group, index, term, data)

@@ -63,15 +63,6 @@ func TestLockAtSameRevisionVerifiesNoTokenOfLostLock(t *testing.T) {
 	}
 }
 
-// Revisions of 7bd288b have no class, so any two cells can share one.
-func TestTokenOfClasslessRevisionNeedsKeyAcrossCells(t *testing.T) {
-	runAfterUpgrade(t, func(s *scenario, store *leaseStore, _ string, holder int64) {
-		s.requireValidFence(store, holder)
-		delete(store.tokenKeys, holder)
-		s.requireInvalidFence(store, holder)
-	})
-}
-
 // No other cell can have given the revision to a lease whose attached and fenced keys all lie in one cell.
 func TestTokenOfClasslessRevisionNeedsNoKeyWithinOneCell(t *testing.T) {
 	options := newClockOptions(2)

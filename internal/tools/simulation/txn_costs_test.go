@@ -42,43 +42,37 @@ func (s *scenario) executeBatch(gateway *Node, operations ...*cutlinev1.Operatio
 
 func TestTxnResultsStayWithinMemoryBudget(t *testing.T) {
 	const budget = 64 << 20
-	for _, hasInitialLevel := range []bool{false, true} {
-		config := Config{Budgets: node.Budgets{MemoryBytes: budget}, HasInitialFeatureLevel: hasInitialLevel}
-		config.Tuning = node.Tuning{LogSegmentBytes: 4 << 20, LogTargetBytes: 32 << 20, FlushBytes: 16 << 20}
-		t.Run(fmt.Sprintf("initial_level=%v", hasInitialLevel), func(t *testing.T) {
-			runSeeds(t, scenarioOptions{Config: config}, func(s *scenario) {
-				leader, followers := s.getRoles(s.cell.ID)
-				prefix := formatKey(s.cell, "large/")
-				s.requireSuccess(Await(s.Cluster, func(done func(error)) {
-					s.NewClient("scenario", leader).SetGroupDepth(prefix, 1, done)
-				}))
-				s.requireAcknowledged(s.putRandomValue(prefix+"value", 1_000_000, leader))
-				read, write := client.OpGet(prefix+"value"), client.OpIncrement(prefix+"count", 1)
-				large, err := client.Txn{Then: []client.Op{read, read, write}}.BuildOperation()
-				s.requireSuccess(err)
-				batch := make([]*cutlinev1.Operation, 200)
-				for index := range batch {
-					batch[index] = large
-				}
-				succeeded := s.executeBatch(leader, batch...)
-				s.require(len(succeeded) > 0, "no transaction succeeded")
-				s.Scheduler.RunFor(time.Second)
-				for _, member := range s.Nodes {
-					usedBytes := member.GetRunning().Replicas.GetMemoryBytes()
-					s.require(usedBytes < budget/2, "node %s holds %d bytes", member.Identity.Name, usedBytes)
-				}
-				if !hasInitialLevel {
-					s.require(len(s.executeBatch(followers[0], batch[succeeded[0]])) == 1, "a retry was refused")
-					s.requireAcknowledged(s.executeTxn(prefix+"a", prefix+"b"))
-				}
-				count := s.getKey(prefix+"count", leader)
-				s.require(string(count.Rows[0].Value) == fmt.Sprint(len(succeeded)),
-					"%d transactions succeeded, and the counter is %+v", len(succeeded), count.Rows)
-				s.Scheduler.RunFor(15 * time.Second)
-				s.require(len(s.executeBatch(followers[0], large)) == 1, "expired results still count")
-			})
-		})
-	}
+	config := Config{Budgets: node.Budgets{MemoryBytes: budget}}
+	config.Tuning = node.Tuning{LogSegmentBytes: 4 << 20, LogTargetBytes: 32 << 20, FlushBytes: 16 << 20}
+	runSeeds(t, scenarioOptions{Config: config}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		prefix := formatKey(s.cell, "large/")
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			s.NewClient("scenario", leader).SetGroupDepth(prefix, 1, done)
+		}))
+		s.requireAcknowledged(s.putRandomValue(prefix+"value", 1_000_000, leader))
+		read, write := client.OpGet(prefix+"value"), client.OpIncrement(prefix+"count", 1)
+		large, err := client.Txn{Then: []client.Op{read, read, write}}.BuildOperation()
+		s.requireSuccess(err)
+		batch := make([]*cutlinev1.Operation, 200)
+		for index := range batch {
+			batch[index] = large
+		}
+		succeeded := s.executeBatch(leader, batch...)
+		s.require(len(succeeded) > 0, "no transaction succeeded")
+		s.Scheduler.RunFor(time.Second)
+		for _, member := range s.Nodes {
+			usedBytes := member.GetRunning().Replicas.GetMemoryBytes()
+			s.require(usedBytes < budget/2, "node %s holds %d bytes", member.Identity.Name, usedBytes)
+		}
+		s.require(len(s.executeBatch(followers[0], batch[succeeded[0]])) == 1, "a retry was refused")
+		s.requireAcknowledged(s.executeTxn(prefix+"a", prefix+"b"))
+		count := s.getKey(prefix+"count", leader)
+		s.require(string(count.Rows[0].Value) == fmt.Sprint(len(succeeded)),
+			"%d transactions succeeded, and the counter is %+v", len(succeeded), count.Rows)
+		s.Scheduler.RunFor(15 * time.Second)
+		s.require(len(s.executeBatch(followers[0], large)) == 1, "expired results still count")
+	})
 }
 
 func TestPutOvertakesExpensiveReadTxns(t *testing.T) {

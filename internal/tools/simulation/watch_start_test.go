@@ -68,27 +68,3 @@ func TestWatchWithoutStartIsRefusedWithoutCut(t *testing.T) {
 		s.WaitUntil(10*time.Second, "the watch has started", func() bool { return len(reader.Record.Batches) > 0 })
 	})
 }
-
-// Only the token of an update with revision 0 has the extension that earlier releases reject.
-func TestWatchWithoutStartHasCommonStartDuringUpgrade(t *testing.T) {
-	options := newClockOptions(3)
-	options.HasInitialFeatureLevel = true
-	runSeeds(t, options, func(s *scenario) {
-		replicas := s.ListReplicaNodes(s.cell.ID)
-		ahead := s.ListRegionNodes((replicas[0].RegionIndex + 1) % 3)
-		s.moveRegionTime(time.Hour, ahead)
-		// The restarted root replica of that region receives a cut.
-		s.Scheduler.RunFor(5 * time.Second)
-		s.partitionNodes(ahead...)
-		reader := s.startFeed(checker.Feed{Kind: checker.FeedWatch}, keyspace.Range{}, ahead...)
-		reader.ReopenPercent = 100
-		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), replicas...)
-		s.Scheduler.RunFor(3 * time.Second)
-		reader.ReopenPercent = 0
-		s.Heal()
-		s.waitForDelivery(10*time.Second, write, reader)
-		batches := reader.Record.Batches
-		s.require(batches[0].IsLagging && !slices.ContainsFunc(batches, func(batch checker.FeedBatch) bool { return batch.Revision == 0 }),
-			"expected a lagging first update, and a revision in each: %+v", batches)
-	})
-}
