@@ -47,30 +47,21 @@ func selectAccess(
 	return grants, limits
 }
 
-// markNestedGrants sets FromPrefixAdmin in each admin grant that the administrator of a shorter prefix may have set,
-// unless s records which ones it has set. 7437957 and earlier releases did not.
-func (s *Settings) markNestedGrants() {
+// markGrantsWithoutAuthors sets FromPrefixAdmin in each admin grant of a prefix, unless s records which ones a prefix
+// administrator has set. Backups up to 7437957 do not, and that administrator may have lost its own grant since.
+func (s *Settings) markGrantsWithoutAuthors() {
 	if slices.ContainsFunc(s.Grants, (*cutlinev1.Grant).GetFromPrefixAdmin) {
 		return
 	}
-	isAdministered := map[string]bool{}
-	for _, grant := range s.Grants {
-		if grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN {
-			isAdministered[string(grant.Prefix)] = true
-		}
-	}
 	markedCount := 0
 	for _, grant := range s.Grants {
-		for length := 1; length < len(grant.Prefix) && grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN; length++ {
-			if isAdministered[string(grant.Prefix[:length])] {
-				grant.FromPrefixAdmin = true
-				markedCount++
-				break
-			}
+		if len(grant.Prefix) > 0 && grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN {
+			grant.FromPrefixAdmin = true
+			markedCount++
 		}
 	}
 	if markedCount > 0 {
-		s.Omissions = append(s.Omissions, fmt.Sprintf("%d admin grants lie within others, and the backup lacks their authors, so they "+
+		s.Omissions = append(s.Omissions, fmt.Sprintf("the backup lacks the authors of %d admin grants, so they "+
 			"permit no split; set those again that an administrator of all keys had set", markedCount))
 	}
 }
@@ -123,25 +114,7 @@ func (r *settingsRestorer) restoreAccess(ctx context.Context, settings *Settings
 		return err
 	})
 	mapping.writerIDs = mapping.ownerIDs
-	r.reportUnmarkedGrants(settings.Grants, existing.Grants, updated.GetGrants())
 	return mapping, err
-}
-
-// reportUnmarkedGrants adds an omission for each admin grant that the restore has added without its FromPrefixAdmin.
-// existing and updated are the grants of the cluster before and after the restore.
-func (r *settingsRestorer) reportUnmarkedGrants(backedUp, existing, updated []*cutlinev1.Grant) {
-	expectsMark := map[string]bool{}
-	for grants := range listMissing(backedUp, existing, getGrantKey) {
-		for _, grant := range grants {
-			expectsMark[getGrantKey(grant)] = grant.FromPrefixAdmin
-		}
-	}
-	for _, grant := range updated {
-		if expectsMark[getGrantKey(grant)] && !grant.FromPrefixAdmin && grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN {
-			r.addOmission("the admin grant of %q on %q now permits splits at its bounds, because from_prefix_admin needs all nodes to be upgraded",
-				grant.Principal, grant.Prefix)
-		}
-	}
 }
 
 // removeSharedLimits returns settings without the rate limits of the principals that have grants outside r.keys

@@ -69,7 +69,7 @@ func Restore(ctx context.Context, store *client.Client, directory string, option
 		return RestoreResult{}, err
 	}
 	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
-		manifest.markNestedGrants()
+		manifest.markGrantsWithoutAuthors()
 	}
 	switch err := r.restoreBackup(ctx, store); {
 	case err == nil:

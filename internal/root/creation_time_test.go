@@ -13,15 +13,15 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 	for _, times := range []struct{ pinnedAt, expected int64 }{{pinnedAt: 70, expected: 50}, {pinnedAt: 30, expected: 30}} {
 		c := startCluster(t)
 		// The watermark is half of the reported position.
-		c.reportPosition(2 * (50 + maxInitDuration.Microseconds()))
-		c.reportPosition(2 * (100 + maxInitDuration.Microseconds()))
+		c.reportPosition(2 * 50)
+		c.reportPosition(2 * 100)
 		snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: times.pinnedAt}}
 		runCall(c, codeOK, func(done func(*cutlinev1.Pin, error)) {
 			c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
 		})
 		c.scheduler.RunFor(time.Second)
 		assertEqual(t, "CreatedAt before the upgrade", c.runSync(0).directory.CreatedAt, int64(0))
-		c.enableCheckedState()
+		c.enableFeatureLevel(directory.SupportedFeatureLevel)
 		assertEqual(t, "CreatedAt", c.runSync(0).directory.CreatedAt, times.expected)
 		// The client still has the directory without CreatedAt.
 		snapshot.Selector = &cutlinev1.Snapshot_AsOf{AsOf: times.expected - 1}
@@ -34,7 +34,7 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 func TestLegacyRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 	c := startCluster(t)
 	c.reportPosition(200)
-	c.enableCheckedState()
+	c.enableFeatureLevel(directory.MinPeerFeatureLevel)
 	snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: 70}}
 	runCall(c, codeOK, func(done func(*cutlinev1.Pin, error)) {
 		c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
@@ -47,18 +47,28 @@ func TestLegacyRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 	}
 }
 
-// The root does not know by how much the first write precedes the first watermark.
-func TestKnownBugCreationTimeOfFirstReleaseIsTooEarly(t *testing.T) {
-	c := startCluster(t)
-	startTime := c.getTime()
-	c.reportPosition(2 * startTime)
-	c.enableCheckedState()
-	assertEqual(t, "CreatedAt", c.runSync(0).directory.CreatedAt, startTime-maxInitDuration.Microseconds())
+// 14cca3b has recorded a time 2 minutes before the first watermark.
+func TestEstimatedCreationTimeIsRaisedToFirstWatermark(t *testing.T) {
+	for margin, isEstimate := range map[time.Duration]bool{legacyCreationMargin: true, time.Second: false} {
+		c := startCluster(t)
+		watermark := c.getTime()
+		c.reportPosition(2 * watermark)
+		c.enableFeatureLevel(directory.MinPeerFeatureLevel)
+		expected := watermark - margin.Microseconds()
+		c.client.applyChange(nil, state.Change{CreationTime: expected}, testTimeout, func(err error) { assertEqual(t, "error", err, nil) })
+		c.scheduler.RunFor(2 * time.Second)
+		assertEqual(t, "CreatedAt before the upgrade", c.runSync(0).directory.CreatedAt, expected)
+		c.enableFeatureLevel(directory.SupportedFeatureLevel)
+		if isEstimate {
+			expected = watermark
+		}
+		assertEqual(t, "CreatedAt", c.runSync(0).directory.CreatedAt, expected)
+	}
 }
 
-func (c *testCluster) enableCheckedState() {
+func (c *testCluster) enableFeatureLevel(level directory.FeatureLevel) {
 	for _, upgraded := range c.nodes[1:] {
-		update := state.FeatureLevelUpdate{Node: upgraded.id, Level: directory.FeatureLevelCheckedState}
+		update := state.FeatureLevelUpdate{Node: upgraded.id, Level: level}
 		c.client.UpdateFeatureLevel(update, testTimeout, func(err error) { assertEqual(c.t, "update error", err, nil) })
 	}
 	c.scheduler.RunFor(2 * time.Second)

@@ -31,6 +31,8 @@ type proposer struct {
 	encoder    state.ReportEncoder
 
 	collectedAt time.Duration
+	// isCreationTimeFinal ends the look-ups of proposeCreationTime.
+	isCreationTimeFinal bool
 	// isCollecting is set from lookupStartedAt until the cuts of the next floors have been read.
 	isCollecting    bool
 	lookupStartedAt time.Duration

@@ -17,8 +17,9 @@ const (
 	floorLookupTimeout = 5 * time.Second
 	// summaryInterval bounds the age of the summary in a cached retention.
 	summaryInterval = 10 * time.Second
-	// maxInitDuration is how long the `init` of 33a7810 waited for a cut with a watermark.
-	maxInitDuration = 2 * time.Minute
+	// legacyCreationMargin is the time before the first watermark at which releases up to 14cca3b have recorded the creation
+	// of a cluster of 33a7810.
+	legacyCreationMargin = 2 * time.Minute
 )
 
 // collectCuts periodically proposes what time has made due: the next pin of a schedule, the
@@ -61,17 +62,24 @@ func (m *machine) collectCuts() {
 	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
 }
 
-// proposeCreationTime completes the directory of a cluster that 33a7810 created. A write can precede the first
-// watermark, but by at most maxInitDuration. Once that cut has expired, the floors are above the result.
+// proposeCreationTime completes the directory of a cluster that 33a7810 created. That release stored no creation time, and its
+// `init` returned only after the first watermark. An earlier time may belong to another cluster, so reads at it must fail.
+// Once the first cut has expired, the floors are above that watermark.
 func (m *machine) proposeCreationTime(now int64) {
-	if !m.state.NeedsCreationTime() || m.state.Latest.Watermark == 0 || m.state.Floor.Watermark != 0 {
+	if m.proposer.isCreationTimeFinal || m.state.Directory.FeatureLevel < directory.FeatureLevelRaisedCreationTime ||
+		m.state.Latest.Watermark == 0 || m.state.Floor.Watermark != 0 {
 		return
 	}
 	m.findFirst(cut.Query{MinWatermark: 1}, func(first *cut.Cut, err *cutlinev1.Error) {
+		if err != nil || m.isClosed {
+			return
+		}
+		createdAt := m.state.Directory.CreatedAt
+		isEstimated := createdAt == 0 || createdAt == first.Watermark-legacyCreationMargin.Microseconds()
 		// The first cuts may be in a lost interval, and a cut of a later epoch then follows earlier writes.
-		if err == nil && !m.isClosed && !cut.SpansRecovery(0, first.Number) {
-			change := &state.Change{CreationTime: max(first.Watermark-maxInitDuration.Microseconds(), 1)}
-			_ = m.group.Propose(state.EncodeChangeEntry(now, change))
+		m.proposer.isCreationTimeFinal = !isEstimated || cut.SpansRecovery(0, first.Number)
+		if !m.proposer.isCreationTimeFinal {
+			_ = m.group.Propose(state.EncodeChangeEntry(now, &state.Change{CreationTime: first.Watermark}))
 		}
 	})
 }

@@ -37,6 +37,10 @@ const (
 	FeatureLevelCheckedState
 	// FeatureLevelExtendedState adds the entries, fields and state of that kind that follow a30d092.
 	FeatureLevelExtendedState
+
+	// FeatureLevelRaisedCreationTime lets the root raise the creation time that it has estimated for a cluster of 33a7810.
+	FeatureLevelRaisedCreationTime
+
 	// FeatureLevelNamespaces adds etcd namespaces: their root changes, cell commands and rows.
 	FeatureLevelNamespaces
 

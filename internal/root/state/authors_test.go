@@ -182,3 +182,14 @@ func TestUpgradeKeepsPinNamesOfTenants(t *testing.T) {
 		}
 	}
 }
+
+// A restore sets FromPrefixAdmin unless its backup shows that an administrator of all keys has set the grant.
+func TestRestoredGrantOfPrefixAdminPermitsNoSplit(t *testing.T) {
+	for hasMark, expected := range map[bool]cutlinev1.ErrorCode{true: codeDenied, false: codeOK} {
+		root := newStateWithTenants(t, directory.SupportedFeatureLevel)
+		restored := clusterAdmin.buildGrantChange("reader", levelAdmin, "a/1/")
+		restored.Access.Request.Grants[0].FromPrefixAdmin = hasMark
+		checkChangeCode(t, root, restored, codeOK)
+		checkChangeCode(t, root, tenantA.buildRuleChange("1/", "r"), expected)
+	}
+}

@@ -6,18 +6,19 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// NeedsCreationTime reports whether a change with CreationTime would have an effect.
-func (s *State) NeedsCreationTime() bool {
-	return s.Directory.CreatedAt == 0 && s.Directory.FeatureLevel >= directory.FeatureLevelCheckedState
-}
-
-// recordCreationTime sets Directory.CreatedAt to createdAt, or to the time of an earlier pin, which must stay readable.
+// recordCreationTime raises Directory.CreatedAt to createdAt, or to the time of an earlier pin, which must stay readable.
+// Below directory.FeatureLevelRaisedCreationTime it only sets an absent one.
 func (s *State) recordCreationTime(createdAt int64) {
-	if !s.NeedsCreationTime() {
+	requiredLevel := directory.FeatureLevelRaisedCreationTime
+	if s.Directory.CreatedAt == 0 {
+		requiredLevel = directory.FeatureLevelCheckedState
+	}
+	createdAt = s.limitToPinnedTimes(createdAt)
+	if s.Directory.FeatureLevel < requiredLevel || createdAt <= s.Directory.CreatedAt {
 		return
 	}
 	s.Directory = s.Directory.Clone()
-	s.Directory.CreatedAt = s.limitToPinnedTimes(createdAt)
+	s.Directory.CreatedAt = createdAt
 	s.Directory.Version++
 }
 

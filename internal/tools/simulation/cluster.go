@@ -135,6 +135,8 @@ func (c *Cluster) createNodes() {
 	var err error
 	c.Initial, err = placement.BuildDirectory("simulation", identities, layout)
 	c.requireSuccess(err)
+	// Tests start nodes with any clock, and the creation time must be below every revision.
+	c.Initial.CreatedAt = 1
 	for _, disk := range disks {
 		c.requireSuccess(disk.Initialize(c.Initial, c.config.Tuning))
 	}
