@@ -135,8 +135,8 @@ func (c *Cluster) createNodes() {
 	var err error
 	c.Initial, err = placement.BuildDirectory("simulation", identities, layout)
 	c.requireSuccess(err)
-	// Tests start nodes with any clock, and the creation time must be below every revision.
-	c.Initial.CreatedAt = 1
+	// The creation time must be below the clock of every node, and recent enough to make that clock plausible.
+	c.Initial.CreatedAt = c.GetTrueTime() - (2 * time.Minute).Microseconds()
 	for _, disk := range disks {
 		c.requireSuccess(disk.Initialize(c.Initial, c.config.Tuning))
 	}
