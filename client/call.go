@@ -22,8 +22,8 @@ const (
 )
 
 // call is one operation on keys, across all its attempts. Until it is finished, it
-// is in exactly one of Client.unrouted, Client.delayed, Client.deferred, Client.throttled,
-// connection.queue and connection.inFlight. A finished call may remain in the first five.
+// is in exactly one of Client.backlogs, Client.delayed, Client.throttled, connection.queue and
+// connection.inFlight. A call that its context has ended may remain in the first four.
 type call struct {
 	// operation has the ID and the timeout of the current attempt.
 	operation cutlinev1.Operation
@@ -40,7 +40,8 @@ type call struct {
 	attemptExpiresAt time.Duration
 	attemptSentAt    time.Duration
 	queuedAt         time.Duration
-	// windowBytes is the share of Client.sendWindow that the queued or running attempt holds.
+	// windowBytes is the share of the window of backlog that the queued or running attempt holds.
+	backlog     *backlog
 	windowBytes int
 	// connection carries the attempt in flight; it is nil if there is none.
 	connection *connection
@@ -52,15 +53,26 @@ type call struct {
 	failedEndpoints endpointSet
 	// isUncertain is set once an attempt of a write has ended without a refusal.
 	isUncertain bool
+	// wasRouted is set once the call has been in the queue of a connection.
+	wasRouted bool
+	// isThrottled is set if the call moves to Client.throttled at retryAt.
+	isThrottled bool
 
-	// result is set when the call is finished.
+	// A finished call has either the result of a node, or a failure of the Client.
 	result       *cutlinev1.Result
+	failure      *cutlinev1.Error
 	nextFinished *call
-	// isAbandoned is set if the call may still be in a queue although it is finished.
-	isAbandoned bool
 }
 
-var callPool = sync.Pool{New: func() any { return new(call) }}
+func (p *call) isFinished() bool { return p.result != nil || p.failure != nil }
+
+// isNearTimeout reports whether an attempt would get less time than the response margin.
+func (p *call) isNearTimeout(now time.Duration) bool { return p.sendBy-now < p.expiresAt-p.sendBy }
+
+var (
+	callPool          = sync.Pool{New: func() any { return new(call) }}
+	failureResultPool = sync.Pool{New: func() any { return new(cutlinev1.Result) }}
+)
 
 // Submit starts operation without waiting, and without a goroutine or a timer of its
 // own. A timeout of 0 means Config.Timeout; the maximum is 55 s.
@@ -77,7 +89,8 @@ func (c *Client) Submit(operation *cutlinev1.Operation, timeout time.Duration, d
 }
 
 // SubmitBorrowing is Submit without allocations: the result, and all memory that it
-// references other than its Error, is valid only until done returns.
+// references other than its Error, is valid only until done returns. Results may share
+// an Error, so done must not modify it.
 func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
 	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, true)
 }
@@ -85,7 +98,7 @@ func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Du
 // startCall implements Submit. It returns nil if operation is invalid.
 func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), isBorrowing bool) *call {
 	if failure := operation.Validate(); failure != nil {
-		c.runImmediateCallbacks(&call{done: done, result: &cutlinev1.Result{Id: operation.GetId(), Error: failure}})
+		c.runImmediateCallbacks(&call{done: done, callerID: operation.GetId(), failure: failure})
 		return nil
 	}
 	now := c.getElapsed()
@@ -100,6 +113,7 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 		callerID: operation.Id, done: done, isBorrowing: isBorrowing,
 		sendBy: now + timeout - getResponseMargin(timeout), expiresAt: now + timeout,
 	}
+	pending.backlog = c.selectBacklog(pending)
 	if operation.Type.IsWrite() {
 		pending.operation.AfterRevision = max(operation.AfterRevision, c.GetHighestRevision())
 	}
@@ -107,10 +121,9 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 	c.mutex.Lock()
 	defer c.finishSubmission()
 	c.outstandingCount++
-	c.sendWindow.RecordSubmission()
+	pending.backlog.window.RecordSubmission()
 	if c.outstandingCount > c.config.MaxOutstanding {
-		c.finishCall(pending, &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the client has reached its limit of %d outstanding operations", c.config.MaxOutstanding)})
+		c.failCall(pending, c.limitFailure)
 		return pending
 	}
 	c.routeCall(pending, now)
@@ -131,9 +144,11 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 	case result = <-results:
 	case <-ctx.Done():
 		c.mutex.Lock()
-		if pending != nil && pending.result == nil {
+		if pending != nil && !pending.isFinished() {
 			cause = ctx.Err()
 			c.abandonCall(pending, cause.Error())
+			// The call may stay in a queue until its timeout, and no longer counts for Config.MaxOutstanding.
+			pending.operation.Value = nil
 		}
 		c.unlockAndFlush()
 		result = <-results
@@ -142,26 +157,6 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 		return nil, &Error{Detail: result.Error, cause: cause}
 	}
 	return result, nil
-}
-
-// routeCall queues the next attempt of pending.
-func (c *Client) routeCall(pending *call, now time.Duration) {
-	c.releaseWindow(pending)
-	selected := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
-	switch {
-	case pending.result != nil:
-	case c.isClosed:
-		c.abandonCall(pending, closedReason)
-	case c.comparison.conflict != nil:
-		c.finishCall(pending, &cutlinev1.Result{Error: c.findRejection()})
-	case selected == nil || c.comparison.isPending:
-		c.unrouted = append(c.unrouted, pending)
-	case c.acquireWindow(pending, now):
-		pending.queuedAt = now
-		selected.queue = append(selected.queue, pending)
-		selected.queuedBytes += pending.windowBytes
-		c.requestSend(selected, now)
-	}
 }
 
 // startAttempt registers an attempt of pending on carrier, and fills in its operation.
@@ -193,7 +188,7 @@ func (p *call) endAttempt(isDefinite bool) {
 func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
 	source, failure := pending.connection.endpoint, result.Error
 	pending.connection.roundTrip = min(pending.connection.roundTrip, now-pending.attemptSentAt)
-	code := failure.GetCode()
+	code, window := failure.GetCode(), &pending.backlog.window
 	// Only these results come from the log of the cell, which deduplicates attempts.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED ||
@@ -202,17 +197,17 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	if failure.GetNodeWide() {
 		source.overloadedUntil = now + overloadMemory
-		c.sendWindow.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
+		window.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
 	}
 	switch {
 	case isApplied:
-		c.sendWindow.RecordService(pending.windowBytes)
+		window.RecordService(pending.windowBytes)
 		source.recordSuccess(now)
 		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
 		c.replaceServedCall(pending, now)
 		c.finishCall(pending, result)
-	case failure.GetNodeWide() && c.sendWindow.IsShedding() && !pending.isUncertain:
+	case failure.GetNodeWide() && window.IsShedding() && !pending.isUncertain:
 		c.finishCall(pending, result)
 	case failure.GetNodeWide() && c.canSpillOver(pending, source, now):
 		pending.avoidedEndpoint = source
@@ -222,7 +217,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	case c.canThrottle(failure):
 		c.throttleCall(pending, source, failure, now)
 	case pending.isUncertain:
-		c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure("an attempt may have taken effect", failure, true)})
+		c.failCall(pending, c.failures.getFinalFailure("an attempt may have taken effect", failure, true))
 	default:
 		c.finishCall(pending, result)
 	}
@@ -233,7 +228,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 func (c *Client) prepareRetry(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) bool {
 	pending.avoidedEndpoint = c.recordFailure(source, failure, now)
 	c.addFailedEndpoint(&pending.failedEndpoints, pending.avoidedEndpoint, now)
-	c.releaseWindow(pending)
+	pending.releaseWindow()
 	pending.failureCount++
 	pending.lastFailure = failure
 	pending.retryAt = now + getBackoff(c.random, pending.failureCount, failure)
@@ -246,7 +241,7 @@ func (c *Client) prepareRetry(pending *call, source *endpoint, failure *cutlinev
 
 // hasMaxWaitingCalls reports whether the calls that wait for a retry take half of Config.MaxOutstanding.
 func (c *Client) hasMaxWaitingCalls() bool {
-	return len(c.delayed)+len(c.throttled) > c.config.MaxOutstanding/2
+	return len(c.delayed)+c.throttled.count > c.config.MaxOutstanding/2
 }
 
 // retryCall schedules the next attempt of pending after a failure on source, or fails it.
@@ -260,24 +255,30 @@ func (c *Client) retryCall(pending *call, source *endpoint, failure *cutlinev1.E
 		c.abandonCall(pending, "too many operations are waiting for a retry")
 		return
 	}
+	c.delayCall(pending, now)
+}
+
+// delayCall keeps pending until its retryAt.
+func (c *Client) delayCall(pending *call, now time.Duration) {
 	heap.Push(&c.delayed, pending)
 	c.scheduleTimer(pending.retryAt, now)
 }
 
+func (c *Client) expireCall(pending *call) { c.abandonCall(pending, timeoutReason) }
+
 // abandonCall fails pending for reason, unless it is finished.
 func (c *Client) abandonCall(pending *call, reason string) {
-	if pending.result != nil {
+	if pending.isFinished() {
 		return
 	}
-	pending.isAbandoned = true
 	lastFailure := pending.lastFailure
 	if pending.connection != nil {
-		lastFailure = cmp.Or(lastFailure, newUnavailable("no response from %s", pending.connection.endpoint.address))
+		lastFailure = cmp.Or(lastFailure, pending.connection.silenceFailure)
 		pending.endAttempt(false)
 	} else if lastFailure == nil && c.primary == nil && !c.isClosed {
-		lastFailure = c.describeConnectionFailure()
+		lastFailure = c.getConnectionFailure()
 	}
-	c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure(reason, lastFailure, pending.isUncertain)})
+	c.failCall(pending, c.failures.getFinalFailure(reason, lastFailure, pending.isUncertain))
 }
 
 // prefetchCallback prepares runCallback, since a callback usually reads its key. p may be nil.
@@ -291,21 +292,36 @@ func (p *call) prefetchCallback() {
 // runCallback passes on the result, which may be in the buffer of a connection. It does
 // not need the mutex.
 func (p *call) runCallback() {
+	result := p.result
+	if result == nil {
+		result = failureResultPool.Get().(*cutlinev1.Result)
+		defer failureResultPool.Put(result)
+		*result = cutlinev1.Result{Error: p.failure}
+	}
+	result.Id = p.callerID
 	if !p.isBorrowing {
-		p.done(p.result.Clone())
+		p.done(result.Clone())
 		return
 	}
-	p.done(p.result)
-	if !p.isAbandoned {
-		*p = call{}
-		callPool.Put(p)
-	}
+	p.done(result)
+	*p = call{}
+	callPool.Put(p)
 }
 
+// finishCall ends pending with the result of a node.
 func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
-	c.releaseWindow(pending)
-	result.Id = pending.callerID
 	pending.result = result
+	c.scheduleCallback(pending)
+}
+
+// failCall ends pending with failure, which other calls may share.
+func (c *Client) failCall(pending *call, failure *cutlinev1.Error) {
+	pending.failure = failure
+	c.scheduleCallback(pending)
+}
+
+func (c *Client) scheduleCallback(pending *call) {
+	pending.releaseWindow()
 	if c.firstFinished == nil {
 		c.firstFinished = pending
 	} else {

@@ -1,7 +1,14 @@
 package client
 
-// maxImmediateCallbackCount bounds the recursion of callbacks that submit operations which fail at once.
-const maxImmediateCallbackCount = 1024
+import "runtime"
+
+const (
+	// maxImmediateCallbackCount bounds the recursion of callbacks that submit operations which fail at once.
+	maxImmediateCallbackCount = 1024
+	// A goroutine yields its processor after yieldCallCount calls that wait in a backlog or fail. Only responses end an
+	// overload, and in a saturated process their reader would otherwise wait for a time slice of each such goroutine.
+	yieldCallCount = 64
+)
 
 // takeFinishedCalls returns the head of the list of finished calls, or nil, and empties the list.
 func (c *Client) takeFinishedCalls() *call {
@@ -13,7 +20,12 @@ func (c *Client) takeFinishedCalls() *call {
 
 // runCallbacks runs the callbacks of the list that starts at finished. The caller does not hold the mutex.
 func runCallbacks(finished *call) {
-	for finished != nil {
+	for failedCount := 0; finished != nil; {
+		if finished.failure != nil {
+			if failedCount++; failedCount%yieldCallCount == 0 {
+				runtime.Gosched()
+			}
+		}
 		next := finished.nextFinished
 		finished.nextFinished = nil
 		next.prefetchCallback()
@@ -25,9 +37,19 @@ func runCallbacks(finished *call) {
 // finishSubmission is unlockAndFlush for startCall, whose caller may be a callback.
 func (c *Client) finishSubmission() {
 	finished := c.takeFinishedCalls()
+	if finished != nil || c.hasBacklog() {
+		c.excessCount++
+	}
+	isYieldDue := c.excessCount == yieldCallCount
+	if isYieldDue {
+		c.excessCount = 0
+	}
 	c.unlockAndFlush()
 	if finished != nil {
 		c.runImmediateCallbacks(finished)
+	}
+	if isYieldDue {
+		runtime.Gosched()
 	}
 }
 

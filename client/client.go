@@ -18,13 +18,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/network/clientenv"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
@@ -110,18 +108,20 @@ type Client struct {
 	waiterCount int
 
 	outstandingCount int
-	retryBudget      retryBudget
-	// unrouted holds the calls that wait for a ready connection.
-	unrouted []*call
+	// excessCount counts the submissions towards yieldCallCount.
+	excessCount int
+	retryBudget retryBudget
+	// backlogs holds the small and the large calls that wait for a connection or a window.
+	backlogs [2]backlog
 	// delayed holds the calls that wait for their backoff to end.
 	delayed retryHeap
-	// throttled holds the calls that wait for their backoff, and then for the retry budget or a success.
-	throttled retryHeap
+	// throttled holds the calls that wait for the retry budget or a success, after their backoff.
+	throttled callQueue
 	// throttleDebtBytes is the size of the throttled calls that were released in excess of the served calls.
 	throttleDebtBytes int
-	// deferred holds the calls that wait for space in sendWindow.
-	deferred   []*call
-	sendWindow flow.SendWindow
+	failures          failureCache
+	// limitFailure is the error of a call beyond Config.MaxOutstanding.
+	limitFailure *cutlinev1.Error
 	// These delimit the list of the calls whose callbacks unlockAndFlush must run.
 	firstFinished, lastFinished *call
 	// due holds the connections on which unlockAndFlush must send.
@@ -155,6 +155,8 @@ func New(config Config) (*Client, error) {
 	c.cluster = new(clusterBinding)
 	_ = c.cluster.bindCluster(config.ClusterID) // The first call succeeds.
 	c.comparison.isPending = config.ClusterID == "" && len(config.Endpoints) > 1
+	c.limitFailure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+		"the client has reached its limit of %d outstanding operations", config.MaxOutstanding)
 	startTime := time.Now()
 	c.getElapsed = func() time.Duration { return time.Since(startTime) }
 	for _, address := range config.Endpoints {
@@ -191,11 +193,13 @@ func (c *Client) Close() error {
 	for _, closed := range c.lingering {
 		closed.cancel()
 	}
-	for _, pending := range slices.Concat(c.unrouted, c.delayed, c.deferred, c.throttled) {
-		c.abandonCall(pending, closedReason)
+	abandonClosedCall := func(pending *call) { c.abandonCall(pending, closedReason) }
+	for _, pending := range c.delayed {
+		abandonClosedCall(pending)
 	}
-	c.unrouted, c.delayed = nil, nil
-	c.deferred, c.throttled = nil, nil
+	c.delayed = nil
+	c.failBacklogs(endOfTime, abandonClosedCall)
+	c.throttled.removeCalls(endOfTime, abandonClosedCall)
 	close(c.connectionsChanged)
 	return nil
 }

@@ -37,6 +37,8 @@ type connection struct {
 	inFlight    attemptTable
 	// No attempt in inFlight expires before nextExpiryAt.
 	nextExpiryAt time.Duration
+	// silenceFailure is the failure of an attempt that expires.
+	silenceFailure *cutlinev1.Error
 	// rpcCount is the number of other RPCs that use the channel. changeCount counts those with rpc.isChange.
 	rpcCount, changeCount int
 	channelLiveness       channelLiveness
@@ -86,6 +88,7 @@ func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.
 func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{endpoint: target, cancel: cancel, openedAt: now}
+	opened.silenceFailure = newUnavailable("no response from %s", target.address)
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
 		channel, err := c.openChannel(target.address, c.newChannelDialer(opened))
 		if err == nil {
@@ -148,7 +151,10 @@ func (c *Client) releaseConnection(released *connection, isChange bool) {
 }
 
 func (c *Client) unqueueCalls(source *connection) {
-	c.unrouted = append(c.unrouted, source.queue...)
+	for _, pending := range source.queue {
+		pending.releaseWindow()
+		pending.backlog.addCall(pending)
+	}
 	source.queue = nil
 	source.queuedBytes = 0
 }
@@ -203,7 +209,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 			c.handleResult(pending, result, now)
 		}
 	}
-	c.routeDeferredCalls(now)
+	c.routeBacklogs(now)
 	if len(response.Results) > 1 {
 		// The operations that the callbacks submit then share a request. Otherwise the first would fill the window.
 		c.claimSending(source)

@@ -125,13 +125,7 @@ func (c *Client) updateConnections(now time.Duration) {
 		}
 	}
 	c.updateComparison(now)
-	if c.primary != nil && !c.comparison.isPending {
-		unrouted := c.unrouted
-		c.unrouted = nil
-		for _, pending := range unrouted {
-			c.routeCall(pending, now)
-		}
-	}
+	c.routeBacklogs(now)
 	if c.waiterCount > 0 {
 		close(c.connectionsChanged)
 		c.connectionsChanged = make(chan struct{})
@@ -175,4 +169,13 @@ func (c *Client) recordDisconnect(target *endpoint, reason string, now time.Dura
 
 func (c *Client) describeConnectionFailure() *cutlinev1.Error {
 	return newUnavailable("no node is ready (%s)", cmp.Or(c.connectionError, c.endpoints[0].address+": no response"))
+}
+
+// getConnectionFailure is describeConnectionFailure with a result that calls share.
+func (c *Client) getConnectionFailure() *cutlinev1.Error {
+	if cache := &c.failures; cache.connectionFailure == nil || cache.connectionError != c.connectionError {
+		cache.connectionError = c.connectionError
+		cache.connectionFailure = c.describeConnectionFailure()
+	}
+	return c.failures.connectionFailure
 }

@@ -104,3 +104,30 @@ func newFinalFailure(reason string, lastFailure *cutlinev1.Error, isUncertain bo
 	}
 	return failure
 }
+
+// failureCache holds the latest errors of failed calls. In an outage nearly all calls fail alike, and formatting
+// an error for each would cost more than serving the call. The zero value is empty.
+type failureCache struct {
+	// connectionFailure describes connectionError.
+	connectionFailure *cutlinev1.Error
+	connectionError   string
+	refused, unknown  finalFailure
+}
+
+// finalFailure holds the arguments and the result of newFinalFailure.
+type finalFailure struct {
+	reason              string
+	lastFailure, result *cutlinev1.Error
+}
+
+// getFinalFailure is newFinalFailure with a result that calls share.
+func (f *failureCache) getFinalFailure(reason string, lastFailure *cutlinev1.Error, isUncertain bool) *cutlinev1.Error {
+	cached := &f.refused
+	if isUncertain {
+		cached = &f.unknown
+	}
+	if cached.result == nil || cached.reason != reason || cached.lastFailure != lastFailure {
+		*cached = finalFailure{reason, lastFailure, newFinalFailure(reason, lastFailure, isUncertain)}
+	}
+	return cached.result
+}

@@ -96,8 +96,8 @@ func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.D
 	for takenCount < min(len(carrier.queue), cutlinev1.MaxBatchOperations) && len(frame) < frames.SplitBytes {
 		pending := carrier.queue[takenCount]
 		takenCount++
-		if pending.result != nil || now > pending.sendBy {
-			c.abandonCall(pending, timeoutReason)
+		if pending.isFinished() || now > pending.sendBy {
+			c.expireCall(pending)
 			continue
 		}
 		c.startAttempt(pending, carrier, now)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/heap"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -19,19 +18,26 @@ func (c *Client) canThrottle(failure *cutlinev1.Error) bool {
 
 func (c *Client) throttleCall(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) {
 	if c.prepareRetry(pending, source, failure, now) {
-		heap.Push(&c.throttled, pending)
+		pending.isThrottled = true
+		c.delayCall(pending, now)
 	}
 }
 
-func (c *Client) hasDueThrottledCall(now time.Duration) bool {
-	return len(c.throttled) > 0 && c.throttled[0].retryAt <= now
+// resumeCall follows the backoff of pending.
+func (c *Client) resumeCall(pending *call, now time.Duration) {
+	if pending.isThrottled {
+		pending.isThrottled = false
+		c.throttled.addCall(pending)
+	} else {
+		c.routeCall(pending, now)
+	}
 }
 
 // replaceServedCall releases throttled calls for the size of served.
 func (c *Client) replaceServedCall(served *call, now time.Duration) {
 	c.throttleDebtBytes -= served.getSizeBytes()
-	for c.throttleDebtBytes < 0 && c.hasDueThrottledCall(now) {
-		released := heap.Pop(&c.throttled).(*call)
+	for c.throttleDebtBytes < 0 && c.throttled.count > 0 {
+		released := c.throttled.takeCall(now)
 		c.throttleDebtBytes += released.getSizeBytes()
 		c.routeCall(released, now)
 	}
@@ -40,9 +46,8 @@ func (c *Client) replaceServedCall(served *call, now time.Duration) {
 
 // checkThrottledCalls runs on each tick. The retry budget refills with time, so calls resume without any success.
 func (c *Client) checkThrottledCalls(now time.Duration) {
-	c.throttled = c.expireCalls(c.throttled, now)
-	heap.Init(&c.throttled)
-	for c.hasDueThrottledCall(now) && c.retryBudget.takeRetry(now) {
-		c.routeCall(heap.Pop(&c.throttled).(*call), now)
+	c.throttled.removeCalls(now, c.expireCall)
+	for c.throttled.count > 0 && c.retryBudget.takeRetry(now) {
+		c.routeCall(c.throttled.takeCall(now), now)
 	}
 }

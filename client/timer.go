@@ -3,7 +3,6 @@ package client
 import (
 	"container/heap"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 )
@@ -67,7 +66,7 @@ func (c *Client) handleTimer() {
 	now := c.getElapsed()
 	c.recordPause(now)
 	for len(c.delayed) > 0 && c.delayed[0].retryAt <= now {
-		c.routeCall(heap.Pop(&c.delayed).(*call), now)
+		c.resumeCall(heap.Pop(&c.delayed).(*call), now)
 	}
 	if now-c.lastTickAt >= busyTickInterval {
 		c.handleTick(now)
@@ -108,7 +107,7 @@ func (c *Client) handleTick(now time.Duration) {
 			c.checkChannelLiveness(current, elapsed, now)
 		}
 	}
-	c.unrouted = c.expireCalls(c.unrouted, now)
+	c.failBacklogs(now, c.expireCall)
 	c.updateConnections(now)
 	c.checkOverload(now)
 	c.checkThrottledCalls(now)
@@ -118,9 +117,9 @@ func (c *Client) handleTick(now time.Duration) {
 func (c *Client) expireCalls(calls []*call, now time.Duration) []*call {
 	return slices.DeleteFunc(calls, func(pending *call) bool {
 		if now > pending.sendBy {
-			c.abandonCall(pending, timeoutReason)
+			c.expireCall(pending)
 		}
-		return pending.result != nil
+		return pending.isFinished()
 	})
 }
 
@@ -129,14 +128,13 @@ func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
 	if now < carrier.nextExpiryAt {
 		return
 	}
-	carrier.nextExpiryAt = math.MaxInt64
+	carrier.nextExpiryAt = endOfTime
 	for pending := range carrier.inFlight.iterateCalls() {
 		if now >= pending.expiresAt {
-			c.abandonCall(pending, timeoutReason)
+			c.expireCall(pending)
 		} else if now >= pending.attemptExpiresAt {
-			failure := newUnavailable("no response from %s", carrier.endpoint.address)
 			pending.endAttempt(false)
-			c.retryCall(pending, carrier.endpoint, failure, now)
+			c.retryCall(pending, carrier.endpoint, carrier.silenceFailure, now)
 		} else {
 			carrier.nextExpiryAt = min(carrier.nextExpiryAt, pending.expiresAt, pending.attemptExpiresAt)
 		}
@@ -150,7 +148,7 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		return
 	}
 	checked.silence += elapsed
-	isNeeded := checked.isBusy() || (c.primary == nil && len(c.unrouted)+c.waiterCount > 0)
+	isNeeded := checked.isBusy() || (c.primary == nil && (c.hasBacklog() || c.waiterCount > 0))
 	switch {
 	case !checked.hasResponded:
 		if checked.silence > connectTimeout {

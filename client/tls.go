@@ -36,12 +36,7 @@ func dialFrames(ctx context.Context, address string, store *certificates.Store) 
 func (c *Client) recordRejection(target *endpoint, err error) {
 	target.isRejected = certificates.IsRejection(err)
 	if failure := c.findRejection(); failure != nil {
-		for _, pending := range c.unrouted {
-			if pending.result == nil {
-				c.finishCall(pending, &cutlinev1.Result{Error: failure})
-			}
-		}
-		c.unrouted = nil
+		c.failBacklogs(endOfTime, func(pending *call) { c.failCall(pending, failure) })
 	}
 }
 

@@ -123,3 +123,38 @@ func TestSendWindowShedsOnlySustainedOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestSendWindowDoesNotShedBacklogOfOutage(t *testing.T) {
+	var window SendWindow
+	var now time.Duration
+	// The nodes return at the end of the last period, and serve a tenth of its requests.
+	for _, servedCount := range []int{0, 0, 0, 0, 0, 0, 100} {
+		window.RecordOutage()
+		for range 1000 {
+			window.RecordSubmission()
+		}
+		for range servedCount {
+			window.RecordService(1000)
+		}
+		now += sendPeriod
+		window.AdvancePeriod(now)
+	}
+	if window.IsShedding() {
+		t.Fatal("the window sheds requests that can still succeed")
+	}
+}
+
+func TestRefusedBatchLeavesMostOfSendWindow(t *testing.T) {
+	const requestCount, sizeBytes = 1000, 400
+	var window SendWindow
+	window.AddUsedBytes(requestCount * sizeBytes)
+	for _, expectedBytes := range []int{300_000, 225_000} {
+		for range max(window.limitBytes, window.usedBytes) / sizeBytes {
+			window.RecordOverload(sizeBytes, 0, 0)
+		}
+		if window.limitBytes != expectedBytes {
+			t.Fatalf("limitBytes is %d after a round of refusals; expected %d", window.limitBytes, expectedBytes)
+		}
+		window.usedBytes = window.limitBytes
+	}
+}

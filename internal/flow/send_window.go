@@ -7,6 +7,13 @@ const (
 	// share of what is sent to an overloaded node is therefore refused.
 	sendGrowthDivisor  = 16
 	minSendWindowBytes = 16 << 10
+	// A round is the time in which a window of requests is answered. A node refuses whole batches, so refusals of small
+	// requests shrink a window by at most 1/maxShrinkDivisor in a round. It also grows by roundGrowthBytes in each, which
+	// lets the windows of several clients converge.
+	maxShrinkDivisor = 4
+	roundGrowthBytes = 2 << 10
+	// After an outage, a SendWindow starts at initialSendWindowBytes, and grows by each served request until the first refusal.
+	initialSendWindowBytes = 64 << 10
 	// maxSendPause bounds the pause of a window that is smaller than one request.
 	maxSendPause = 250 * time.Millisecond
 	// Overload is sustained once the backlog has grown for sustainedPeriodCount periods of sendPeriod, and would take
@@ -20,9 +27,13 @@ const (
 type SendWindow struct {
 	usedBytes int
 	// limitBytes is 0 while there is no limit.
-	limitBytes  int
-	pausedUntil time.Duration
-	isShedding  bool
+	limitBytes int
+	// The current round lasts for another roundBytes of answers, and may shrink the window by another shrinkableBytes.
+	roundBytes, shrinkableBytes int
+	pausedUntil                 time.Duration
+	isShedding                  bool
+	// isStarting is set from an outage until the next overload.
+	isStarting bool
 
 	// These describe the period that ends at periodEndAt.
 	submittedCount, servedCount int
@@ -53,17 +64,41 @@ func (w *SendWindow) RecordSubmission() { w.submittedCount++ }
 // RecordService counts a request that a cell has evaluated.
 func (w *SendWindow) RecordService(sizeBytes int) {
 	w.servedCount++
-	if w.limitBytes != 0 && w.usedBytes >= w.limitBytes/2 {
-		w.limitBytes += sizeBytes / sendGrowthDivisor
+	w.roundBytes -= sizeBytes
+	switch {
+	case w.limitBytes == 0 || w.usedBytes < w.limitBytes/2:
+	case w.isStarting:
+		w.limitBytes += sizeBytes
+	default:
+		w.limitBytes += sizeBytes/sendGrowthDivisor + min(sizeBytes, w.limitBytes)*roundGrowthBytes/w.limitBytes
 	}
+}
+
+// RecordOutage states that requests wait because no node is ready. Sent all at once, they would overload the first
+// node that returns.
+func (w *SendWindow) RecordOutage() {
+	w.limitBytes = initialSendWindowBytes
+	w.isStarting = true
+	w.isShedding = false
+	w.wasFull = true
 }
 
 // RecordOverload states that the node cannot take excessBytes of the used bytes. If that leaves no window,
 // nothing is sent for retryAfter.
 func (w *SendWindow) RecordOverload(excessBytes int, retryAfter, now time.Duration) {
 	w.hasOverload = true
+	w.isStarting = false
 	if w.limitBytes == 0 {
 		w.limitBytes = w.usedBytes
+	}
+	if w.roundBytes <= 0 {
+		w.roundBytes = w.limitBytes
+		w.shrinkableBytes = w.limitBytes / maxShrinkDivisor
+	}
+	w.roundBytes -= excessBytes
+	if excessBytes < minSendWindowBytes {
+		excessBytes = min(excessBytes, w.shrinkableBytes)
+		w.shrinkableBytes -= excessBytes
 	}
 	w.limitBytes -= excessBytes
 	if w.limitBytes <= 0 && excessBytes >= minSendWindowBytes {
@@ -75,6 +110,7 @@ func (w *SendWindow) RecordOverload(excessBytes int, retryAfter, now time.Durati
 // RecordBackpressure states that the node has stopped reading, with unsentBytes of the used bytes still in the client.
 func (w *SendWindow) RecordBackpressure(unsentBytes int) {
 	w.hasOverload = true
+	w.isStarting = false
 	readBytes := max(w.usedBytes-unsentBytes, minSendWindowBytes)
 	if w.limitBytes == 0 || readBytes < w.limitBytes {
 		w.limitBytes = readBytes
@@ -88,7 +124,8 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 	}
 	isLimited := w.hasOverload || w.wasFull
 	excessCount := w.submittedCount - w.servedCount
-	if isLimited && excessCount > w.servedCount/8+2 {
+	// A node that serves nothing is unavailable rather than overloaded, and requests wait for its recovery.
+	if isLimited && w.servedCount > 0 && excessCount > w.servedCount/8+2 {
 		w.excessCount += excessCount
 		w.growingPeriodCount++
 	} else {
@@ -96,8 +133,7 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 		w.growingPeriodCount = 0
 	}
 	isSustained := w.growingPeriodCount >= sustainedPeriodCount && w.excessCount > sustainedPeriodCount*w.servedCount
-	// A node that serves nothing is unavailable rather than overloaded, and requests wait for its recovery.
-	w.isShedding = isLimited && (w.isShedding || isSustained && w.servedCount > 0)
+	w.isShedding = isLimited && (w.isShedding || isSustained)
 	if !isLimited {
 		w.limitBytes = 0
 	} else if !w.hasOverload {

@@ -145,20 +145,28 @@ func newOutageScenario(runOutage outage) scenario {
 
 // printNodeStates prints one line for each second of the measured time, which begins at start.
 func (e *environment) printNodeStates(ctx context.Context, start time.Time) {
+	lastCPUSeconds := map[string]float64{}
+	getCores := func(name string, cpuSeconds float64) float64 {
+		cores := max(cpuSeconds-lastCPUSeconds[name], 0)
+		lastCPUSeconds[name] = cpuSeconds
+		return cores
+	}
+	fmt.Println("For each second: the cores of the generator, and cores/leaders/serving replicas/under-replicated groups of each node.")
 	for second := 0; second < int(e.duration.Seconds()); second++ {
 		readAt := start.Add(time.Duration(second) * time.Second)
 		if !sleepUntil(ctx, readAt) {
 			return
 		}
 		readContext, cancel := context.WithDeadline(ctx, readAt.Add(time.Second))
-		line := fmt.Sprintf("Second %d, leaders/serving replicas/under-replicated groups:", second)
+		line := fmt.Sprintf("Second %d: %.1f", second, getCores("", bench.GetCPUSeconds()))
 		for _, node := range e.cluster.ListNodes() {
-			// A node that does not answer shows as 0/0/0.
+			// A node that does not answer shows with zeros.
 			metrics, _ := readMetrics(readContext, node)
 			leaderCount, _ := parseField(metrics, "cutline_leaders")
 			servingCount, _ := parseField(metrics, "cutline_serving_replicas")
 			underReplicatedCount, _ := parseField(metrics, "cutline_under_replicated_groups")
-			line += fmt.Sprintf(" %.0f/%.0f/%.0f", leaderCount, servingCount, underReplicatedCount)
+			cpuSeconds, _ := parseField(metrics, "process_cpu_seconds_total")
+			line += fmt.Sprintf(" %.1f/%.0f/%.0f/%.0f", getCores(node.Name, cpuSeconds), leaderCount, servingCount, underReplicatedCount)
 		}
 		cancel()
 		fmt.Println(line)

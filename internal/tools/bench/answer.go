@@ -12,7 +12,7 @@ import (
 
 // The failures that the generator itself detects.
 var (
-	errNotSent = &cutlinev1.Error{Message: "the request timed out before the generator could send it"}
+	errNotSent = &cutlinev1.Error{Message: "the generator could not send the request in time"}
 	errLate    = &cutlinev1.Error{Message: fmt.Sprintf("the answer took longer than %v", requestTimeout)}
 )
 

@@ -120,6 +120,14 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 	r.submitOperation(now)
 }
 
+// dropRequest counts a request of class as failed, at a fraction of the cost of sending it. It has no key, and so
+// counts as one of its own region.
+func (w *worker) dropRequest(class *classState, arrival, now time.Duration) {
+	kind := workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight))
+	dropped := request{worker: w, kind: kind, arrival: arrival, start: arrival, sendDelay: now - arrival}
+	dropped.recordAnswer(answer{time: now, isWrite: kind.IsWrite() && kind != workload.CompareAndSwap, failure: errNotSent})
+}
+
 // chooseKey returns false if the request is a delete and the queue is empty.
 func (r *request) chooseKey() bool {
 	random, queue := r.worker.random, r.class.queue
@@ -200,8 +208,7 @@ func (r *request) buildList(start []byte) {
 	}
 }
 
-// submitOperation does not send an operation that has already timed out, which
-// bounds the backlog of an overloaded generator.
+// submitOperation does not send an operation that has already timed out.
 func (r *request) submitOperation(now time.Duration) {
 	if timeout := r.start + requestTimeout - now; timeout > 0 {
 		r.connection.Submit(&r.operation, timeout, r.done)

@@ -20,7 +20,8 @@ type GeneratorReport struct {
 	CoreCount int `json:"core_count"`
 }
 
-func getCPUSeconds() float64 {
+// GetCPUSeconds returns the CPU time of this process.
+func GetCPUSeconds() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
@@ -30,10 +31,10 @@ func getCPUSeconds() float64 {
 func (r *run) measureCPU(ctx context.Context) GeneratorReport {
 	report := GeneratorReport{ProcessIndex: r.options.ProcessIndex, CoreCount: runtime.GOMAXPROCS(0)}
 	sleepUntil(ctx, r.start.Add(r.options.Workload.Warmup))
-	firstTime, firstCPU := r.getElapsed(), getCPUSeconds()
+	firstTime, firstCPU := r.getElapsed(), GetCPUSeconds()
 	lastTime, lastCPU := firstTime, firstCPU
 	for lastTime < r.end && sleepUntil(ctx, r.start.Add(min(lastTime+time.Second, r.end))) {
-		now, cpu := r.getElapsed(), getCPUSeconds()
+		now, cpu := r.getElapsed(), GetCPUSeconds()
 		if now-lastTime >= time.Second {
 			report.PeakCPUCores = max(report.PeakCPUCores, computeRate(cpu-lastCPU, (now-lastTime).Seconds()))
 		}

@@ -17,6 +17,9 @@ const (
 	minWakeupInterval = 200 * time.Microsecond
 	// maxSleep bounds how long a worker overlooks the end of its context.
 	maxSleep = 50 * time.Millisecond
+	// An arrival that a worker reaches later than maxSendDelay fails. Otherwise a generator that lacks CPU time would
+	// fall behind until no request had the time to succeed.
+	maxSendDelay = requestTimeout / 2
 )
 
 // worker issues requests on one goroutine, and collects their measurements from any.
@@ -99,7 +102,11 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 			continue
 		}
 		index := slices.Index(arrivals, arrival)
-		w.startRequest(classes[index], arrival, now)
+		if now-arrival > maxSendDelay {
+			w.dropRequest(classes[index], arrival, now)
+		} else {
+			w.startRequest(classes[index], arrival, now)
+		}
 		arrivals[index] = w.drawArrival(classes[index], arrival)
 	}
 }
