@@ -21,7 +21,7 @@ type Second struct {
 	// AchievedCount counts the successful answers in this second.
 	AchievedCount int64 `json:"achieved_count"`
 	// ErrorCount counts the failed requests that arrived in this second.
-	ErrorCount int64 `json:"error_count"`
+	ErrorCount int64 `json:"error_count,omitempty"`
 	// LatencyCounts covers the in-region requests that arrived in this second.
 	LatencyCounts latencyCounts `json:"latency_counts"`
 }
