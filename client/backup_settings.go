@@ -4,23 +4,34 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// FetchBackupSettings returns GetSettings and ListAccess of one node, for package bulk. An isolated node answers from its
-// own state, so the call tries the endpoints until the root confirms the settings. Otherwise it returns the most complete answer.
+// FetchBackupSettings returns GetSettings, the namespaces and ListAccess of one node, for package bulk. An isolated
+// node answers from its own state, so the call tries the endpoints until the root confirms the settings. Otherwise it
+// returns the most complete answer.
 func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.ListAccessResponse, error) {
 	state := rpc{client: c, timeout: c.getTimeout(ctx)}
 	_, hasDeadline := ctx.Deadline()
 	var bestSettings *cutlinev1.GetSettingsResponse
 	var bestAccess *cutlinev1.ListAccessResponse
+	var bestNamespaces []*Namespace
 	answeredTargets := map[string]bool{}
 	err := state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
 		settings, err := cutlinev1.NewBulkClient(channel).GetSettings(attemptContext, new(cutlinev1.GetSettingsRequest))
 		if err != nil {
+			return err
+		}
+		// This refreshes the directory of the node, from which it then answers ListAccess.
+		request := &cutlinev1.ListNamespacesRequest{SkipsRoot: !settings.Confirmed}
+		namespaces, err := cutlinev1.NewNamespacesClient(channel).ListNamespaces(attemptContext, request)
+		// A cluster with a node of 14cca3b has no namespaces.
+		if err != nil && status.Code(err) != codes.Unimplemented {
 			return err
 		}
 		access, err := cutlinev1.NewAccessClient(channel).ListAccess(attemptContext, new(cutlinev1.ListAccessRequest))
@@ -33,6 +44,7 @@ func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.
 		}
 		if bestSettings == nil || settings.Confirmed || bestSettings.Schedules == nil && settings.Schedules != nil {
 			bestSettings, bestAccess = settings, access
+			bestNamespaces = namespaces.GetNamespaces()
 		}
 		if answeredTargets[channel.Target()] = true; settings.Confirmed || len(answeredTargets) >= len(c.config.Endpoints) {
 			return nil
@@ -42,5 +54,7 @@ func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.
 	if bestSettings == nil {
 		return Settings{}, nil, err
 	}
-	return convertSettings(bestSettings), bestAccess, nil
+	settings := convertSettings(bestSettings)
+	settings.Namespaces = bestNamespaces
+	return settings, bestAccess, nil
 }

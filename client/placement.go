@@ -96,6 +96,8 @@ func (c *Client) SplitCell(ctx context.Context, key string) (cellID uint64, _ er
 type Settings struct {
 	Rules        []Rule
 	PinSchedules []PinSchedule
+	// Namespaces is set only by FetchBackupSettings.
+	Namespaces []*Namespace
 	// IsConfirmed is set if a majority of the root has answered. Otherwise recent changes may be missing.
 	IsConfirmed bool
 	// LacksPinSchedules is set if no root replica has answered.

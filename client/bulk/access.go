@@ -144,9 +144,13 @@ func listAccessRequests(
 	for names := range listMissing(settings.Principals, append(existing.Principals, ""), getName) {
 		requests = append(requests, &cutlinev1.UpdateAccessRequest{Principals: names})
 	}
-	// A principal gets its limit before it gets access.
+	// A principal gets its limit and its default namespace before it gets access.
 	for limits := range listMissing(settings.RateLimits, existing.Limits, (*cutlinev1.RateLimit).GetPrincipal) {
 		requests = append(requests, &cutlinev1.UpdateAccessRequest{Limits: limits})
+	}
+	getPrincipal := (*cutlinev1.DefaultNamespace).GetPrincipal
+	for selections := range listMissing(settings.DefaultNamespaces, existing.DefaultNamespaces, getPrincipal) {
+		requests = append(requests, &cutlinev1.UpdateAccessRequest{DefaultNamespaces: selections})
 	}
 	for grants := range listMissing(settings.Grants, existing.Grants, getGrantKey) {
 		requests = append(requests, &cutlinev1.UpdateAccessRequest{Grants: grants})

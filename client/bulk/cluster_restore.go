@@ -41,8 +41,11 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 	defer restoreStore.Close() //nolint:errcheck // No request is pending then.
 
 	err = attempt.runRenewed(ctx, func(ctx context.Context) error {
-		// A step that must follow the last row and precede the first client belongs after restoreContent.
-		return r.restoreContent(ctx, restoreStore)
+		r.restoresCluster = true
+		if err := r.restoreContent(ctx, restoreStore); err != nil {
+			return err
+		}
+		return restoreNamespaces(ctx, restoreStore, manifest.Namespaces)
 	})
 	if err != nil {
 		return err

@@ -88,6 +88,8 @@ type restorer struct {
 	check      chainCheck
 	result     RestoreResult
 	deviations deviationList
+	// restoresCluster is set unless the rows are imported into a live cluster.
+	restoresCluster bool
 	// hasEffect is set once the cluster may have changed.
 	hasEffect bool
 }
@@ -103,6 +105,9 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 	switch {
 	case r.options.Prefix != nil && isRestoring:
 		return newError(conditionFailed, "the cluster waits for the restore of a whole backup; omit the prefix")
+	case !isRestoring && cutlinev1.IsNamespaceKey([]byte(r.check.keys.Start)) && status.Backup != r.check.backups[0].checksum:
+		return newInvalidError("the keys from %q belong to etcd namespaces, which only a new cluster from "+
+			"`cutline init --for-restore` can restore", r.check.keys.Start)
 	case r.options.Prefix != nil:
 		return r.restoreContent(ctx, store)
 	case isRestoring:
@@ -136,6 +141,9 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 	}
 	presplitCells(ctx, store, keys, &r.check.sample)
 	rows := rowRestorer{options: options, principals: principals, deviations: &r.deviations}
+	if r.restoresCluster {
+		rows.namespaceKeys = &keys
+	}
 	writeOptions := WriteOptions{
 		KeepExisting: !options.Overwrite, RowsPerSecond: options.RowsPerSecond, ReportProgress: options.ReportProgress,
 	}

@@ -18,6 +18,8 @@ type rowRestorer struct {
 	options    RestoreOptions
 	principals principalMapping
 	deviations *deviationList
+	// namespaceKeys holds the namespaces whose rows are restored. It is nil for an import into a live cluster.
+	namespaceKeys *client.Range
 	// startTime is the cluster time at startedAt.
 	startTime int64
 	startedAt time.Time
@@ -58,7 +60,7 @@ func (r *rowRestorer) restoreChain(backups chain, keys client.Range) (err error)
 func (r *rowRestorer) restoreRows(rows *chainReader) error {
 	var run []byte
 	for rows.readRow() {
-		if rows.row.Lease != 0 || !r.prepareRow(rows.row) {
+		if rows.row.Lease != 0 || r.omitNamespaceRow(rows.row) || !r.prepareRow(rows.row) {
 			continue
 		}
 		if cap(run) < runBytes {

@@ -25,6 +25,9 @@ type Settings struct {
 	Principals []string `json:"principals,omitempty"`
 	// PrincipalIDs holds the ID of each of Principals instead, if the root of the cluster had been recovered.
 	PrincipalIDs []uint32 `json:"principal_ids,omitempty"`
+	// Namespaces holds the open ones whose rows are all in the range.
+	Namespaces        []Namespace                   `json:"namespaces,omitempty"`
+	DefaultNamespaces []*cutlinev1.DefaultNamespace `json:"default_namespaces,omitempty"`
 	// Omissions describe the settings that may be missing, and why.
 	Omissions []string `json:"omissions,omitempty"`
 }
@@ -48,6 +51,7 @@ func fetchSettings(ctx context.Context, store *client.Client, keys client.Range)
 	settings := Settings{Rules: selectRules(listed.Rules, keys), Principals: access.Principals, PrincipalIDs: access.PrincipalIds}
 	settings.DefaultRetentionMs = findDefaultRetention(listed.Rules)
 	settings.Grants, settings.RateLimits = selectAccess(access, keys)
+	settings.selectNamespaces(listed.Namespaces, access.DefaultNamespaces, keys)
 	for _, schedule := range listed.PinSchedules {
 		if pinned := schedule.Keys.Intersect(keys); !pinned.IsEmpty() {
 			settings.PinSchedules = append(settings.PinSchedules, PinSchedule{

@@ -229,7 +229,9 @@ func (x *CreateNamespaceRequest) GetAdoptedPrefix() []byte {
 type ListNamespacesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only the namespace with this name is listed.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The node answers from its own directory, which may lack the changes of the last seconds.
+	SkipsRoot     bool `protobuf:"varint,2,opt,name=skips_root,json=skipsRoot,proto3" json:"skips_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *ListNamespacesRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ListNamespacesRequest) GetSkipsRoot() bool {
+	if x != nil {
+		return x.SkipsRoot
+	}
+	return false
 }
 
 type ListNamespacesResponse struct {
@@ -333,9 +342,11 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1f\n" +
 	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
-	"\x0eadopted_prefix\x18\x04 \x01(\fR\radoptedPrefix\"+\n" +
+	"\x0eadopted_prefix\x18\x04 \x01(\fR\radoptedPrefix\"J\n" +
 	"\x15ListNamespacesRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"O\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"skips_root\x18\x02 \x01(\bR\tskipsRoot\"O\n" +
 	"\x16ListNamespacesResponse\x125\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x15.cutline.v1.NamespaceR\n" +

@@ -8,7 +8,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// The limits of an encoded RowBatch, which has space for one row of the largest size.
+// The limits of an encoded RowBatch, which has space for one row of the largest size. A batch that starts with the
+// row of a namespace may be larger by the excess of MaxNamespaceValueBytes.
 const (
 	MaxRowBatchRows  = 4096
 	MaxRowBatchBytes = MaxValueBytes + 2*MaxKeyBytes
@@ -142,14 +143,17 @@ func (r *RowReader) Err() error { return r.fields.err }
 
 // ValidateRow returns an error if a row with key and value cannot be stored.
 func ValidateRow(key, value []byte) *Error {
-	if len(value) > MaxValueBytes {
-		return newInvalid("value has %d bytes; the limit is %d", len(value), MaxValueBytes)
+	if len(value) > MaxValueBytes && len(value) > GetMaxValueBytes(key) {
+		return newInvalid("value has %d bytes; the limit is %d", len(value), GetMaxValueBytes(key))
 	}
 	return ValidateKey(key)
 }
 
 // ValidateNewRow is ValidateRow for a row that is about to be written, whose key must not be reserved.
 func ValidateNewRow(key, value []byte) *Error {
+	if IsNamespaceKey(key) {
+		return newNamespaceKeyError(key)
+	}
 	return cmp.Or(ValidateRow(key, value), checkUnreservedKey(key))
 }
 
@@ -163,8 +167,8 @@ func validateRestoredVersion(version uint64) *Error {
 // ValidateRowBatch checks the fields of a write of rows: batch is an encoded RowBatch
 // that starts with firstKey, and no source revision exceeds afterRevision.
 func ValidateRowBatch(firstKey, batch []byte, afterRevision int64) *Error {
-	if len(batch) > MaxRowBatchBytes {
-		return newInvalid("row batch has %d bytes; the limit is %d", len(batch), MaxRowBatchBytes)
+	if limit := MaxRowBatchBytes - MaxValueBytes + GetMaxValueBytes(firstKey); len(batch) > limit {
+		return newInvalid("row batch has %d bytes; the limit is %d", len(batch), limit)
 	}
 	reader, rowCount := NewRowReader(batch), 0
 	var previousKey []byte

@@ -55,15 +55,16 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 	if err != nil {
 		return err
 	}
+	initial.CreatedAt = computeCreationTime(descriptions)
 	if plan.IsForRestore {
 		if initial.FeatureLevel < directory.FeatureLevelRestoredClusters {
 			return newInvalid("the nodes support feature level %d, and a restore needs level %d; upgrade all nodes",
 				initial.FeatureLevel, directory.FeatureLevelRestoredClusters)
 		}
 		initial.Restore = new(directory.Restore)
+	} else {
+		initial.AddDefaultNamespace()
 	}
-	initial.CreatedAt = computeCreationTime(descriptions)
-	initial.AddDefaultNamespace()
 	plan.reportProgress("Creating cluster %s with %d nodes and %d cells.", initial.ClusterID, len(initial.Nodes), len(initial.Cells))
 	return bootstrapNodes(ctx, nodes, initial.ClusterID, initial.Encode())
 }

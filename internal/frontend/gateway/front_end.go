@@ -128,6 +128,11 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 		c.failCall(err)
 		return
 	}
+	// Only the restore reaches a cluster that is restoring.
+	if err := operation.CheckNamespaceKeys(); err != nil && !f.routes.directory.IsRestoring() {
+		c.failCall(err)
+		return
+	}
 	c.route = f.routes.findRoute(operation.Key)
 	// A refused operation is not copied.
 	c.operation = operation

@@ -89,8 +89,10 @@ func (n *namespaceService) ListNamespaces(
 	if err != nil {
 		return nil, err
 	}
-	if err := refreshDirectory(ctx, backend.namespaces); err != nil {
-		return nil, err
+	if !request.SkipsRoot {
+		if err := refreshDirectory(ctx, backend.namespaces); err != nil {
+			return nil, cutlinev1.ConvertError(err)
+		}
 	}
 	current := backend.namespaces.GetDirectory()
 	rights := n.server.getCaller(ctx).GetRights()
