@@ -18,6 +18,9 @@ type Change struct {
 	Expired bool
 	// Principal is the name of the writer, or empty if the write was not authenticated.
 	Principal string
+	// RestoredBy is the name of the principal whose restore stored the row, or empty. Principal is then the original
+	// writer, if an administrator of all keys has restored the row.
+	RestoredBy string
 	// Cut is the first cut that contains the write. Only Client.Changes sets it.
 	Cut uint64
 	// Previous is the row that the write replaced, if WatchOptions.WithPrevious is set and the key existed.
@@ -32,7 +35,7 @@ func (c *Change) IsCollectedDelete() bool { return c.Deleted && c.Version == 0 }
 func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
 	var highestRevision int64
 	for _, message := range messages {
-		change := Change{Deleted: message.Deleted, Expired: message.Expired, Principal: message.Principal, Cut: cut}
+		change := Change{Deleted: message.Deleted, Expired: message.Expired, Principal: message.Principal, RestoredBy: message.RestoredBy, Cut: cut}
 		change.Row = Row{
 			Key: string(message.Key), Value: message.Value, Revision: message.Revision,
 			CreateRevision: message.CreateRevision, Version: message.Version, SourceRevision: message.SourceRevision,

@@ -22,9 +22,14 @@ type LeaseRenewal struct {
 // RenewLeases restarts the TTLs of up to 4,096 leases with one request, and returns a result for each. If a
 // node cannot renew a lease, the request is repeated on another.
 func (c *Client) RenewLeases(ctx context.Context, ids ...LeaseID) ([]LeaseRenewal, error) {
+	return c.RenewRestoredLeases(ctx, ids, nil)
+}
+
+// RenewRestoredLeases is RenewLeases with the field remaining_ms of the request. Package bulk calls it.
+func (c *Client) RenewRestoredLeases(ctx context.Context, ids []LeaseID, remainingMs []uint64) ([]LeaseRenewal, error) {
 	call := renewalCall{
 		rpc:      rpc{client: c, timeout: c.getTimeout(ctx)},
-		request:  &cutlinev1.RenewLeasesRequest{Ids: make([]int64, len(ids))},
+		request:  &cutlinev1.RenewLeasesRequest{Ids: make([]int64, len(ids)), RemainingMs: remainingMs},
 		outcomes: make([]renewalOutcome, len(ids)),
 	}
 	for index, id := range ids {

@@ -43,23 +43,6 @@ func TestKnownBugKeysOfEtcdLeaseAreDeletedAtSeveralRevisions(t *testing.T) {
 	requireEqual(t, "whether the deletions share a revision", slices.Min(revisions) == slices.Max(revisions), false)
 }
 
-func TestKnownBugRestoredLeaseGetsItsWholeTTL(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{})
-	id := c.grantLease("1h")
-	c.runWrite("put", "host/1", "up", "--lease", id)
-	const ageAtBackup = 2 * time.Second
-	time.Sleep(ageAtBackup)
-	directory := c.createBackup()
-	c.runCommand("lease", "revoke", id).requireExitCode(t, 0)
-	restoreTime := time.Now()
-	c.runCommand("restore", directory, "--prefix", "host/").requireExitCode(t, 0)
-	remaining := time.Duration(getInteger(t, c.runCommand("lease", "show", id).parseObject(t), "remaining_ms")) * time.Millisecond
-	if ageAtRestore := time.Hour - remaining - time.Since(restoreTime); ageAtRestore > ageAtBackup/2 {
-		t.Fatalf("the restored lease has an age of at least %v, so the bug is fixed", ageAtRestore)
-	}
-}
-
 // An atomic deletion that removes the later of two writes would remove the earlier one too.
 func TestKnownBugDeleteRangeIsNotAtomic(t *testing.T) {
 	t.Parallel()

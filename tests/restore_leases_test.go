@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -171,4 +172,40 @@ func TestRestoreContinuesPastLeaseThatLostItsLock(t *testing.T) {
 
 	c.runCommand("restore", directory, "--prefix", "service/").requireMessage(t, 1, "service/address")
 	c.requireValues(map[string]string{"data": "", "service/lock": "second", "service/worker": "up"})
+}
+
+func (c *testCluster) getRemainingTTL(id string) time.Duration {
+	c.t.Helper()
+	return time.Duration(getInteger(c.t, c.runCommand("lease", "show", id).parseObject(c.t), "remaining_ms")) * time.Millisecond
+}
+
+func TestRestoredLeaseKeepsOnlyItsRemainingTTL(t *testing.T) {
+	t.Parallel()
+	const ageAtBackup = 5 * time.Second
+	source, target := startCluster(t, devcluster.Config{}), startRestoreTarget(t, devcluster.Config{})
+	grantTime := time.Now()
+	id := source.grantLease("1h")
+	source.runWrite("put", "host/1", "up", "--lease", id)
+	time.Sleep(ageAtBackup)
+	source.runWrite("put", "host/2", "up")
+	directory := source.createBackup()
+	minRemaining := time.Hour - time.Since(grantTime)
+	source.runCommand("lease", "revoke", id).requireExitCode(t, 0)
+	for c, flags := range map[*testCluster][]string{source: {"--prefix", "host/"}, target: nil} {
+		restoreTime := time.Now()
+		c.runCommand(append([]string{"restore", directory}, flags...)...).requireExitCode(t, 0)
+		if remaining := c.getRemainingTTL(id); remaining > time.Hour-ageAtBackup || remaining < minRemaining-time.Since(restoreTime) {
+			t.Errorf("after restore %q the lease has %v left; at the backup it had %v to %v", flags, remaining, minRemaining, time.Hour-ageAtBackup)
+		}
+		// The holder gets the whole TTL, and a further restore takes none of that away.
+		renewalTime := time.Now()
+		leaseID, err := strconv.ParseInt(id, 16, 64)
+		requireNoError(t, err)
+		_, err = c.client.RenewLease(t.Context(), client.LeaseID(leaseID))
+		requireNoError(t, err)
+		c.runCommand("restore", directory, "--prefix", "host/").requireExitCode(t, 0)
+		if remaining := c.getRemainingTTL(id); remaining < time.Hour-time.Since(renewalTime)-100*time.Millisecond {
+			t.Errorf("the lease has %v left, %v after its renewal", remaining, time.Since(renewalTime))
+		}
+	}
 }

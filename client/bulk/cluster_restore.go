@@ -39,6 +39,8 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 		return err
 	}
 	defer restoreStore.Close() //nolint:errcheck // No request is pending then.
+	r.renewer = startLeaseRenewer(ctx, restoreStore, &r.deviations)
+	defer r.renewer.stopRenewals()
 
 	err = attempt.runRenewed(ctx, func(ctx context.Context) error {
 		r.restoresCluster = true
@@ -55,7 +57,12 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 		return err
 	}
 	attempt.request.AfterRevision = max(now, restoreStore.GetHighestRevision(), manifest.HighestRevision, manifest.CompleteThrough)
-	return attempt.finishRestore(ctx, max(0, time.Duration(status.EarliestCompletion-now)*time.Microsecond), r.options.ReportProgress)
+	replacedWait := max(0, time.Duration(status.EarliestCompletion-now)*time.Microsecond)
+	if err := attempt.finishRestore(ctx, replacedWait, r.options.ReportProgress); err != nil {
+		return err
+	}
+	// The holders can renew their leases only from now on.
+	return r.renewer.renewAllLeases(ctx, store)
 }
 
 // reportCompleteRestore returns the result of a restore whose backup the cluster has already restored. Clients may have

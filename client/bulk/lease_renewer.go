@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,9 +22,8 @@ const (
 )
 
 // leaseRenewer renews the leases that a restore has granted, because their holders cannot be expected to
-// use the cluster before the restore ends. It is safe for concurrent use.
+// use the cluster before the restore ends. Each renewal gives a lease its remaining TTL. It is safe for concurrent use.
 type leaseRenewer struct {
-	store      *client.Client
 	deviations *deviationList
 	// stopRenewals returns once no periodic renewal is in flight.
 	stopRenewals func()
@@ -33,16 +33,17 @@ type leaseRenewer struct {
 }
 
 type renewedLease struct {
-	id        client.LeaseID
-	interval  time.Duration
-	renewedAt time.Time
+	id          client.LeaseID
+	remainingMs uint64
+	interval    time.Duration
+	renewedAt   time.Time
 }
 
 func startLeaseRenewer(ctx context.Context, store *client.Client, deviations *deviationList) *leaseRenewer {
 	ctx, cancel := context.WithCancel(ctx)
 	var renewals errgroup.Group
 	renewals.SetLimit(maxLeaseRequestCount)
-	r := &leaseRenewer{store: store, deviations: deviations, stopRenewals: func() {
+	r := &leaseRenewer{deviations: deviations, stopRenewals: func() {
 		cancel()
 		_ = renewals.Wait() // renewAllLeases detects each lease that has ended because a renewal failed.
 	}}
@@ -53,9 +54,9 @@ func startLeaseRenewer(ctx context.Context, store *client.Client, deviations *de
 			case <-ctx.Done():
 				return nil
 			}
-			for ids := range slices.Chunk(r.takeDueLeases(), cutlinev1.MaxBatchOperations) {
+			for leases := range slices.Chunk(r.takeDueLeases(), cutlinev1.MaxBatchOperations) {
 				renewals.Go(func() error {
-					_, err := store.RenewLeases(ctx, ids...)
+					_, err := renewLeases(ctx, store, leases...)
 					return err
 				})
 			}
@@ -64,48 +65,53 @@ func startLeaseRenewer(ctx context.Context, store *client.Client, deviations *de
 	return r
 }
 
-// addLease starts renewing lease, whose TTL started at or after grantedAt.
-func (r *leaseRenewer) addLease(lease Lease, grantedAt time.Time) {
-	interval := time.Duration(lease.TTLMs) * time.Millisecond / renewalsPerTTL
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.leases = append(r.leases, renewedLease{id: lease.ID, interval: interval, renewedAt: grantedAt})
+func renewLeases(ctx context.Context, store *client.Client, leases ...renewedLease) ([]client.LeaseRenewal, error) {
+	ids, remainingMs := make([]client.LeaseID, len(leases)), make([]uint64, len(leases))
+	for index, lease := range leases {
+		ids[index], remainingMs[index] = lease.id, lease.remainingMs
+	}
+	return store.RenewRestoredLeases(ctx, ids, remainingMs)
 }
 
-func (r *leaseRenewer) takeDueLeases() (ids []client.LeaseID) {
+// addLease starts renewing lease, whose TTL started at or after grantedAt.
+func (r *leaseRenewer) addLease(lease Lease, grantedAt time.Time) {
+	interval := time.Duration(cmp.Or(lease.RemainingMs, lease.TTLMs)) * time.Millisecond / renewalsPerTTL
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leases = append(r.leases, renewedLease{id: lease.ID, remainingMs: uint64(lease.RemainingMs), interval: interval, renewedAt: grantedAt})
+}
+
+func (r *leaseRenewer) takeDueLeases() (dueLeases []renewedLease) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
 	for index := range r.leases {
 		if lease := &r.leases[index]; now.Sub(lease.renewedAt) >= lease.interval {
 			lease.renewedAt = now
-			ids = append(ids, lease.id)
+			dueLeases = append(dueLeases, *lease)
 		}
 	}
-	return ids
+	return dueLeases
 }
 
-// renewAllLeases restarts every TTL, and records the leases that have ended. It must follow stopRenewals.
-func (r *leaseRenewer) renewAllLeases(ctx context.Context) error {
+// renewAllLeases ends the periodic renewals, restarts every remaining TTL, and records the leases that have ended.
+func (r *leaseRenewer) renewAllLeases(ctx context.Context, store *client.Client) error {
+	r.stopRenewals()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
-	retrier := overloadRetrier{timeout: r.store.GetTimeout()}
+	retrier := overloadRetrier{timeout: store.GetTimeout()}
 	for leases := range slices.Chunk(r.leases, cutlinev1.MaxBatchOperations) {
-		var ids []client.LeaseID
-		for _, lease := range leases {
-			ids = append(ids, lease.id)
-		}
 		group.Go(func() error {
 			var renewals []client.LeaseRenewal
 			err := retrier.runRequest(ctx, func() (err error) {
-				renewals, err = r.store.RenewLeases(ctx, ids...)
+				renewals, err = renewLeases(ctx, store, leases...)
 				return err
 			})
 			for index, renewal := range renewals {
 				if errors.Is(renewal.Err, client.ErrNotFound) {
-					r.deviations.addDeviation(endedLeaseDeviation, ids[index].String())
+					r.deviations.addDeviation(endedLeaseDeviation, leases[index].id.String())
 				} else if renewal.Err != nil {
-					return fmt.Errorf("renew lease %v: %w", ids[index], renewal.Err)
+					return fmt.Errorf("renew lease %v: %w", leases[index].id, renewal.Err)
 				}
 			}
 			return err

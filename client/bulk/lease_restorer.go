@@ -20,7 +20,6 @@ type leaseRestorer struct {
 	*rowRestorer
 	afterRevision int64
 	leases        map[client.LeaseID]*restoredLease
-	renewer       *leaseRenewer
 	retrier       overloadRetrier
 	group         *errgroup.Group
 	ctx           context.Context
@@ -48,7 +47,6 @@ func newLeaseRestorer(rows *rowRestorer, manifest *Manifest) *leaseRestorer {
 	r := &leaseRestorer{
 		rowRestorer: rows, afterRevision: rows.output.afterRevision,
 		leases:  make(map[client.LeaseID]*restoredLease, len(manifest.Leases)),
-		renewer: startLeaseRenewer(rows.output.ctx, rows.output.store, rows.deviations),
 		retrier: overloadRetrier{timeout: rows.output.store.GetTimeout()},
 	}
 	r.group, r.ctx = errgroup.WithContext(rows.output.ctx)
@@ -74,17 +72,12 @@ func (r *leaseRestorer) startRows(rows *chainReader) error {
 	return cmp.Or(rows.err, context.Cause(r.ctx))
 }
 
-// finishRows waits for all rows, and then restarts the TTLs of the leases that r renews.
+// finishRows waits for all rows.
 func (r *leaseRestorer) finishRows() error {
-	err := r.group.Wait()
-	if err == nil {
-		err = r.checkUnrenewedLeases()
-	}
-	r.renewer.stopRenewals()
-	if err != nil {
+	if err := r.group.Wait(); err != nil {
 		return err
 	}
-	return r.renewer.renewAllLeases(r.output.ctx)
+	return r.checkUnrenewedLeases()
 }
 
 // checkUnrenewedLeases records each lease that only its holder renews, and that has ended with restored or kept keys.
@@ -171,8 +164,11 @@ func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) e
 		// An interrupted restore may have granted the lease, which needs renewals even if all its keys exist.
 		startedAt := time.Now()
 		err = r.retrier.runRequest(r.ctx, func() error {
-			_, err := r.output.store.RenewLease(r.ctx, lease.ID)
-			return err
+			renewals, err := renewLeases(r.ctx, r.output.store, renewedLease{id: lease.ID, remainingMs: uint64(lease.RemainingMs)})
+			if err != nil {
+				return err
+			}
+			return renewals[0].Err
 		})
 		if err == nil {
 			r.startRenewals(lease, startedAt)
@@ -258,7 +254,7 @@ func (r *leaseRestorer) grantLease(row *cutlinev1.Row, lease *restoredLease) err
 	lease.grantOnce.Do(func() {
 		owner := r.principals.ownerIDs[lease.Owner]
 		startedAt := time.Now()
-		definition := &cutlinev1.LeaseDefinition{Id: row.Lease, TtlMs: uint64(lease.TTLMs), Owner: owner}
+		definition := &cutlinev1.LeaseDefinition{Id: row.Lease, TtlMs: uint64(lease.TTLMs), RemainingMs: uint64(lease.RemainingMs), Owner: owner}
 		err := r.retrier.runRequest(r.ctx, func() error { return r.output.store.RestoreLease(r.ctx, definition) })
 		switch {
 		case errors.Is(err, client.ErrConditionFailed):

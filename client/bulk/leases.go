@@ -29,6 +29,8 @@ const (
 type Lease struct {
 	ID    client.LeaseID `json:"id,string"`
 	TTLMs int64          `json:"ttl_ms"`
+	// RemainingMs is what was left of TTLMs in the snapshot. 14cca3b and earlier releases omit it.
+	RemainingMs int64 `json:"remaining_ms,omitempty"`
 	// Owner is the ID of a principal of the backup. If it is 0, a restore takes the writer of the first row.
 	Owner uint32 `json:"owner,omitempty"`
 	// IsUnknown is set if the backup could not read the lease. TTLMs is then one hour, and Owner is 0.
@@ -65,7 +67,7 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 			})
 			switch {
 			case err == nil:
-				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), Owner: found.Owner}
+				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), RemainingMs: int64(found.RemainingMs), Owner: found.Owner}
 			case cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && ctx.Err() == nil:
 				failedRegions.Store(id>>leaseRegionShift, true)
 			case !cutlinev1.FindError(err).IsLeaseNotFound():

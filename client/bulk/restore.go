@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,6 +91,8 @@ type restorer struct {
 	deviations deviationList
 	// restoresCluster is set unless the rows are imported into a live cluster.
 	restoresCluster bool
+	// renewer is set while the restore writes rows, and until it ends.
+	renewer *leaseRenewer
 	// hasEffect is set once the cluster may have changed.
 	hasEffect bool
 }
@@ -101,6 +104,9 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 	if err != nil {
 		return err
 	}
+	if !status.AcceptsRemainingTtl {
+		r.omitRemainingTTLs()
+	}
 	isRestoring := status.State == cutlinev1.RestoreState_RESTORE_STATE_INCOMPLETE
 	switch {
 	case r.options.Prefix != nil && isRestoring:
@@ -109,7 +115,7 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 		return newInvalidError("the keys from %q belong to etcd namespaces, which only a new cluster from "+
 			"`cutline init --for-restore` can restore", r.check.keys.Start)
 	case r.options.Prefix != nil:
-		return r.restoreContent(ctx, store)
+		return r.importContent(ctx, store)
 	case isRestoring:
 		return r.restoreCluster(ctx, store)
 	case status.Backup == r.check.backups[0].checksum:
@@ -122,7 +128,28 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 			return err
 		}
 	}
-	return r.restoreContent(ctx, store)
+	return r.importContent(ctx, store)
+}
+
+// omitRemainingTTLs gives each lease its whole TTL, so that a cluster can restore a prefix during an upgrade.
+func (r *restorer) omitRemainingTTLs() {
+	leases := r.check.backups[0].Leases
+	if slices.ContainsFunc(leases, func(lease Lease) bool { return lease.RemainingMs != 0 }) {
+		r.result.Omissions = append(r.result.Omissions, "restored leases get their whole TTL, because not all nodes are upgraded")
+	}
+	for index := range leases {
+		leases[index].RemainingMs = 0
+	}
+}
+
+// importContent restores into a cluster that serves clients.
+func (r *restorer) importContent(ctx context.Context, store *client.Client) error {
+	r.renewer = startLeaseRenewer(ctx, store, &r.deviations)
+	defer r.renewer.stopRenewals()
+	if err := r.restoreContent(ctx, store); err != nil {
+		return err
+	}
+	return r.renewer.renewAllLeases(ctx, store)
 }
 
 // restoreContent writes the settings and the rows.
@@ -140,7 +167,7 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 		return err
 	}
 	presplitCells(ctx, store, keys, &r.check.sample)
-	rows := rowRestorer{options: options, principals: principals, deviations: &r.deviations}
+	rows := rowRestorer{options: options, principals: principals, deviations: &r.deviations, renewer: r.renewer}
 	if r.restoresCluster {
 		rows.namespaceKeys = &keys
 	}
@@ -153,6 +180,7 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 	}
 	rowCount := r.check.selectedCount.Load()
 	r.result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeChain)
+	r.hasEffect = r.hasEffect || err == nil
 	r.result.ExpiredCount = rows.expiredCount.Load()
 	r.result.OmittedCount = rows.omittedCount.Load()
 	return err

@@ -20,6 +20,7 @@ type rowRestorer struct {
 	deviations *deviationList
 	// namespaceKeys holds the namespaces whose rows are restored. It is nil for an import into a live cluster.
 	namespaceKeys *client.Range
+	renewer       *leaseRenewer
 	// startTime is the cluster time at startedAt.
 	startTime int64
 	startedAt time.Time

@@ -7,7 +7,9 @@ import (
 
 // BuildRestoreStatus describes the restore that creates cluster.
 func BuildRestoreStatus(cluster *directory.Directory) *cutlinev1.RestoreStatus {
-	status := &cutlinev1.RestoreStatus{CutOffset: cluster.GetCutOffset()}
+	status := &cutlinev1.RestoreStatus{
+		CutOffset: cluster.GetCutOffset(), AcceptsRemainingTtl: cluster.FeatureLevel >= directory.FeatureLevelRestoredClusters,
+	}
 	if cluster.Restore == nil {
 		return status
 	}

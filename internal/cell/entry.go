@@ -66,6 +66,8 @@ type command struct {
 	isBounded    bool
 	revisionSlot directory.RevisionSlot
 	principal    uint32
+	// recordsRestoredBy marks a commandAttributedRows or a commandAttributedTxn.
+	recordsRestoredBy bool
 	// request is the key of the stored result. attempt is the same, but has its fingerprint even without
 	// hasFingerprint. Only Apply sets the fingerprints.
 	request, attempt RequestKey
@@ -154,6 +156,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsRestoredClusters() }) {
+		return directory.FeatureLevelRestoredClusters
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.revisionSlot >= directory.RevisionClassCount }) {
 		return directory.FeatureLevelExtendedState
 	}
@@ -232,6 +237,7 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 		return nil
 	}
 	decoded.operationType, decoded.flags = cutlinev1.OperationType(header[0]), header[1]
+	decoded.resolveAttributedType()
 	if decoded.flags&^knownFlags != 0 {
 		return fmt.Errorf("its flags %#x are unknown", decoded.flags)
 	}

@@ -47,8 +47,12 @@ func (c *Cell) storeLease(stored *storedLease, expiry record.Expiry, observer Ob
 	c.commitVersion(stored.entry, &stored.row, observer)
 }
 
-// restartTTL stores a live lease that is due after its whole TTL.
-func (c *Cell) restartTTL(id int64, stored *storedLease, observer Observer) {
+// restartTTL stores a live lease that is due after its whole TTL, unless remainingTTL is positive.
+func (c *Cell) restartTTL(id int64, stored *storedLease, remainingTTL int64, observer Observer) {
+	if remainingTTL > 0 {
+		c.renewForRemainingTTL(id, stored, remainingTTL, observer)
+		return
+	}
 	expiry := c.newDeadline(c.revision + stored.TTL)
 	expiry.Lease = id
 	c.storeLease(stored, expiry, observer)
@@ -114,7 +118,7 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 	}
 	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL, IsRestored: arguments.IsRestored, HasChosenID: arguments.HasChosenID}
 	c.expiry.markUsed(c.revision)
-	c.restartTTL(arguments.ID, &stored, observer)
+	c.restartTTL(arguments.ID, &stored, arguments.RemainingTTL, observer)
 	outcome := Outcome{revision: c.revision}
 	c.results.addOutcome(&write.request, outcome)
 	return outcome
@@ -145,7 +149,7 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	}
 	switch write.operationType {
 	case cutlinev1.OperationRenewLease:
-		c.restartTTL(stored.row.Expiry.Lease, &stored, observer)
+		c.restartTTL(stored.row.Expiry.Lease, &stored, arguments.RemainingTTL, observer)
 	case cutlinev1.OperationAttachToLease:
 		if arguments.Action != lease.ActionDefault && arguments.Action != lease.ActionCheckFence {
 			if stored.ApplyAction(arguments) {

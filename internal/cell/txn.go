@@ -19,8 +19,10 @@ const OversizedResponseMessage = "the response of the transaction would have"
 // transaction evaluates a TxnRequest without changing the cell. Its records and rows
 // alias the request and the table.
 type transaction struct {
-	cell      *Cell
-	principal uint32
+	// recordsRestoredBy is that field of the command.
+	recordsRestoredBy bool
+	cell              *Cell
+	principal         uint32
 	// writes holds the new version, or the tombstone, of each key.
 	writes           map[string]record.Record
 	visitedRowCount  int
@@ -44,7 +46,8 @@ type transaction struct {
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
 	pending := transaction{
 		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
-		hasLeaseFields: write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
+		recordsRestoredBy: write.recordsRestoredBy,
+		hasLeaseFields:    write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
@@ -374,6 +377,11 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 	t.addVersion(&current, record.Record{Key: put.Key, Value: value, SourceRevision: put.SourceRevision, Expiry: expiry})
 	if !exists && put.HasRestoreFields() {
 		t.restoreOrigin(put)
+	}
+	if t.recordsRestoredBy && (put.SourceRevision != 0 || put.HasRestoreFields()) {
+		restored := t.writes[string(put.Key)]
+		attributeRestoredVersion(&restored, t.principal, put.SourcePrincipal)
+		t.writes[string(put.Key)] = restored
 	}
 	return nil
 }

@@ -68,6 +68,9 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 				c.version.Version = max(1, origins[index].version)
 				c.version.Principal = cmp.Or(origins[index].principal, write.principal)
 			}
+			if write.recordsRestoredBy {
+				attributeRestoredVersion(&c.version, write.principal, origins[index].principal)
+			}
 			c.leases.updateReservedKeys(&c.version)
 			batch.Put(index, entry, &c.version)
 			observer.HandleVersion(&c.version)

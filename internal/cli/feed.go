@@ -200,6 +200,9 @@ func (p *changePrinter) printChange(change *client.Change) {
 		if line = appendJSONBytes(line, "principal", change.Principal); change.Cut != 0 {
 			line = strconv.AppendUint(append(line, `,"cut":`...), change.Cut, 10)
 		}
+		if change.RestoredBy != "" {
+			line = appendJSONBytes(append(line, ','), "restored_by", change.RestoredBy)
+		}
 		if change.Expired {
 			line = append(line, `,"expired":true`...)
 		}
@@ -218,7 +221,11 @@ func (p *changePrinter) printChange(change *client.Change) {
 			line = append(strconv.AppendUint(line, change.Cut, 10), '\t')
 		}
 		line = append(append(append(strconv.AppendInt(line, change.Revision, 10), '\t'), changeType...), '\t')
-		line = appendTextRow(append(appendText(line, cmp.Or(change.Principal, "-")), '\t'), change.Row)
+		line = appendText(line, cmp.Or(change.Principal, "-"))
+		if change.RestoredBy != "" {
+			line = append(appendText(append(line, " (restored by "...), change.RestoredBy), ')')
+		}
+		line = appendTextRow(append(line, '\t'), change.Row)
 	}
 	_, _ = p.writer.Write(line)
 	p.hasChanges = true

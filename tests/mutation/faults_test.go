@@ -74,7 +74,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "renew_without_new_deadline", path: "internal/cell/leases.go",
-		original:    "c.restartTTL(stored.row.Expiry.Lease, &stored, observer)",
+		original:    "c.restartTTL(stored.row.Expiry.Lease, &stored, arguments.RemainingTTL, observer)",
 		replacement: "",
 	},
 	{

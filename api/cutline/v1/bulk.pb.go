@@ -656,13 +656,15 @@ func (x *GetSettingsResponse) GetConfirmed() bool {
 	return false
 }
 
-// LeaseDefinition holds the fields of a lease that are fixed by its grant.
+// LeaseDefinition holds what a backup keeps of a lease.
 type LeaseDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	TtlMs uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The ID of a principal, as in Row.principal.
-	Owner         uint32 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint32 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// What was left of the TTL in the snapshot, but at least 1 s. 0 stands for the whole TTL.
+	RemainingMs   uint64 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *LeaseDefinition) GetTtlMs() uint64 {
 func (x *LeaseDefinition) GetOwner() uint32 {
 	if x != nil {
 		return x.Owner
+	}
+	return 0
+}
+
+func (x *LeaseDefinition) GetRemainingMs() uint64 {
+	if x != nil {
+		return x.RemainingMs
 	}
 	return 0
 }
@@ -948,9 +957,11 @@ type RestoreStatus struct {
 	// The time until which requests of replaced attempts can take effect, or 0.
 	EarliestCompletion int64 `protobuf:"varint,3,opt,name=earliest_completion,json=earliestCompletion,proto3" json:"earliest_completion,omitempty"`
 	// No cut number of the cluster exceeds its time in Unix microseconds by more than this.
-	CutOffset     uint64 `protobuf:"varint,4,opt,name=cut_offset,json=cutOffset,proto3" json:"cut_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOffset uint64 `protobuf:"varint,4,opt,name=cut_offset,json=cutOffset,proto3" json:"cut_offset,omitempty"`
+	// All nodes support LeaseDefinition.remaining_ms and RenewLeasesRequest.remaining_ms.
+	AcceptsRemainingTtl bool `protobuf:"varint,5,opt,name=accepts_remaining_ttl,json=acceptsRemainingTtl,proto3" json:"accepts_remaining_ttl,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1011,6 +1022,13 @@ func (x *RestoreStatus) GetCutOffset() uint64 {
 	return 0
 }
 
+func (x *RestoreStatus) GetAcceptsRemainingTtl() bool {
+	if x != nil {
+		return x.AcceptsRemainingTtl
+	}
+	return false
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -1046,11 +1064,12 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
 	"\tschedules\x18\x02 \x01(\v2$.cutline.v1.ListPinSchedulesResponseR\tschedules\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"N\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"q\n" +
 	"\x0fLeaseDefinition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\rR\x05owner\"X\n" +
+	"\x05owner\x18\x03 \x01(\rR\x05owner\x12!\n" +
+	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"X\n" +
 	"\x12GetKeyLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
@@ -1063,13 +1082,14 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
 	"\x0eafter_revision\x18\x04 \x01(\x03R\rafterRevision\x12*\n" +
-	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\xa7\x01\n" +
+	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\xdb\x01\n" +
 	"\rRestoreStatus\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.cutline.v1.RestoreStateR\x05state\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12/\n" +
 	"\x13earliest_completion\x18\x03 \x01(\x03R\x12earliestCompletion\x12\x1d\n" +
 	"\n" +
-	"cut_offset\x18\x04 \x01(\x04R\tcutOffset*t\n" +
+	"cut_offset\x18\x04 \x01(\x04R\tcutOffset\x122\n" +
+	"\x15accepts_remaining_ttl\x18\x05 \x01(\bR\x13acceptsRemainingTtl*t\n" +
 	"\vRestoreStep\x12\x1c\n" +
 	"\x18RESTORE_STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12RESTORE_STEP_BEGIN\x10\x01\x12\x16\n" +

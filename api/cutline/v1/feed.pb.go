@@ -42,7 +42,10 @@ type Change struct {
 	ExpiresAt      int64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Lease          int64 `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Set for a delete by the TTL of the key or by the expiry of its lease.
-	Expired       bool `protobuf:"varint,12,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,12,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The name of the principal whose restore stored the row; empty for any other write, and without authentication.
+	// principal is then the original writer, if an administrator of all keys has restored the row.
+	RestoredBy    string `protobuf:"bytes,13,opt,name=restored_by,json=restoredBy,proto3" json:"restored_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,13 @@ func (x *Change) GetExpired() bool {
 		return x.Expired
 	}
 	return false
+}
+
+func (x *Change) GetRestoredBy() string {
+	if x != nil {
+		return x.RestoredBy
+	}
+	return ""
 }
 
 type ChangesRequest struct {
@@ -816,7 +826,7 @@ var File_cutline_v1_feed_proto protoreflect.FileDescriptor
 const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x15cutline/v1/feed.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xec\x02\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x8d\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -831,7 +841,9 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"expires_at\x18\n" +
 	" \x01(\x03R\texpiresAt\x12\x14\n" +
 	"\x05lease\x18\v \x01(\x03R\x05lease\x12\x18\n" +
-	"\aexpired\x18\f \x01(\bR\aexpired\"\xcd\x01\n" +
+	"\aexpired\x18\f \x01(\bR\aexpired\x12\x1f\n" +
+	"\vrestored_by\x18\r \x01(\tR\n" +
+	"restoredBy\"\xcd\x01\n" +
 	"\x0eChangesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\bfrom_cut\x18\x02 \x01(\x04H\x00R\afromCut\x88\x01\x01\x12\x1a\n" +

@@ -173,7 +173,9 @@ func (x *GrantLeaseRequest) GetOptions() *WriteOptions {
 type RenewLeasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096.
-	Ids           []int64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []int64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// For a restore: empty, or one for each ID. Unless it is 0, the lease lasts at least that long instead of its whole TTL.
+	RemainingMs   []uint64 `protobuf:"varint,8,rep,packed,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (*RenewLeasesRequest) Descriptor() ([]byte, []int) {
 func (x *RenewLeasesRequest) GetIds() []int64 {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *RenewLeasesRequest) GetRemainingMs() []uint64 {
+	if x != nil {
+		return x.RemainingMs
 	}
 	return nil
 }
@@ -532,9 +541,10 @@ const file_cutline_v1_leases_proto_rawDesc = "" +
 	"\x11GrantLeaseRequest\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x03R\x02id\x122\n" +
-	"\aoptions\x18\x03 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"&\n" +
+	"\aoptions\x18\x03 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"I\n" +
 	"\x12RenewLeasesRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x03R\x03ids\"K\n" +
+	"\x03ids\x18\x01 \x03(\x03R\x03ids\x12!\n" +
+	"\fremaining_ms\x18\b \x03(\x04R\vremainingMs\"K\n" +
 	"\x13RenewLeasesResponse\x124\n" +
 	"\brenewals\x18\x01 \x03(\v2\x18.cutline.v1.LeaseRenewalR\brenewals\"N\n" +
 	"\fLeaseRenewal\x12\x15\n" +

@@ -156,6 +156,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
+	recordsRestoredBy := r.manager.hasFeatureLevel(directory.FeatureLevelRestoredClusters)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
@@ -168,6 +169,9 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		}
 		cell.EnableFingerprint(entry[commandStart:])
 		cell.EnableCheckedRules(entry[commandStart:])
+		if recordsRestoredBy {
+			cell.EnableRestoredBy(entry[commandStart:], attempts[proposedCount].Operation)
+		}
 	}
 	r.loop.entryBuffer = entry
 	entry = r.compressRowBatches(entry, attempts[:proposedCount])

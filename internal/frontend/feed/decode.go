@@ -31,6 +31,16 @@ func isLeaseEntry(key, body []byte) bool {
 func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool) ([]*cutlinev1.Change, error) {
 	var block []cutlinev1.Change
 	var nameErr error
+	getName := func(principal uint32) string {
+		if principal == 0 {
+			return ""
+		}
+		name, isKnown := h.config.GetDirectory().Access.GetName(principal)
+		if !isKnown {
+			nameErr = newUnavailableError("this node has not yet learned the name of principal %d", principal)
+		}
+		return name
+	}
 	remainingCount := page.CountEntries()
 	if withPrevious {
 		remainingCount /= 2
@@ -53,12 +63,7 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		if !version.Deleted {
 			change.Value, change.SourceRevision = version.Value, version.SourceRevision
 		}
-		if version.Principal != 0 {
-			var isKnown bool
-			if change.Principal, isKnown = h.config.GetDirectory().Access.GetName(version.Principal); !isKnown {
-				nameErr = newUnavailableError("this node has not yet learned the name of principal %d", version.Principal)
-			}
-		}
+		change.Principal, change.RestoredBy = getName(version.Principal), getName(version.RestoredBy)
 		if previous != nil {
 			change.Previous = &cutlinev1.Row{
 				Value: previous.Value, Revision: previous.Revision, CreateRevision: previous.CreateRevision, Version: previous.Version,

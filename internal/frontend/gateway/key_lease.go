@@ -69,6 +69,7 @@ func (r *keyLeaseRead) readSnapshots(snapshots ...*cutlinev1.Snapshot) {
 		}
 		scan.timeout = r.getRemainingTime()
 		scan.segments[0].request.IncludesLeases = true
+		scan.UseCurrentDeadlines()
 		scan.ReadNext(handlePage)
 	})
 }
@@ -94,5 +95,10 @@ func (r *keyLeaseRead) readCurrentState() {
 func (r *keyLeaseRead) finishRead(row *cutlinev1.Row) {
 	stored := lease.Decode(row.Value)
 	ttl := time.Duration(stored.TTL) * time.Microsecond
-	r.done(&cutlinev1.LeaseDefinition{Id: r.id, TtlMs: uint64(ttl.Milliseconds()), Owner: stored.Owner}, nil)
+	// A lease that is due in the snapshot may still have been renewed. The result is rounded up.
+	remaining := time.Duration(row.ExpiresAt-r.keyPosition)*time.Microsecond + time.Millisecond - 1
+	remaining = max(min(remaining, ttl), cutlinev1.MinLeaseTTL)
+	r.done(&cutlinev1.LeaseDefinition{
+		Id: r.id, TtlMs: uint64(ttl.Milliseconds()), Owner: stored.Owner, RemainingMs: uint64(remaining.Milliseconds()),
+	}, nil)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -34,8 +35,13 @@ func (s *Service) RestoreLease(
 		done(nil, failure)
 		return
 	}
+	remainingTTL, failure := s.convertRemainingTTL(request.Lease.RemainingMs)
+	if failure != nil {
+		done(nil, failure)
+		return
+	}
 	arguments := lease.Arguments{
-		ID: request.Lease.Id, TTL: int64(request.Lease.TtlMs) * microsecondsPerMillisecond, IsRestored: true,
+		ID: request.Lease.Id, TTL: int64(request.Lease.TtlMs) * microsecondsPerMillisecond, IsRestored: true, RemainingTTL: remainingTTL,
 	}
 	deadline := s.config.GetElapsed() + timeout
 	operation := s.newOperation(cutlinev1.OperationGrantLease, lease.BuildKey(arguments.ID), &arguments, deadline)
@@ -47,4 +53,28 @@ func (s *Service) RestoreLease(
 		}
 		done(&cutlinev1.WriteResponse{Revision: result.Revision}, nil)
 	})
+}
+
+// convertRemainingTTL returns the lease.Arguments.RemainingTTL for the field remaining_ms of a request.
+func (s *Service) convertRemainingTTL(remainingMs uint64) (int64, *cutlinev1.Error) {
+	if remainingMs == 0 {
+		return 0, nil
+	}
+	if s.config.GetDirectory().FeatureLevel < directory.FeatureLevelRestoredClusters {
+		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"remaining_ms needs feature level %d; upgrade all nodes", directory.FeatureLevelRestoredClusters)
+	}
+	return int64(remainingMs) * microsecondsPerMillisecond, cutlinev1.ValidateTTL(remainingMs, cutlinev1.MinLeaseTTL)
+}
+
+// getRemainingTTL returns the lease.Arguments.RemainingTTL for the lease at index of request.
+func (s *Service) getRemainingTTL(request *cutlinev1.RenewLeasesRequest, index int) (int64, *cutlinev1.Error) {
+	switch len(request.RemainingMs) {
+	case 0:
+		return 0, nil
+	case len(request.Ids):
+		return s.convertRemainingTTL(request.RemainingMs[index])
+	default:
+		return 0, newInvalidError("the request has %d values of remaining_ms for %d lease IDs", len(request.RemainingMs), len(request.Ids))
+	}
 }

@@ -184,7 +184,12 @@ func (s *Service) RenewLeases(
 	deadline := s.config.GetElapsed() + timeout
 	operations := make([]*cutlinev1.Operation, len(request.Ids))
 	for index, id := range request.Ids {
-		arguments := lease.Arguments{ID: id, IsAdministrator: caller.IsAdministrator}
+		remainingTTL, failure := s.getRemainingTTL(request, index)
+		if failure != nil {
+			done(nil, failure)
+			return
+		}
+		arguments := lease.Arguments{ID: id, IsAdministrator: caller.IsAdministrator, RemainingTTL: remainingTTL}
 		operations[index] = s.newOperation(cutlinev1.OperationRenewLease, lease.BuildKey(id), &arguments, deadline)
 		operations[index].Principal = caller.Principal
 	}

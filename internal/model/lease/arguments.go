@@ -68,11 +68,15 @@ type Arguments struct {
 	IsTokenVerified bool
 	// VerificationEpoch is that of the Lease before that ActionVerifyToken (attach).
 	VerificationEpoch int64
+
+	// RemainingTTL needs directory.FeatureLevelRestoredClusters, and is encoded only if it is set. It is the time in
+	// microseconds for which a restore keeps the lease alive, instead of the whole TTL (grant, renew).
+	RemainingTTL int64
 }
 
 func (a *Arguments) hasExtendedFields() bool {
 	return a.TracksLocks || a.IsAcquisition || a.HasLostLock || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified ||
-		a.TrackingRevision != 0 || a.VerificationEpoch != 0
+		a.TrackingRevision != 0 || a.VerificationEpoch != 0 || a.RemainingTTL != 0
 }
 
 // NeedsExtendedState reports whether a has a field that needs directory.FeatureLevelExtendedState.
@@ -126,6 +130,9 @@ func (a *Arguments) Encode() []byte {
 		buffer = codec.AppendBool(codec.AppendBool(buffer, a.IsAcquisition), a.HasLostLock)
 		buffer = codec.AppendInt(codec.AppendInt(buffer, a.TrackingRevision), a.VerificationEpoch)
 	}
+	if a.RemainingTTL != 0 {
+		buffer = codec.AppendInt(buffer, a.RemainingTTL)
+	}
 	return buffer
 }
 
@@ -161,6 +168,9 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		decoded.TokenRevision, decoded.IsTokenVerified = reader.ReadInt(), reader.ReadBool()
 		decoded.IsAcquisition, decoded.HasLostLock = reader.ReadBool(), reader.ReadBool()
 		decoded.TrackingRevision, decoded.VerificationEpoch = reader.ReadInt(), reader.ReadInt()
+	}
+	if reader.HasMore() {
+		decoded.RemainingTTL = reader.ReadInt()
 	}
 	return decoded, reader.Finish()
 }

@@ -28,6 +28,8 @@ type Record struct {
 	Version uint64
 	// Principal identifies the writer.
 	Principal uint32
+	// RestoredBy identifies the principal whose restore stored the version, or is 0.
+	RestoredBy uint32
 	// Deleted marks a tombstone.
 	Deleted bool
 	// Expired marks the tombstone of a key whose TTL or lease has expired.
@@ -44,15 +46,18 @@ const (
 	// flagExpiry announces an Expiry directly before the value.
 	flagExpiry
 	flagExpired
+	// flagRestoredBy announces a varint after that of flagSourceRevision. It needs
+	// directory.FeatureLevelRestoredClusters.
+	flagRestoredBy
 
-	knownFlags = flagDeleted | flagSourceRevision | flagExpiry | flagExpired
+	knownFlags = flagDeleted | flagSourceRevision | flagExpiry | flagExpired | flagRestoredBy
 )
 
 const (
 	// FixedHeaderBytes is the size of the flags and the revision.
 	FixedHeaderBytes = 9
 	// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
-	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + ExpiryBytes
+	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + 2*binary.MaxVarintLen32 + ExpiryBytes
 )
 
 // AppendBody appends the encoding of every field but Key to buffer.
@@ -70,12 +75,18 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 	if r.Expired {
 		flags |= flagExpired
 	}
+	if r.RestoredBy != 0 {
+		flags |= flagRestoredBy
+	}
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, flags), uint64(r.Revision))
 	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
 	buffer = codec.AppendUint(buffer, r.Version)
 	buffer = codec.AppendUint(buffer, uint64(r.Principal))
 	if r.SourceRevision != 0 {
 		buffer = codec.AppendUint(buffer, uint64(r.Revision-r.SourceRevision))
+	}
+	if r.RestoredBy != 0 {
+		buffer = codec.AppendUint(buffer, uint64(r.RestoredBy))
 	}
 	if flags&flagExpiry != 0 {
 		buffer = r.Expiry.AppendEncoding(buffer)
@@ -103,13 +114,18 @@ func (r *Record) DecodeBody(key, body []byte) error {
 	r.CreateRevision = r.Revision - int64(reader.ReadUint())
 	r.Version = reader.ReadUint()
 	principal := reader.ReadUint()
-	if principal > math.MaxUint32 {
-		reader.Fail()
-	}
-	r.Principal, r.SourceRevision = uint32(principal), 0
+	r.SourceRevision = 0
 	if body[0]&flagSourceRevision != 0 {
 		r.SourceRevision = r.Revision - int64(reader.ReadUint())
 	}
+	var restoredBy uint64
+	if body[0]&flagRestoredBy != 0 {
+		restoredBy = reader.ReadUint()
+	}
+	if principal|restoredBy > math.MaxUint32 {
+		reader.Fail()
+	}
+	r.Principal, r.RestoredBy = uint32(principal), uint32(restoredBy)
 	r.Expired = body[0]&flagExpired != 0
 	r.Expiry = Expiry{}
 	if body[0]&flagExpiry != 0 {

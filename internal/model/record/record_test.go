@@ -17,6 +17,7 @@ var examples = []Record{
 	{Key: []byte("a"), Value: []byte("value"), Revision: 1_800_000_000_000_000, CreateRevision: 7, Version: 3, Principal: 9},
 	{Key: []byte("b"), Value: []byte{}, Revision: 5, Deleted: true},
 	{Key: []byte("d"), Value: []byte("v"), Revision: 900, CreateRevision: 900, SourceRevision: 4, Version: 1},
+	{Key: []byte("e"), Value: []byte("v"), Revision: 900, CreateRevision: 900, SourceRevision: 4, Version: 1, Principal: 2, RestoredBy: 1 << 31},
 	{Key: []byte("c"), Value: []byte{0}, Revision: math.MinInt64, CreateRevision: 0, Version: math.MaxUint64, Principal: math.MaxUint32},
 }
 

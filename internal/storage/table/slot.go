@@ -18,18 +18,23 @@ const (
 	keyOffset            = 26
 )
 
-// sourceRevisionFlag is set in the value length if the source revision follows the value, and
-// expiryFlag if a record.Expiry ends the slot.
+// sourceRevisionFlag is set in the value length if the source revision follows the value,
+// restoredByFlag if the restoring principal follows those, and expiryFlag if a record.Expiry ends the slot.
 const (
+	restoredByFlag      = 1 << 29
 	expiryFlag          = 1 << 30
 	sourceRevisionFlag  = 1 << 31
 	sourceRevisionBytes = 8
+	restoredByBytes     = 4
 )
 
 func getEncodedSize(row *record.Record) int {
 	size := keyOffset + len(row.Key) + getVarintSize(row.Version) + getVarintSize(uint64(row.Principal)) + len(row.Value)
 	if row.SourceRevision != 0 {
 		size += sourceRevisionBytes
+	}
+	if row.RestoredBy != 0 {
+		size += restoredByBytes
 	}
 	if row.Expiry.IsSet() {
 		size += record.ExpiryBytes
@@ -53,6 +58,11 @@ func encodeSlot(slot []byte, id recordID, row *record.Record) {
 		valueLength |= sourceRevisionFlag
 		binary.LittleEndian.PutUint64(slot[offset:], uint64(row.SourceRevision))
 		offset += sourceRevisionBytes
+	}
+	if row.RestoredBy != 0 {
+		valueLength |= restoredByFlag
+		binary.LittleEndian.PutUint32(slot[offset:], row.RestoredBy)
+		offset += restoredByBytes
 	}
 	if row.Expiry.IsSet() {
 		valueLength |= expiryFlag
@@ -78,7 +88,7 @@ func decodeSlot(slot []byte, row *record.Record) {
 	principal, size := binary.Uvarint(slot[offset:])
 	offset += size
 	valueLength := binary.LittleEndian.Uint32(slot[valueLengthOffset:])
-	end := offset + int(valueLength&^(sourceRevisionFlag|expiryFlag))
+	end := offset + int(valueLength&^(sourceRevisionFlag|restoredByFlag|expiryFlag))
 	*row = record.Record{
 		Key:            key,
 		Value:          slot[offset:end:end],
@@ -90,6 +100,10 @@ func decodeSlot(slot []byte, row *record.Record) {
 	if valueLength&sourceRevisionFlag != 0 {
 		row.SourceRevision = int64(binary.LittleEndian.Uint64(slot[end:]))
 		end += sourceRevisionBytes
+	}
+	if valueLength&restoredByFlag != 0 {
+		row.RestoredBy = binary.LittleEndian.Uint32(slot[end:])
+		end += restoredByBytes
 	}
 	if valueLength&expiryFlag != 0 {
 		row.Expiry = record.DecodeExpiry(slot[end:])
