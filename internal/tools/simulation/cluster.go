@@ -53,6 +53,8 @@ type Config struct {
 	HasInitialFeatureLevel bool
 	// HasRecoveries permits RecoverGroups. The invariants then keep every entry.
 	HasRecoveries bool
+	// IsRestored creates the cluster for a restore, which StartCluster completes without a row.
+	IsRestored bool
 	// Log, if set, receives the logs of the nodes and the injected faults.
 	Log io.Writer
 }
@@ -103,6 +105,9 @@ func StartCluster(reporter Reporter, config Config) *Cluster {
 		created.Start()
 	}
 	c.WaitUntil(RecoveryTimeout, "the new cluster is healthy", c.IsHealthy)
+	if config.IsRestored {
+		c.completeRestore()
+	}
 	return c
 }
 
@@ -137,6 +142,9 @@ func (c *Cluster) createNodes() {
 	c.requireSuccess(err)
 	// The creation time must be below the clock of every node, and recent enough to make that clock plausible.
 	c.Initial.CreatedAt = c.GetTrueTime() - (2 * time.Minute).Microseconds()
+	if c.config.IsRestored {
+		c.Initial.Restore = new(directory.Restore)
+	}
 	for _, disk := range disks {
 		c.requireSuccess(disk.Initialize(c.Initial, c.config.Tuning))
 	}

@@ -154,7 +154,7 @@ func (c *Client) sendSnapshotRequest(done func()) {
 		write := &cutlinev1.WriteReference{Key: []byte(w.lastWrite.Key), Revision: w.lastWrite.Revision}
 		c.GetCut(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Containing{Containing: write}}, readCut)
 	case percentile < 45:
-		number := max(1, chooseElement(c.random, w.targets).Cut) + c.random.Uint64N(2)
+		number := max(c.cluster.GetDirectory().GetFirstCut(0), chooseElement(c.random, w.targets).Cut) + c.random.Uint64N(2)
 		c.GetCut(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: number}}, readCut)
 	case percentile < 60:
 		target := Target{AsOf: chooseElement(c.random, []int64{w.lastWrite.Revision, w.lastWrite.Revision - 1, c.cluster.GetTrueTime()})}
