@@ -19,6 +19,9 @@ type Outline struct {
 	// Position is at most the last committed revision.
 	Position      int64
 	LostIntervals []directory.LostInterval
+	// LogTime is the revision that the log would have reached by now if the cell had kept running, or 0 if the replica
+	// has applied no entry since it was loaded.
+	LogTime int64
 }
 
 // GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded. On a restored disk,
@@ -35,7 +38,10 @@ func (m *Manager) GetOutline(id directory.GroupID) Outline {
 	// The position is read first, so the other fields are at least as recent.
 	position := hosted.position.Load()
 	descriptor := hosted.descriptor.Load()
-	return Outline{Keys: descriptor.keys, Splits: hosted.ListSplits(), Position: position, LostIntervals: descriptor.lostIntervals}
+	return Outline{
+		Keys: descriptor.keys, Splits: hosted.ListSplits(), Position: position, LostIntervals: descriptor.lostIntervals,
+		LogTime: hosted.logClock.getTime(m.config.Clock.GetElapsed()),
+	}
 }
 
 // ReadOutline returns the Outline of the checkpoint in store.

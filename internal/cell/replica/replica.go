@@ -71,6 +71,7 @@ type replica struct {
 	acknowledgedRevision atomic.Int64
 	// mirrorLag is the age of the last entry when a mirror applied it.
 	mirrorLag atomic.Int64
+	logClock  logClock
 	_         cpu.CacheLinePad
 
 	writes writeQueue
@@ -235,6 +236,7 @@ func (r *replica) FinishApply(data []byte) {
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.recordMirrorLag()
+	r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())
 	r.proposeTiming()
 	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() {
 		r.group.RequestFlush() // The last Flush may have waited for this entry.

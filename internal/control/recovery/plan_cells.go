@@ -178,9 +178,9 @@ func (s *survey) planCell(
 	}
 	if lost.source != nil {
 		recovery.Recovery.SourceCell = lost.source.Group
-		recovery.Recovery.LostThrough = lost.source.Position + 1
 		described.LostAfter = lost.source.Position
 	}
+	recovery.Recovery.LostThrough = s.boundLostRevisions(lost)
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()
 	planned.cells = append(planned.cells, recovery)

@@ -24,9 +24,8 @@ import (
 	"github.com/muralto/cutline/internal/root/state"
 )
 
-// confirmationDelay separates the two surveys of an accepted recovery. It exceeds an election, state.MinSilence
-// and the lead of a revision over cluster time. The time of the root, plus the state.PositionLead of a cell, is then
-// above every revision of its lost voters.
+// confirmationDelay separates the two surveys of an accepted recovery. It exceeds an election and state.MinSilence. It
+// also exceeds the lead of a revision over cluster time plus the budget for steps of that time (interval_end.go).
 const confirmationDelay = 2500 * time.Millisecond
 
 // Config holds the dependencies of a Service. Its functions are safe for concurrent use.
@@ -108,6 +107,9 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 		isAccepted := err == nil && c.request.AcceptDataLoss && planned.hasWork()
 		if isAccepted {
 			err = c.survey.checkStoppedNodes(c.request.StoppedNodes, planned.response)
+		}
+		if isAccepted && err == nil && !c.request.GetRoot() {
+			err = c.survey.checkClusterTime()
 		}
 		switch {
 		case err != nil:

@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -18,6 +19,9 @@ type nodeReport struct {
 	Replicas         []*replicaReport `json:"replicas"`
 	// FeatureLevel is the level that the node supports, or 0 if its release does not report it.
 	FeatureLevel directory.FeatureLevel `json:"feature_level,omitempty"`
+	// ClusterTime and WallTime are 0 unless the cluster time of the node is valid.
+	ClusterTime int64 `json:"cluster_time,omitempty"`
+	WallTime    int64 `json:"wall_time,omitempty"`
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 	// PendingRoots holds the unresolved recoveries of the root, and IsRootAdmitted whether its replica serves despite them.
@@ -37,7 +41,9 @@ type replicaReport struct {
 	Keys       keyspace.Range `json:"keys"`
 	SplitCount int            `json:"split_count,omitempty"`
 	// Position is the last committed revision of a cell, or the number of the latest cut of the root.
-	Position      int64                    `json:"position,omitempty"`
+	Position int64 `json:"position,omitempty"`
+	// LogTime is replica.Outline.LogTime.
+	LogTime       int64                    `json:"log_time,omitempty"`
 	LastLoss      directory.LostInterval   `json:"last_loss,omitzero"`
 	EarlierLosses []directory.LostInterval `json:"earlier_losses,omitempty"`
 
@@ -51,6 +57,7 @@ type replicaReport struct {
 
 func (r *replicaReport) setOutline(outline replica.Outline) {
 	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
+	r.LogTime = outline.LogTime
 	if last := len(outline.LostIntervals) - 1; last >= 0 {
 		r.EarlierLosses, r.LastLoss = outline.LostIntervals[:last], outline.LostIntervals[last]
 	}
@@ -63,6 +70,10 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
 				FeatureLevel: s.config.FeatureLevel,
+			}
+			if reading := s.config.Clock.GetReading(); reading.Trust == clock.TrustValid {
+				report.ClusterTime = reading.ClusterTime
+				report.WallTime = reading.WallTime
 			}
 			report.PendingRoots = slices.DeleteFunc(s.config.ListPending(), func(pending Pending) bool { return !pending.IsRoot() })
 			if group := s.config.Host.GetGroup(directory.RootGroupID); group != nil {

@@ -59,7 +59,7 @@ const (
 	// FeatureLevelRestoredClusters adds clusters that a restore creates, and the principal that restored a row.
 	FeatureLevelRestoredClusters
 
-	// FeatureLevelRecoveryPositions ends a lost interval by epoch and log position, and selects sources by key range.
+	// FeatureLevelRecoveryPositions extends a lost interval by the drift that its cell can have had while it was silent.
 	FeatureLevelRecoveryPositions
 
 	// SupportedFeatureLevel is the level of this release.

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// The budget for steps holds maxStep, and refills by 1 part in refillDivisor of the elapsed
-	// time. That is 500 ppm, the largest frequency error that NTP corrects.
-	refillDivisor = 2000
+	// StepBudgetDivisor sets the budget for steps, which holds maxStep and refills by 1 part in StepBudgetDivisor of
+	// the elapsed time. That is 500 ppm, the largest frequency error that NTP corrects.
+	StepBudgetDivisor = 2000
 	// stepAgreementDuration is how long the wall clocks of most regions must agree on a larger step.
 	// It exceeds MaxRemoteReadingAge, so that one set of readings is not sufficient.
 	stepAgreementDuration = MaxRemoteReadingAge + 3*time.Second
@@ -92,8 +92,8 @@ func (c *Cluster) adoptAcceptedTime(wallTime int64, readings []Reading) bool {
 
 // spendBudget takes step from the budget, or returns false if the budget holds less.
 func (s *stepState) spendBudget(step int64, elapsed time.Duration) bool {
-	fullAt := max(s.budgetFullAt, elapsed) + time.Duration(step*refillDivisor)*time.Microsecond
-	if (fullAt - elapsed).Microseconds() > maxStep*refillDivisor {
+	fullAt := max(s.budgetFullAt, elapsed) + time.Duration(step*StepBudgetDivisor)*time.Microsecond
+	if (fullAt - elapsed).Microseconds() > maxStep*StepBudgetDivisor {
 		return false
 	}
 	s.budgetFullAt = fullAt

@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 const (
@@ -72,9 +73,14 @@ func (s *State) getSilence(index int) int64 {
 func (s *State) findIntervalEnds(recoveries []CellRecovery) map[directory.GroupID]int64 {
 	ends := make(map[directory.GroupID]int64)
 	for _, recovery := range recoveries {
-		through := s.Time + s.findLead(s.Latest.Positions.Starts[s.rangeIndexes[recovery.Cell]]).Microseconds
+		index := s.rangeIndexes[recovery.Cell]
+		through := s.Time + s.findLead(s.Latest.Positions.Starts[index]).Microseconds
 		if s.Directory.FeatureLevel >= directory.FeatureLevelStrictApply {
 			through = max(through, recovery.Recovery.LostThrough)
+		}
+		if s.Directory.FeatureLevel >= directory.FeatureLevelRecoveryPositions && s.Latest.Positions.Values[index] > 0 {
+			// The region may have followed fast wall clocks for as long as it was cut off.
+			through += s.getSilence(index) / clock.StepBudgetDivisor
 		}
 		ends[recovery.getSourceID()] = max(ends[recovery.getSourceID()], through)
 	}

@@ -116,12 +116,20 @@ func TestRecoveryOfCellWhoseTimeIsAhead(t *testing.T) {
 	}
 }
 
-// The root is in the same state for every lead that a region gets while it reaches no survivor.
-func TestKnownBugLostIntervalOmitsLeadThatAroseInPartition(t *testing.T) {
-	const now, lostRevision = 10_000_000, 30_000_000
-	root := newStrictState(1)
-	cell := root.Directory.Cells[0]
-	recovery := CellRecovery{Cell: cell.ID, Membership: directory.Epoch(1).NewMembership(cell.Membership.Voters[0])}
-	assertEqual(t, "the recovery", applyNewChange(t, root, now, Change{RecoverCells: []CellRecovery{recovery}}), codeOK)
-	assertEqual(t, "whether the interval ends early", root.Directory.Cells[0].Recovery.LostThrough < lostRevision, true)
+func TestLostIntervalCoversDriftDuringSilence(t *testing.T) {
+	const startTime, silence, maxDrift = 1_000_000_000, 20_000_000_000, 10_000_000
+	for level, expected := range map[directory.FeatureLevel]int64{
+		directory.FeatureLevelExtendedState:     startTime + silence,
+		directory.FeatureLevelRecoveryPositions: startTime + silence + maxDrift,
+	} {
+		cluster := newDirectory(1)
+		cluster.FeatureLevel = level
+		root, cell := New(cluster), cluster.Cells[0]
+		applyEntry(t, root, new(ReportEncoder).EncodeEntry(root, startTime, []cut.Report{{Cell: cell.ID, Position: startTime}}))
+		change := Change{RecoverCells: []CellRecovery{
+			{Cell: cell.ID, Membership: directory.Epoch(1).NewMembership(cell.Membership.Voters[0])},
+		}}
+		assertEqual(t, "the recovery", applyNewChange(t, root, startTime+silence, change), codeOK)
+		assertEqual(t, "LostThrough", root.Directory.Cells[0].Recovery.LostThrough, expected)
+	}
 }

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// A lost interval must end above every revision of the earlier epoch, although no survivor has the end of its log.
+// Revisions follow the time of the lost region, which may differ from that of the survivors. The end is therefore
+// the highest of these, each continued to the present:
+//
+//   - The log of each surviving replica (boundLostRevisions).
+//   - The positions that the root has received (state.PositionLead), and the time of the root (checkClusterTime).
+//
+// The root adds what the lost region can have gained by small steps while it was silent. journal/lost-interval-end.md
+// shows why no end covers a large step to a wrong time that no survivor has seen.
+
+// boundLostRevisions returns the revision that the lost voters of a cell can have reached, as far as the logs of the
+// survivors show it, or 0 if the cell has no source.
+func (s *survey) boundLostRevisions(lost lostCell) (bound int64) {
+	if lost.source == nil {
+		return 0
+	}
+	for _, survivor := range slices.Concat(s.replicas[lost.ID], s.replicas[lost.source.Group]) {
+		bound = max(bound, survivor.Position+1, survivor.LogTime)
+	}
+	return bound
+}
+
+// checkClusterTime returns an error if the survivors are behind most of their wall clocks, as after a suspend. The
+// lost nodes may have had the time of those clocks. The interval cannot just end at that time, because the clocks may
+// be wrong by years, and the recovered cells would accept no write until then.
+func (s *survey) checkClusterTime() error {
+	var clusterTimes, wallTimes []int64
+	for _, report := range s.reports {
+		if report.ClusterTime != 0 {
+			clusterTimes = append(clusterTimes, report.ClusterTime)
+			wallTimes = append(wallTimes, report.WallTime)
+		}
+	}
+	if len(clusterTimes) == 0 {
+		return nil
+	}
+	slices.Sort(clusterTimes)
+	slices.Sort(wallTimes)
+	median := (len(clusterTimes) - 1) / 2
+	lag := wallTimes[median] - clusterTimes[median]
+	if lag <= clock.MaxRegionOffset {
+		return nil
+	}
+	return newUnavailableError("nothing was changed, because the cluster time of the surviving nodes is %v behind their "+
+		"wall clocks, so the lost nodes may have used later revisions; correct those clocks, or if they are right, "+
+		"restart one node of each such region with --accept-time", (time.Duration(lag) * time.Microsecond).Round(time.Second))
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// lostRegionLead exceeds the duration of a recovery.
+const lostRegionLead = 20 * time.Second
+
+func newIntervalEndOptions() scenarioOptions {
+	options := newClockOptions(3)
+	options.HasRecoveries = true
+	return options
+}
+
+// restartAhead restarts nodes of region r02 with wall clocks that are lostRegionLead ahead. They must be cut off.
+func (s *scenario) restartAhead(nodes ...*Node) {
+	s.invariants.expectedLead = lostRegionLead
+	s.restartWithClockStep(0, lostRegionLead, nodes...)
+}
+
+// destroyNodes returns the last revision that lostNodes have shown to a client. A put would miss its deadline in a
+// region that is ahead, so that is the revision of a get.
+func (s *scenario) destroyNodes(lostNodes []*Node) int64 {
+	s.partitionNodes(lostNodes...)
+	s.Scheduler.RunFor(10 * time.Second)
+	read := s.requireAcknowledged(s.getKey(formatKey(s.cell, "key"), lostNodes...))
+	for _, victim := range lostNodes {
+		victim.Destroy()
+	}
+	s.Network.Heal()
+	// The survivors reconnect.
+	s.Scheduler.RunFor(2 * time.Second)
+	return read.Revision
+}
+
+func (s *scenario) recoverCell(gateways ...*Node) *cutlinev1.GroupRecovery {
+	return findRecovery(s.RecoverGroups(newPrefixRecovery("r02"), gateways...), s.cell.ID)
+}
+
+// The region gets its lead while it reaches neither the root nor any other region, so only the log of the third voter
+// shows it.
+func TestLostIntervalCoversLeadThatOnlyLogShows(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.StopLoad()
+		region := s.ListRegionNodes(2)
+		source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
+		s.partitionNodes(region...)
+		s.restartAhead(region...)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.blockLinks([]*Node{source}, excludeNodes(region, source))
+		s.Scheduler.RunFor(3 * time.Second)
+		revision := s.destroyNodes(excludeNodes(region, source))
+		recovered := s.recoverCell(s.ListRegionNodes(1)...)
+		s.require(recovered.LostThrough >= revision, "the interval {%v} omits revision %d", recovered, revision)
+		s.Scheduler.RunFor(lostRegionLead)
+		s.requireLostInterval(source, Target{AsOf: revision}, s.cell.Range)
+	})
+}
+
+// The survivors are suspended while the lost regions keep writing at the right time.
+func TestRecoveryWaitsWhileSurvivorsAreBehindTheirWallClocks(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		survivors := s.ListRegionNodes(1)
+		lostNodes := excludeNodes(s.Nodes, survivors...)
+		s.partitionNodes(lostNodes...)
+		for _, survivor := range survivors {
+			survivor.GetProcess().Pause()
+		}
+		const suspendDuration = time.Minute
+		s.Scheduler.RunFor(suspendDuration)
+		for _, survivor := range survivors {
+			survivor.GetProcess().StepElapsed(-suspendDuration)
+			survivor.GetProcess().Resume()
+		}
+		revision := s.destroyNodes(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		response, err := s.requestRecovery(newPrefixRecovery("r02"), survivors...)
+		s.require(err != nil && strings.Contains(err.Error(), "1m0s behind"), "the recovery returned {%v} and error %v", response, err)
+
+		survivors[0].AcceptedTime = s.GetTrueTime()
+		restartNodes(survivors[0])
+		recovered := s.recoverCell(survivors...)
+		s.require(recovered.LostThrough >= revision, "the interval {%v} omits revision %d", recovered, revision)
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "new"), survivors...)
+	})
+}
+
+// The survivors are in the same state for every lead that the lost voters get after their last contact.
+func TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.StopLoad()
+		lostNodes := s.ListRegionNodes(2)[1:]
+		s.partitionNodes(lostNodes...)
+		s.restartAhead(lostNodes...)
+		revision := s.destroyNodes(lostNodes)
+		recovered := s.recoverCell(s.ListRegionNodes(1)...)
+		s.require(recovered.LostThrough < revision, "the interval {%v} has revision %d, so the known bug is fixed", recovered, revision)
+	})
+}
