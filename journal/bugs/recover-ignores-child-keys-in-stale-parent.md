@@ -1,4 +1,4 @@
-# `recover` reports `no_source` for a child whose keys a stale parent holds (open)
+# `recover` reports `no_source` for a child whose keys a stale parent holds
 
 **Found by** a review of the selection of sources at c5dc526, and reproduced in the simulation in 20 of 20 seeds. It was not run on real processes.
 
@@ -10,7 +10,6 @@ mirror, and reports `no_source` for the child. The first mirror has the keys of 
 **Failed attempt.** The plan preferred the replica with the fewest splits as the source of the parent. The recovery then lost an acknowledged write to the parent that the second mirror held, so it
 only moved the loss.
 
-**State.** A fix is possible, and was not built. The fenced replica would have to split outside any epoch of its group, and hand the child to an epoch of its own. That is a new way of starting a
-replica. The directory also records only one source for each cell. Meanwhile `inspect` prints those keys from the fenced replica, and the test checks that it has them.
+**Fix.** Any replica whose range includes the child is a [donor](../recovery-sources.md).
 
-**Test.** `TestKnownBugChildInStaleParentHasNoSource`.
+**Test.** `TestStaleParentGivesKeysToChild`.

@@ -11,7 +11,7 @@
 - **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.
 - **Limits:** A lead that arises while the region reaches no survivor, as by a restart with wrong wall clocks, cannot be known: the survivors are in
   the same state for every size of it, so any end that they choose is too early for some lead. The region would have to limit its own revisions to a
-  bound from the root, and then refuse writes in a long partition, which the guarantees forbid (`TestKnownBugLostIntervalOmitsLeadThatAroseInPartition`).
+  bound from the root, and then refuse writes in a long partition, which the guarantees forbid (see [the end of a lost interval](../lost-interval-end.md)).
 - **Failed attempt at that limit:** Every interval ended 60 s later. That covered the lead of 20 s in the test, but `TestDestroyedRegionIsRecoveredFromMirrors`, whose clocks are
   correct, failed in both seeds with revisions 59 s ahead of true time. Such a cell [refuses writes](recover-refuses-dead-region-whose-time-was-ahead.md) for about the
   length of the margin after every recovery, and a longer lead is still missed.

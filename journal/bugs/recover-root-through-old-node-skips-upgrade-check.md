@@ -11,4 +11,4 @@ the check too, and does not tell a client the level of its cluster.
 
 **Cost.** This client cannot recover the root of a cluster that runs only 7437957, until one survivor is upgraded. An earlier client or a direct gRPC call still reaches the earlier code.
 
-**Test.** `TestRootRecoveryRefusesCoordinatorOfEarlierRelease`.
+**Test.** `TestRecoveryRefusesCoordinatorOfEarlierRelease`.

@@ -23,10 +23,10 @@ for all keys would be another snapshot. A first version compared only names, and
 | A pin of the latest cut, 1.5 s old | Four pins `audit#1` to `audit#4`, and none named `audit` |
 | The temporary pin of a scan | Four pins without an expiry, which keep their history until an operator deletes them |
 | A daily schedule | No schedule, and its next pin without an expiry |
-| A pin that was acknowledged just before the loss | Still lost (`TestKnownBugRecoveredRootLosesPinWithinWindow`) |
+| A pin that was acknowledged just before the loss | Still lost (`TestRecoveryOfRootReportsLostPinWithinWindow`) |
 
 A new format of the retention, with expiries, cuts and schedules, and stored on every node, could repair the first three rows. It was not built, and would multiply the messages of the root by the number of cells
 in the cuts. The last row is the [loss of a majority](recovery-loses-writes-of-reported-interval.md): no survivor can tell that execution from one without the pin. It could be closed only by acknowledging a pin once
 every root replica has it, so that one stopped replica would fail every `pin create`.
 
-**Tests.** `TestRecoveredRootKeepsPinThatSurvivorsHold`, `TestLostPinsKeepThePositionOfEachKey` and `TestKnownBugRecoveredRootLosesPinWithinWindow`.
+**Tests.** `TestRecoveredRootKeepsPinThatSurvivorsHold`, `TestLostPinsKeepThePositionOfEachKey` and `TestRecoveryOfRootReportsLostPinWithinWindow`.

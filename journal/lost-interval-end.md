@@ -1,0 +1,40 @@
+# The end of a lost interval
+
+## Problem
+
+No revision of a lost epoch may get a second meaning, so the interval must end above all of them. It ended at the time of the root plus the lead that the root had seen.
+A region that moved ahead while it was cut off issued revisions above that end. In the simulation, a lead of 20 s that the third voter had in its log left the end 13 s too early.
+
+## What bounds the revisions now
+
+| How the lost nodes got ahead of the survivors | Bound |
+| --- | --- |
+| Before the root lost contact | The lead that the root has recorded, as before. |
+| Later, while a survivor still received the log | That replica continues its last revisions on its monotonic clock. It forgets this at a restart. |
+| By small steps after the last contact | The budget of those steps: 1 s, which the delay between the surveys covers, and 1/2000 of the silence. |
+| The survivors are behind, as after a suspend | Their wall clocks show it, and the command refuses until an operator has corrected or accepted them. In the simulation it otherwise recovered with an end a minute too early. |
+| By a large step to a wrong time after the last contact | None. |
+
+The third row costs 43 s without writes for each day of silence, also with correct clocks.
+
+## Why the last row has no bound
+
+An end "by epoch and log position" is exact inside the cell: everything after the commit index of the source is lost. But clients hold a revision as one number, which is also a time, and
+a read as of that number names no epoch.
+
+Take two voters that restart while they reach no other node, with wall clocks that show a downtime of D. They cannot tell a real downtime from clocks that are ahead by D, so they issue the same revisions
+in both cases. The survivors are in the same state for every D. One of three properties must therefore go.
+
+| Give up | Consequence | Decision |
+| --- | --- | --- |
+| Serving after such a start | A region could not restart without the root or another region (I8). Mirrored cells already wait for another region. | Rejected |
+| Revisions near the real time: continue from the last recorded time | With correct clocks and tolerated faults, a snapshot as of the end of a month would contain later writes. A cluster of one region has no other region to learn the time from. | Rejected |
+| A bounded interval in that case | It needs wall clocks that are wrong on most nodes of a region, a start in isolation, and then the loss of those nodes. | Kept |
+
+Two further options were rejected on paper.
+
+- An end 7 days later, the largest plausible downtime, blocks the writes of every recovered cell for 7 days. [60 s had already failed](bugs/recover-reports-interval-that-ends-before-lost-writes.md).
+- Revisions of unconfirmed time could use one residue modulo K, which a recovered cell then refuses. That limits a cell to 1,000,000/K writes a second, fails one in K reads as of a time, and
+  still leaves new fencing tokens below lost ones.
+
+`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` shows the remaining case.
