@@ -138,3 +138,39 @@ func TestStaleParentGivesKeysToChild(t *testing.T) {
 		})
 	}
 }
+
+// TestDisastersWithStaleMirrors loses region r02 under load, after it has split its cells while the mirrors in r00
+// were down. The mirrors in r01 have given up the keys of the load, so the recovery needs donors.
+func TestDisastersWithStaleMirrors(t *testing.T) {
+	options := recoveryOptions
+	options.seedCount = 4
+	options.meanDelay = 100 * time.Millisecond
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("", "r00", "r01", "r02")
+		s.startAllLoads()
+		d := newDisaster(s)
+		d.lostNodes = s.ListRegionNodes(2)
+		d.survivors = excludeNodes(s.Nodes, d.lostNodes...)
+		operator := s.NewClient("operator", d.lostNodes...)
+		splitRandomly := func() {
+			for range d.random.IntN(3) {
+				operator.SplitCell(operator.chooseSplitKey(s.cell), func(error) {})
+				s.Scheduler.RunFor(chooseDuration(d.random, 0, time.Second))
+			}
+		}
+		splitRandomly()
+		startStaleNodes := cutPower(s.ListRegionNodes(0))
+		s.WaitUntil(RecoveryTimeout, "the rule is set", func() bool {
+			return Await(s.Cluster, func(done func(error)) { operator.SetMirrors(GetKeyPrefix(s.cell), []string{"r00"}, done) }) == nil
+		})
+		splitRandomly()
+		s.Scheduler.RunFor(chooseDuration(d.random, 5*time.Second, 10*time.Second))
+		cutPower(d.lostNodes)
+		startStaleNodes()
+		d.recoverGroups()
+		s.require(len(s.invariants.derivedLogs) > 0, "no cell has had a donor")
+		d.returnNodes()
+		s.Finish(0)
+		s.requireNoLeaks()
+	})
+}
