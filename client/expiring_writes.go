@@ -23,7 +23,7 @@ func (s *expirySettings) hasExpiry() bool { return s.ttlMs != 0 || s.lease != 0 
 
 // addFenceRevision returns the context of a call with the fence.
 func (s *expirySettings) addFenceRevision(ctx context.Context) context.Context {
-	if s.fence.Revision == 0 {
+	if s.fence.Lease == 0 {
 		return ctx
 	}
 	return metadata.AppendToOutgoingContext(ctx,
@@ -53,13 +53,13 @@ func WithLease(id LeaseID) WriteOption {
 }
 
 // WithFence makes a write to any key take effect before the next holder acquires the lock of token, or
-// fail with ErrConditionFailed. That does not depend on clocks. A lease with several locks has the exceptions
-// in the known issues of README.md.
+// fail with ErrConditionFailed. That does not depend on clocks. All fields of token must be set.
 func WithFence(token FencingToken) WriteOption {
 	return func(settings *writeSettings) {
 		settings.fence = token
-		if token.Lease == 0 {
-			settings.err = newInvalidError("the lease of the fencing token is 0")
+		if token.Lease == 0 || token.Revision <= 0 || token.Key == "" {
+			settings.err = newInvalidError("the fencing token has Lease %d, Revision %d and Key %.100q; all must be set",
+				token.Lease, token.Revision, token.Key)
 		} else if len(token.Key) > cutlinev1.MaxKeyBytes {
 			settings.err = newInvalidError("the key of the fencing token has %d bytes; the limit is %d", len(token.Key), cutlinev1.MaxKeyBytes)
 		}

@@ -17,11 +17,9 @@ type FencingToken struct {
 	// Lease holds the lock.
 	Lease LeaseID
 	// Revision is that of the acquisition, and above that of every earlier holder. Another system can refuse the
-	// requests of former holders by keeping the highest that it has seen. Without it, the token is invalid once Lease
-	// has acquired another key, or the same lock again after losing it.
+	// requests of former holders by keeping the highest that it has seen.
 	Revision int64
-	// Key is the lock, or any key of the same acquisition. Without it, the token can be invalid in the same cases,
-	// because two locks of Lease in different cells can have the same Revision.
+	// Key is the lock. The token says nothing about other keys, even those of the same transaction.
 	Key string
 }
 

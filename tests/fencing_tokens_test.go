@@ -40,7 +40,7 @@ func TestTokenFromBeforeReacquisitionStaysInvalid(t *testing.T) {
 	for _, id := range []client.LeaseID{first.ID, second.ID, first.ID, second.ID, first.ID} {
 		revision, err := c.client.Put(ctx, "lock", nil, client.IfAbsent(), client.WithLease(id))
 		requireNoError(t, err)
-		current := client.FencingToken{Lease: id, Revision: revision}
+		current := client.FencingToken{Lease: id, Revision: revision, Key: "lock"}
 		for _, token := range tokens {
 			_, err = c.client.Put(ctx, "data", nil, client.WithFence(token))
 			requireErrorClass(t, "a put with an earlier token", err, client.ErrConditionFailed)
@@ -86,7 +86,6 @@ func TestOverwriteTakesLockFromHolderThatKeepsWriting(t *testing.T) {
 	}
 }
 
-// The cell rejects the first of the puts once, which makes the lease checks of all others stale.
 func TestHolderKeepsFenceWhileItAcquiresTasksConcurrently(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
@@ -97,7 +96,7 @@ func TestHolderKeepsFenceWhileItAcquiresTasksConcurrently(t *testing.T) {
 	for index := range tokens {
 		workers.Go(func() {
 			revision, err := c.client.Put(ctx, fmt.Sprint("task/", index), nil, client.IfAbsent(), client.WithLease(lock.Lease), client.WithFence(lock.Token))
-			if tokens[index] = (client.FencingToken{Lease: lock.Lease, Revision: revision}); err != nil {
+			if tokens[index] = (client.FencingToken{Lease: lock.Lease, Revision: revision, Key: fmt.Sprint("task/", index)}); err != nil {
 				t.Errorf("the put of task %d has the error %v", index, err)
 			}
 		})

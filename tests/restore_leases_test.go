@@ -170,8 +170,10 @@ func TestRestoreContinuesPastLeaseThatLostItsLock(t *testing.T) {
 	_, err = c.client.AcquireLock(ctx, "service/lock", []byte("second"), time.Hour)
 	requireNoError(t, err)
 
-	c.runCommand("restore", directory, "--prefix", "service/").requireMessage(t, 1, "service/address")
-	c.requireValues(map[string]string{"data": "", "service/lock": "second", "service/worker": "up"})
+	c.runCommand("restore", directory, "--prefix", "service/").requireExitCode(t, 0)
+	c.requireValues(map[string]string{"data": "", "service/lock": "second", "service/address": "first", "service/worker": "up"})
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(first.Token))
+	requireErrorClass(t, "a put with the token of the lost lock", err, client.ErrConditionFailed)
 }
 
 func (c *testCluster) getRemainingTTL(id string) time.Duration {

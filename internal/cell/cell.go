@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
@@ -86,7 +87,8 @@ func (c *Cell) GetMemoryBytes() int64 { return c.GetTableBytes() + c.results.get
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
 	c.table.Release()
-	c.leases, c.expiry.acquisitions = leaseIndex{}, acquisitionTable{}
+	c.leases = leaseIndex{}
+	c.expiry.leases = leasing.State{}
 	if c.index != nil {
 		c.index.Release()
 	}
@@ -128,6 +130,7 @@ func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observe
 		c.markRowTombstone(previous)
 	}
 	c.expiry.keepCommitDelay(previous, &c.version)
+	c.recordLeasedVersion(previous)
 	c.storeVersion(entry, previous, &c.version)
 	observer.HandleVersion(&c.version)
 }

@@ -248,7 +248,7 @@ func TestUnknownVersionsAreErrors(t *testing.T) {
 	if err := subject.cell.Apply([]byte{entryFormatVersion + 1, 0}, subject); !errors.Is(err, codec.ErrNewerFormat) {
 		t.Errorf("Apply returned %v", err)
 	}
-	if _, err := Restore([]byte{extendedStateFormatVersion + 1, 0, 0, 0}, 1, new(arena.Arena)); !errors.Is(err, codec.ErrNewerFormat) {
+	if _, err := Restore([]byte{latestStateFormatVersion + 1, 0, 0, 0}, 1, new(arena.Arena)); !errors.Is(err, codec.ErrNewerFormat) {
 		t.Errorf("Restore returned %v", err)
 	}
 }

@@ -43,7 +43,7 @@ func TestCommitDelaySurvivesRestart(t *testing.T) {
 	h.checkDeletions()
 	h.expireAfter(1)
 	h.checkDeletions("slow")
-	if h.cell.expiry.hasStrictFields() {
+	if h.cell.expiry.getFormatVersion() >= strictStateFormatVersion {
 		t.Fatalf("the delays %v remain", h.cell.expiry.commitDelays)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -159,6 +160,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsRestoredClusters() }) {
 		return directory.FeatureLevelRestoredClusters
 	}
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.hasKeyedFences() }) {
+		return directory.FeatureLevelKeyedFences
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.revisionSlot >= directory.RevisionClassCount }) {
 		return directory.FeatureLevelExtendedState
 	}
@@ -186,17 +190,28 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	return directory.FeatureLevelInitial
 }
 
-// needsCheckedState reports whether c needs directory.FeatureLevelCheckedState.
-func (c *command) needsCheckedState() bool {
-	if c.flags&hasCheckedRules != 0 {
-		return true
-	}
+// hasLeaseField reports whether the lease arguments of c satisfy hasArgument, or one of its lease checks hasCheckField.
+func (c *command) hasLeaseField(hasArgument func(*lease.Arguments) bool, hasCheckField func(*cutlinev1.LeaseCheck) bool) bool {
 	if c.operationType.HasLeaseArguments() {
 		arguments, _ := lease.DecodeArguments(c.value) // Apply refuses malformed arguments.
-		return arguments.NeedsCheckedState()
+		return hasArgument(&arguments)
 	}
 	return c.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN &&
-		slices.ContainsFunc(DecodeLeaseChecks(c.value), (*cutlinev1.LeaseCheck).GetAcceptsAnyCondition)
+		slices.ContainsFunc(leasing.DecodeChecks(c.value), hasCheckField)
+}
+
+func (c *command) hasKeyedFences() bool {
+	return c.hasLeaseField(func(arguments *lease.Arguments) bool { return arguments.Action.IsKeyed() }, (*cutlinev1.LeaseCheck).GetIsKeyed)
+}
+
+func (c *command) tracksLocks() bool {
+	return c.hasLeaseField((*lease.Arguments).NeedsExtendedState, (*cutlinev1.LeaseCheck).GetTracksAllKeys)
+}
+
+// needsCheckedState reports whether c needs directory.FeatureLevelCheckedState.
+func (c *command) needsCheckedState() bool {
+	return c.flags&hasCheckedRules != 0 ||
+		c.hasLeaseField((*lease.Arguments).NeedsCheckedState, (*cutlinev1.LeaseCheck).GetAcceptsAnyCondition)
 }
 
 // decodeEntry returns the time of an entry, and appends its commands to commands.

@@ -85,7 +85,7 @@ func (c *Cell) scanIndex(section indexSection, firstNumber int64, firstKey []byt
 }
 
 func (c *Cell) getIndexBytes() int64 {
-	leaseBytes := c.leases.getMemoryBytes() + c.expiry.acquisitions.memoryBytes
+	leaseBytes := c.leases.getMemoryBytes() + c.expiry.leases.GetMemoryBytes()
 	if c.index == nil {
 		return leaseBytes
 	}

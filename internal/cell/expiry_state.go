@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -14,7 +15,6 @@ const (
 	// outage or a step of cluster time, and the log cannot tell which. Counting a step would delete keys
 	// early, and counting an outage would end leases that no holder could renew.
 	maxEntryInterval = int64(2 * time.Second / time.Microsecond)
-	leaseBucketBits  = 10
 )
 
 // expiryState is the replicated state of TTLs and leases, besides the records. It is zero until the
@@ -25,38 +25,27 @@ type expiryState struct {
 	skippedTime int64
 	// skippedUntil is the cluster time through which skippedTime is complete.
 	skippedUntil int64
-	// endRevisions holds, by a hash of the ID, the highest lease.Lease.EndRevision of the leases that
-	// have released their keys in this cell. It is nil before the first.
-	endRevisions []int64
+	leases       leasing.State
 	// lastEntryTime is not stored, and no result depends on it.
 	lastEntryTime int64
 
 	// The remaining fields are zero below directory.FeatureLevelStrictApply.
-	barrier      barrierState
-	locks        lockHolders
-	acquisitions acquisitionTable
 	commitDelays lease.CommitDelays
 	// longDelayRevision is at least the revision of every record whose own commit delay exceeds maxShortDelay. It is 0 if
 	// that is unknown, as below directory.FeatureLevelCheckedState.
 	longDelayRevision int64
 }
 
-// hasStrictFields reports whether the state needs the format strictStateFormatVersion.
-func (s *expiryState) hasStrictFields() bool {
-	return s.barrier != barrierState{} || s.locks.byLease.Len() > 0 || len(s.commitDelays) > 0
-}
-
 // getFormatVersion returns the lowest format of a cell state that holds s, which is used.
 func (s *expiryState) getFormatVersion() byte {
+	version := max(stateFormatVersion, s.leases.GetFormatVersion())
 	switch {
-	case s.locks.hasOtherKeys() || s.acquisitions.byLease.Len() > 0:
-		return extendedStateFormatVersion
-	case s.longDelayRevision != 0 || s.locks.hasCheckedFields():
-		return checkedStateFormatVersion
-	case s.hasStrictFields():
-		return strictStateFormatVersion
+	case s.longDelayRevision != 0:
+		return max(version, checkedStateFormatVersion)
+	case len(s.commitDelays) > 0:
+		return max(version, strictStateFormatVersion)
 	default:
-		return stateFormatVersion
+		return version
 	}
 }
 
@@ -90,37 +79,9 @@ func MeasureOutage(revision, clusterTime int64) int64 {
 	return 0
 }
 
-func getLeaseBucket(id int64) uint64 {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	return uint64(id) * fibonacciMultiplier >> (64 - leaseBucketBits)
-}
-
-func (s *expiryState) recordLeaseEnd(id, endRevision int64) {
-	if s.endRevisions == nil {
-		s.endRevisions = make([]int64, 1<<leaseBucketBits)
-	}
-	bucket := getLeaseBucket(id)
-	s.endRevisions[bucket] = max(s.endRevisions[bucket], endRevision)
-}
-
-// mayHaveEnded reports whether the lease with id, which was live at liveRevision, may since have
-// released its keys in this cell.
-//
-// A write checks its lease in one cell and is then applied in another, after any delay. If it were
-// accepted after the release, its key would never be deleted, and a former holder of a lock could
-// overwrite its successor. A lease ends above every revision at which it was live, so the result is
-// true for each such write. It can also be true because of another lease in the same bucket, which
-// only costs another check.
-func (s *expiryState) mayHaveEnded(id, liveRevision int64) bool {
-	return liveRevision < s.barrier.minLiveRevision ||
-		s.endRevisions != nil && s.endRevisions[getLeaseBucket(id)] > liveRevision
-}
-
 func (s *expiryState) cloneState() expiryState {
 	cloned := *s
-	cloned.endRevisions = slices.Clone(s.endRevisions)
-	cloned.locks = s.locks.cloneHolders()
-	cloned.acquisitions = s.acquisitions.cloneTable()
+	cloned.leases = s.leases.Clone()
 	cloned.commitDelays = slices.Clone(s.commitDelays)
 	return cloned
 }
@@ -128,43 +89,39 @@ func (s *expiryState) cloneState() expiryState {
 func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 	buffer = codec.AppendInt(buffer, s.skippedTime)
 	buffer = codec.AppendInt(buffer, s.skippedUntil)
-	buffer = codec.AppendBool(buffer, s.endRevisions != nil)
-	for _, revision := range s.endRevisions {
-		buffer = codec.AppendInt(buffer, revision)
-	}
+	buffer = s.leases.AppendSection(buffer, stateFormatVersion)
 	if formatVersion >= strictStateFormatVersion {
-		buffer = s.commitDelays.AppendEncoding(s.locks.appendEncoding(s.barrier.appendEncoding(buffer)))
+		buffer = s.commitDelays.AppendEncoding(s.leases.AppendSection(buffer, strictStateFormatVersion))
 	}
 	if formatVersion >= checkedStateFormatVersion {
-		buffer = s.locks.appendCheckedFields(buffer)
+		buffer = s.leases.AppendSection(buffer, checkedStateFormatVersion)
 		buffer = codec.AppendInt(buffer, s.longDelayRevision)
 	}
 	if formatVersion >= extendedStateFormatVersion {
-		buffer = s.acquisitions.appendEncoding(s.locks.appendOtherKeys(buffer))
+		buffer = s.leases.AppendSection(buffer, extendedStateFormatVersion)
+	}
+	if formatVersion >= latestStateFormatVersion {
+		buffer = s.leases.AppendSection(buffer, latestStateFormatVersion)
 	}
 	return buffer
 }
 
 func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	state := expiryState{skippedTime: reader.ReadInt(), skippedUntil: reader.ReadInt()}
-	if reader.ReadBool() {
-		state.endRevisions = make([]int64, 1<<leaseBucketBits)
-	}
-	for index := range state.endRevisions {
-		state.endRevisions[index] = reader.ReadInt()
-	}
+	state.leases.ReadSection(reader, stateFormatVersion)
 	if formatVersion >= strictStateFormatVersion {
-		state.barrier = readBarrierState(reader)
-		state.locks = readLockHolders(reader)
+		state.leases.ReadSection(reader, strictStateFormatVersion)
 		state.commitDelays = lease.ReadCommitDelays(reader)
 	}
 	if formatVersion >= checkedStateFormatVersion {
-		state.locks.readCheckedFields(reader)
+		state.leases.ReadSection(reader, checkedStateFormatVersion)
 		state.longDelayRevision = reader.ReadInt()
 	}
 	if formatVersion >= extendedStateFormatVersion {
-		state.locks.readOtherKeys(reader)
-		state.acquisitions = readAcquisitionTable(reader)
+		state.leases.ReadSection(reader, extendedStateFormatVersion)
+	}
+	if formatVersion >= latestStateFormatVersion {
+		state.leases.ReadSection(reader, latestStateFormatVersion)
 	}
 	if !state.isUsed() {
 		reader.Fail()

@@ -164,7 +164,7 @@ func TestLateCommandsOfEndedLeaseHaveNoEffect(t *testing.T) {
 	if result := h.putKey("new", &cutlinev1.PutRequest{Lease: id}, secondRevision); result.Error != nil {
 		t.Fatal(result.Error)
 	}
-	if result := h.putKey("late", &cutlinev1.PutRequest{Lease: id}, firstRevision); !IsStaleLeaseCheck(result.Error) {
+	if result := h.putKey("late", &cutlinev1.PutRequest{Lease: id}, firstRevision); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_STALE_LEASE_CHECK {
 		t.Fatalf("a late put has the result %v", result)
 	}
 	if result := h.applyOperation(firstPut); result.Error != nil || result.Revision != putRevision {

@@ -7,11 +7,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/lease"
 )
-
-// leaseChecksField is the field number of TxnRequest.lease_checks.
-const leaseChecksField = 6
 
 // fingerprint distinguishes writes that share a request ID and a deadline. The zero value is that of a
 // result whose command lacked hasFingerprint, and matches every write.
@@ -99,7 +97,7 @@ func hashTxn(message []byte, digest uint64) uint64 {
 		if length < 0 {
 			return xxh3.HashSeed(message, digest)
 		}
-		if number != leaseChecksField {
+		if number != leasing.ChecksField {
 			digest = xxh3.HashSeed(message[:length], digest)
 		}
 		message = message[length:]

@@ -20,11 +20,11 @@ func TestLateCopyWithStaleLeaseCheckRunsNeitherBranch(t *testing.T) {
 		Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: []byte("t/0/lock"), Value: encoded,
 	}
 	h.applyLeaseCommand(cutlinev1.OperationReleaseKeys, lease.Arguments{ID: id, EndRevision: 2})
-	if result := h.applyOperation(operation); !IsStaleLeaseCheck(result.Error) {
+	if result := h.applyOperation(operation); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_STALE_LEASE_CHECK {
 		t.Fatalf("the first copy has the result %v; expected a stale check", result)
 	}
 	h.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte("t/0/lock")})
-	if result := h.applyOperation(operation); !IsStaleLeaseCheck(result.Error) {
+	if result := h.applyOperation(operation); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_STALE_LEASE_CHECK {
 		t.Fatalf("the late copy has the result %v; expected a stale check", result)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
@@ -79,21 +80,19 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 	if err != nil {
 		return c.storeFailure(write, newInvalidError("the arguments of the lease operation are malformed"))
 	}
+	if arguments.Action.IsKeyed() {
+		c.expiry.markUsed(c.revision)
+	}
+	if rejection := c.expiry.leases.AdmitCommand(c, write.operationType, &arguments); rejection.Kind != 0 {
+		return c.rejectCommand(rejection)
+	}
 	switch write.operationType {
 	case cutlinev1.OperationExpire:
 		c.expireRecords(&arguments, observer)
 	case cutlinev1.OperationGrantLease:
 		return c.grantLease(write, &arguments, observer)
 	case cutlinev1.OperationReleaseKeys:
-		if arguments.Action == lease.ActionConfirmHolder {
-			return Outcome{revision: c.revision, detail: c.confirmHolder(arguments.ID, write.key)}
-		}
-		if arguments.Action == lease.ActionVerifyToken {
-			return c.verifyToken(write, &arguments)
-		}
-		if nextKey := c.releaseKeys(write, &arguments, observer); nextKey != nil {
-			return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
-		}
+		return c.applyRelease(write, &arguments, observer)
 	case cutlinev1.OperationRemoveLease:
 		// A late duplicate must not remove a later lease with the same ID.
 		stored, _ := c.findLease(write.key)
@@ -128,13 +127,15 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
 	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
-		isInvalidFence := (stored.HasLostLock || stored.HasChosenID) && arguments.Action != lease.ActionCheckFence
+		// With these actions, the sender refuses such a fence.
+		isLeftToSender := arguments.Action == lease.ActionRecordKey || arguments.Action == lease.LegacyActionCheckFence
+		isInvalidFence := (stored.Legacy.HasLostLock || stored.HasChosenID) && !isLeftToSender
 		if arguments.IsFence && (stored.IsRestored || isInvalidFence || c.mayHaveLostEnd(&stored)) {
 			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 		}
 		// The sender cannot tell whether a recovery that it does not know has lost the lock.
 		if arguments.IsFence && arguments.RecoveryVersion < c.GetRecoveryVersion() {
-			return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
+			return c.rejectCommand(leasing.Rejection{Kind: leasing.StaleCheck})
 		}
 		// A repair must distinguish an ended lease from an absent one. It gets a TTL of 0 for the former.
 		if arguments.IsAdministrator && stored.EndRevision != 0 {
@@ -151,26 +152,12 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	case cutlinev1.OperationRenewLease:
 		c.restartTTL(stored.row.Expiry.Lease, &stored, arguments.RemainingTTL, observer)
 	case cutlinev1.OperationAttachToLease:
-		if arguments.Action != lease.ActionDefault && arguments.Action != lease.ActionCheckFence {
-			if stored.ApplyAction(arguments) {
-				c.storeLease(&stored, stored.row.Expiry, observer)
-			}
-			break
+		attachment := leasing.Attachment{
+			Arguments: arguments, Revision: c.revision, GrantRevision: stored.row.CreateRevision,
+			// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
+			IsExact: write.flags&hasFingerprint != 0,
 		}
-		// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
-		if write.flags&hasFingerprint != 0 && stored.FirstKeyRevision == 0 && len(stored.ListRanges()) == 0 {
-			stored.FirstKeyRevision = c.revision
-		}
-		isFirstFence := arguments.IsFence && !stored.IsFence
-		stored.IsFence = stored.IsFence || arguments.IsFence
-		hasNewTracking := stored.ApplyTracking(arguments, stored.row.CreateRevision, c.revision)
-		var hasNewRange bool
-		if write.flags&hasFingerprint != 0 {
-			hasNewRange = stored.AddExactKey(arguments.Key, arguments.CellKeys)
-		} else {
-			hasNewRange = stored.AddKey(arguments.Key, arguments.CellKeys)
-		}
-		if hasNewRange || isFirstFence || hasNewTracking {
+		if attachment.ApplyTo(&stored.Lease) {
 			c.storeLease(&stored, stored.row.Expiry, observer)
 		}
 	default:
@@ -214,36 +201,35 @@ func (c *Cell) revokeLease(write *command, stored *storedLease, observer Observe
 	return c.storeResult(write, result)
 }
 
-// releaseKeys makes the cell refuse further writes under an ended lease, and deletes the first keys of
-// that lease in a range. It returns the key at which to continue, or nil.
-func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer Observer) (nextKey []byte) {
+// applyRelease executes an OperationReleaseKeys.
+func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
+	switch arguments.Action {
+	case lease.ActionOpenFence:
+		return Outcome{revision: c.revision, detail: c.expiry.leases.OpenFence(c, write.key, arguments)}
+	case lease.LegacyActionConfirmHolder, lease.LegacyActionVerifyToken:
+		return c.applyLegacyVerification(write, arguments)
+	}
 	c.expiry.markUsed(c.revision)
 	requested := keyspace.Range{Start: write.key, End: arguments.End}
-	nextKey = c.findNextCellKey(requested)
-	if c.expiry.barrier.applyStep(arguments, c.revision) {
-		return nextKey
+	nextKey := c.findNextCellKey(requested)
+	if c.expiry.leases.ApplyRelease(c, requested, arguments) {
+		if remainingKey := c.deleteLeaseKeys(write, arguments, requested, observer); remainingKey != nil {
+			nextKey = remainingKey
+		}
 	}
-	if arguments.Action == lease.ActionAdoptLock {
-		c.adoptLock(arguments.ID, arguments.LockRevision)
-		return nextKey
+	if nextKey != nil {
+		return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
 	}
-	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))
-	if arguments.IsFence {
-		return nextKey
-	}
-	if arguments.Action == lease.ActionForgetLock || arguments.Action == lease.ActionMarkFenced {
-		c.expiry.locks.finishFencing(arguments, requested)
-		return nextKey
-	}
-	if arguments.Action == lease.ActionRevokeTokens {
-		c.finishRevocation(arguments.ID, arguments.LockRevision)
-		return nextKey
-	}
-	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)
-	c.expiry.acquisitions.releaseLease(arguments.ID, arguments.EndRevision)
+	return Outcome{revision: c.revision}
+}
+
+// deleteLeaseKeys deletes the first keys of an ended lease in requested. It returns the key at which to continue, or nil.
+func (c *Cell) deleteLeaseKeys(
+	write *command, arguments *lease.Arguments, requested keyspace.Range, observer Observer,
+) (nextKey []byte) {
 	batch := deletionBatch{groups: c.keyGroups}
 	var current record.Record
-	for key := range c.scanLeaseKeys(arguments.ID, requested) {
+	for key := range c.ScanLeaseKeys(arguments.ID, requested) {
 		c.table.Find(key, &current)
 		// A late duplicate must not delete the keys of a later lease with the same ID.
 		if current.Expiry.Basis < arguments.EndRevision && !batch.addKey(key) {
@@ -254,11 +240,22 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 	for _, key := range batch.keys {
 		c.deleteKey(key, write.principal, arguments.IsExpired, observer)
 	}
+	c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
 	return nextKey
 }
 
-// scanLeaseKeys yields the keys of requested that the cell owns and that are attached to a lease.
-func (c *Cell) scanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte] {
+// FindRecord implements leasing.Cell.
+func (c *Cell) FindRecord(key []byte, found *record.Record) { c.table.Find(key, found) }
+
+// recordLeasedVersion must precede each change of the table to c.version.
+func (c *Cell) recordLeasedVersion(previous *record.Record) {
+	if previous.Expiry.Lease != 0 || c.version.Expiry.Lease != 0 {
+		c.expiry.leases.RecordVersion(previous, &c.version)
+	}
+}
+
+// ScanLeaseKeys yields the keys of requested that the cell owns and that are attached to a lease.
+func (c *Cell) ScanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte] {
 	keys := requested.Intersect(c.keys)
 	return func(yield func([]byte) bool) {
 		for foundID, key := range c.scanIndex(attachmentSection, id, keys.Start) {
@@ -320,9 +317,9 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 	}
 	if operation.Type == cutlinev1.OperationReadLeaseKeys {
 		rows = func(yield func(*record.Record) bool) {
-			keys := c.scanLeaseKeys(arguments.ID, requested)
-			if arguments.TracksLocks {
-				keys = slices.Values(c.listHeldLocks(arguments.ID))
+			keys := c.ScanLeaseKeys(arguments.ID, requested)
+			if arguments.Legacy.TracksLocks {
+				keys = slices.Values(c.expiry.leases.ListLegacyLocks(c, arguments.ID))
 			}
 			for key := range keys {
 				if !yield(&record.Record{Key: key}) {

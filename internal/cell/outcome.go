@@ -2,6 +2,7 @@ package cell
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 )
 
 // outcomeCode classifies an Outcome. Checkpoints store these values.
@@ -29,14 +30,12 @@ const (
 	// The revision and the detail of these are the entry time and the cost of a CostExcess.
 	codeOverCostLimit
 	codeStoredResultOverCostLimit
-	codeStaleLeaseCheck
+	// The detail of codeLeaseRejection is the lease of a leasing.Rejection.
+	codeLeaseRejection
 	// The detail of these is the ID of the lease.
 	codeLeaseNotFound
 	codeForeignLease
-	codeFormerHolder
-	codeUntrackedKey
 	codeRequestIDReused
-	codeVerifiedKey
 )
 
 // Outcome is the pointer-free result of a write.
@@ -47,6 +46,8 @@ type Outcome struct {
 	// unchanged counter for codeCounterOverflow, and otherwise the incremented one.
 	detail int64
 	code   outcomeCode
+	// rejection is set with codeLeaseRejection.
+	rejection leasing.RejectionKind
 }
 
 // BuildResult returns the result of operation, whose outcome is o. It is valid until
@@ -103,12 +104,6 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is below min %d", key, o.detail, operation.GetMin())
 	case codeAboveMax:
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
-	case codeStaleLeaseCheck:
-		return NewStaleLeaseCheckError()
-	case codeVerifiedKey:
-		return newVerifiedKeyError(o.detail)
-	case codeUntrackedKey:
-		return newUntrackedKeyError(o.detail)
 	case codeLeaseNotFound:
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:

@@ -51,6 +51,7 @@ func (c *Cell) storeResult(write *command, result *cutlinev1.Result) Outcome {
 
 // storeFailure keeps failure for the retries of write.
 func (c *Cell) storeFailure(write *command, failure *cutlinev1.Error) Outcome {
+	c.expiry.leases.PrepareStoredError(failure)
 	payload, _ := failure.MarshalVT() // It has no failing path.
 	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnFailed}, payload)
 }

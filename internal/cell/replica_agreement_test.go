@@ -45,13 +45,13 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	case 4:
 		h.applyLeaseCommand(cutlinev1.OperationGrantLease, arguments)
 	case 5:
-		arguments.Action = lease.Action(random.IntN(int(lease.ActionRevokeTokens) + 1))
-		arguments.TracksLocks, arguments.IsAcquisition, arguments.HasUntrackedKey = random.IntN(2) == 0, random.IntN(2) == 0, random.IntN(4) == 0
-		arguments.IsTokenVerified, arguments.TrackingRevision = random.IntN(2) == 0, revision
+		arguments.Action = lease.Action(random.IntN(int(lease.LegacyActionRevokeTokens) + 1))
+		arguments.Legacy.TracksLocks, arguments.Legacy.IsAcquisition, arguments.Legacy.HasUntrackedKey = random.IntN(2) == 0, random.IntN(2) == 0, random.IntN(4) == 0
+		arguments.Legacy.IsTokenVerified, arguments.Legacy.TrackingRevision = random.IntN(2) == 0, revision
 		var row record.Record
 		h.cell.table.Find(key, &row)
 		if random.IntN(2) == 0 && row.Expiry.Lease != 0 && h.cell.keys.Contains(key) {
-			arguments.Action, arguments.ID, arguments.TokenRevision = lease.ActionVerifyToken, row.Expiry.Lease, row.Revision
+			arguments.Action, arguments.ID, arguments.Legacy.TokenRevision = lease.LegacyActionVerifyToken, row.Expiry.Lease, row.Revision
 		}
 		operationTypes := []cutlinev1.OperationType{cutlinev1.OperationAttachToLease, cutlinev1.OperationReleaseKeys}
 		if h.cell.HasExpiries() {
@@ -65,14 +65,35 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	}
 }
 
+// applyRandomKeyedCommand is applyRandomLeaseCommand for the steps that open and close fences.
+func (h *expiryHarness) applyRandomKeyedCommand(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, uint64(h.now)))
+	h.now += 1 + random.Int64N(second/4)
+	switch key := fmt.Sprint(random.IntN(10)); random.IntN(6) {
+	case 0, 1:
+		h.attachKey(key, holderID+random.Int64N(2))
+	case 2, 3:
+		h.applyFenceStep(lease.ActionOpenFence, key, h.cell.revision)
+	case 4:
+		h.applyFenceStep(lease.ActionCloseFences, key, h.now-random.Int64N(second))
+	default:
+		h.applyRandomLeaseCommand(seed)
+	}
+}
+
 // One replica never purges what its splits give away, and the other restarts from its encoded state before each entry.
 func TestLeaseStateDependsOnlyOnLog(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		running, restarted := newExpiryHarness(t), newExpiryHarness(t)
 		for step := range 400 {
 			restarted.restartCell()
 			for _, h := range []*expiryHarness{running, restarted} {
-				h.applyRandomLeaseCommand(seed)
+				// Half of the logs have an upgrade.
+				if seed%2 == 1 && step >= 5*int(seed) {
+					h.applyRandomKeyedCommand(seed)
+				} else {
+					h.applyRandomLeaseCommand(seed)
+				}
 				if key, hasSplit := randomLogSplitKeys[step]; hasSplit {
 					if _, _, err := h.cell.ApplySplit(encodeSplit(h.now, key)); err != nil {
 						t.Fatal(err)

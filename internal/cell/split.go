@@ -70,8 +70,7 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	split.Generation, split.Revision = uint32(len(c.splits)+1), c.revision
 	childState = c.captureChildState(keyspace.Range{Start: split.Key, End: c.keys.End})
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
-	c.expiry.locks = c.expiry.locks.selectRange(c.keys)
-	c.expiry.acquisitions = c.expiry.acquisitions.selectRange(c.keys)
+	c.expiry.leases.RetainRange(c.keys)
 	return split, childState, nil
 }
 
@@ -80,8 +79,7 @@ func (c *Cell) captureChildState(keys keyspace.Range) *State {
 	childState := c.CaptureState()
 	childState.Range = keys
 	childState.Splits = nil
-	childState.expiry.locks = c.expiry.locks.selectRange(childState.Range)
-	childState.expiry.acquisitions = c.expiry.acquisitions.selectRange(childState.Range)
+	childState.expiry.leases.RetainRange(keys)
 	return childState
 }
 

@@ -23,6 +23,8 @@ const (
 	checkedStateFormatVersion = 4
 	// Format 5 adds the fields of directory.FeatureLevelExtendedState, if any is set.
 	extendedStateFormatVersion = 5
+	// Format 6 adds the fields of the feature levels after 14cca3b, if any is set.
+	latestStateFormatVersion = 6
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
 	fingerprintMarker = 1 << 6
@@ -142,8 +144,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
-	if encoded[0] < initialStateFormatVersion || encoded[0] > extendedStateFormatVersion {
-		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], extendedStateFormatVersion)
+	if encoded[0] < initialStateFormatVersion || encoded[0] > latestStateFormatVersion {
+		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], latestStateFormatVersion)
 	}
 	reader := codec.NewReader(encoded[1:])
 	restored := &Cell{

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
@@ -30,16 +31,10 @@ type transaction struct {
 	seesReservedRows bool
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
-	leaseChecks    []*cutlinev1.LeaseCheck
-	// acquiredKeys has the result of apimodel.ListAcquiredKeys for each lease whose check concerns a lock.
-	acquiredKeys map[int64][][]byte
+	leases         leasing.Txn
+	leaseRejection leasing.Rejection
 	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
 	showsMovedDeadlines bool
-	// formerHolder is a lease that must be fenced before the transaction can commit, or 0.
-	formerHolder int64
-	// plannedAcquisitions and plannedHolders are the results of planLockTracking.
-	plannedAcquisitions []plannedAcquisition
-	plannedHolders      []plannedHolder
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
@@ -51,8 +46,8 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
-	if failure == errStaleLeaseCheck {
-		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
+	if failure == errLeaseRejection {
+		return c.rejectCommand(pending.leaseRejection)
 	}
 	if failure == errCostLimit {
 		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
@@ -64,6 +59,7 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 		MarshalVT() ([]byte, error)
 	} = response
 	if failure != nil {
+		c.expiry.leases.PrepareStoredError(failure)
 		outcome.code = codeTxnFailed
 		result = failure
 	}
@@ -72,14 +68,8 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 		return Outcome{revision: entryTime, detail: pending.cost, code: codeOverCostLimit}
 	}
 	if failure == nil {
-		if id := pending.planLockTracking(); id != 0 {
-			return pending.rejectAttempt(codeUntrackedKey, id)
-		}
-		if pending.formerHolder != 0 {
-			return pending.rejectForFormerHolder()
-		}
-		if id := pending.findFormerAcquirer(); id != 0 {
-			return pending.rejectForFormerAcquirer(id)
+		if rejection := pending.leases.AdmitWrites(pending.writes); rejection.Kind != 0 {
+			return c.rejectCommand(rejection)
 		}
 	}
 	// The response aliases the table, so it is encoded before the writes. That has no failing path.
@@ -95,8 +85,8 @@ func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cu
 	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true, seesReservedRows: true, showsMovedDeadlines: true}
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
-	if failure == errStaleLeaseCheck {
-		failure = NewStaleLeaseCheckError()
+	if failure == errLeaseRejection {
+		failure = c.expiry.leases.BuildError(pending.leaseRejection)
 	}
 	if failure != nil {
 		return newErrorResult(failure, c.revision)
@@ -111,9 +101,9 @@ func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buff
 	if operation.Type == cutlinev1.OperationAttachToLease && outcome.code == codeSucceeded {
 		return c.buildAttachmentResult(outcome, operation, buffer)
 	}
-	if outcome.code == codeFormerHolder {
-		holder, _ := c.expiry.locks.byLease.Get(outcome.detail)
-		return newErrorResult(newFormerHolderError(outcome.detail, holder.key), outcome.revision)
+	if outcome.code == codeLeaseRejection {
+		rejection := leasing.Rejection{Kind: outcome.rejection, Lease: outcome.detail}
+		return newErrorResult(c.expiry.leases.BuildError(rejection), outcome.revision)
 	}
 	if !outcome.code.hasPayload() {
 		return outcome.BuildResult(operation, buffer)
@@ -173,16 +163,10 @@ func (t *transaction) commitWrites(observer Observer) {
 		entry := c.table.Find(c.version.Key, &current)
 		if c.version.Expiry.IsSet() {
 			c.expiry.markUsed(c.revision)
-			t.recordLockHolder(&c.version, &current)
 		}
 		c.commitVersion(entry, &current, observer)
 	}
-	for _, planned := range t.plannedHolders {
-		c.expiry.locks.addHolder(planned.id, planned.holder)
-	}
-	for _, planned := range t.plannedAcquisitions {
-		c.recordAcquisition(planned.check, planned.keys)
-	}
+	t.leases.FinishCommit()
 }
 
 // executeRequest runs a branch of request. Conditions, also nested ones, see the state

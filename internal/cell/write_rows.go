@@ -71,6 +71,7 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 			if write.recordsRestoredBy {
 				attributeRestoredVersion(&c.version, write.principal, origins[index].principal)
 			}
+			c.recordLeasedVersion(&current)
 			c.leases.updateReservedKeys(&c.version)
 			batch.Put(index, entry, &c.version)
 			observer.HandleVersion(&c.version)

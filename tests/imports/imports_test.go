@@ -23,6 +23,7 @@ var layers = []string{
 	"internal/network",
 	"internal/consensus",
 	"internal/policy",
+	"internal/leasing",
 	"internal/cell",
 	"internal/root",
 	"internal/control/health",

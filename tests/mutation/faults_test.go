@@ -78,7 +78,7 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "accept_write_after_lease_release", path: "internal/cell/expiry_state.go",
+		name: "accept_write_after_lease_release", path: "internal/leasing/state.go",
 		original:    "> liveRevision",
 		replacement: "< 0",
 	},
@@ -86,6 +86,26 @@ var mutations = []mutation{
 		name: "free_lock_before_fencing", path: "internal/frontend/leases/release.go",
 		original:    "if ended.IsFence {",
 		replacement: "if false {",
+	},
+	{
+		name: "take_lock_with_open_fence", path: "internal/leasing/fences.go",
+		original:    "if id == 0 || current.state == fenceClosed || hasKey(cell, id, key) {",
+		replacement: "if true {",
+	},
+	{
+		name: "accept_token_of_earlier_tenure", path: "internal/leasing/fences.go",
+		original:    "token.Revision < current.startRevision || ",
+		replacement: "",
+	},
+	{
+		name: "keep_verification_after_invalidation", path: "internal/frontend/leases/fences.go",
+		original:    ", stored.InvalidationRevision),",
+		replacement: "),",
+	},
+	{
+		name: "close_fence_without_announcement", path: "internal/frontend/leases/fences.go",
+		original:    "; stored.IsFence {",
+		replacement: "; false {",
 	},
 	{
 		name: "commit_part_of_transaction", path: "internal/cell/txn.go",

@@ -107,6 +107,76 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{0}
 }
 
+type ErrorReason int32
+
+const (
+	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
+	// With NOT_FOUND: the lease does not exist, or has ended.
+	ErrorReason_ERROR_REASON_LEASE_NOT_FOUND ErrorReason = 1
+	// With PERMISSION_DENIED: another principal has granted the lease.
+	ErrorReason_ERROR_REASON_FOREIGN_LEASE ErrorReason = 2
+	// The lease may have ended since it was checked.
+	ErrorReason_ERROR_REASON_STALE_LEASE_CHECK ErrorReason = 3
+	// The transaction takes a key whose fence the node must close first.
+	ErrorReason_ERROR_REASON_OPEN_FENCE ErrorReason = 4
+	// The cell has been migrated, and accepts no lease command of 14cca3b.
+	ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED ErrorReason = 5
+	// These two precede ERROR_REASON_OPEN_FENCE, in a cell that has not been migrated.
+	ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER  ErrorReason = 6
+	ErrorReason_ERROR_REASON_LEGACY_VERIFIED_KEY ErrorReason = 7
+)
+
+// Enum value maps for ErrorReason.
+var (
+	ErrorReason_name = map[int32]string{
+		0: "ERROR_REASON_UNSPECIFIED",
+		1: "ERROR_REASON_LEASE_NOT_FOUND",
+		2: "ERROR_REASON_FOREIGN_LEASE",
+		3: "ERROR_REASON_STALE_LEASE_CHECK",
+		4: "ERROR_REASON_OPEN_FENCE",
+		5: "ERROR_REASON_KEYED_FENCES_REQUIRED",
+		6: "ERROR_REASON_LEGACY_LOCK_HOLDER",
+		7: "ERROR_REASON_LEGACY_VERIFIED_KEY",
+	}
+	ErrorReason_value = map[string]int32{
+		"ERROR_REASON_UNSPECIFIED":           0,
+		"ERROR_REASON_LEASE_NOT_FOUND":       1,
+		"ERROR_REASON_FOREIGN_LEASE":         2,
+		"ERROR_REASON_STALE_LEASE_CHECK":     3,
+		"ERROR_REASON_OPEN_FENCE":            4,
+		"ERROR_REASON_KEYED_FENCES_REQUIRED": 5,
+		"ERROR_REASON_LEGACY_LOCK_HOLDER":    6,
+		"ERROR_REASON_LEGACY_VERIFIED_KEY":   7,
+	}
+)
+
+func (x ErrorReason) Enum() *ErrorReason {
+	p := new(ErrorReason)
+	*p = x
+	return p
+}
+
+func (x ErrorReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_cutline_proto_enumTypes[1].Descriptor()
+}
+
+func (ErrorReason) Type() protoreflect.EnumType {
+	return &file_cutline_v1_cutline_proto_enumTypes[1]
+}
+
+func (x ErrorReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorReason.Descriptor instead.
+func (ErrorReason) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{1}
+}
+
 type OperationType int32
 
 const (
@@ -185,11 +255,11 @@ func (x OperationType) String() string {
 }
 
 func (OperationType) Descriptor() protoreflect.EnumDescriptor {
-	return file_cutline_v1_cutline_proto_enumTypes[1].Descriptor()
+	return file_cutline_v1_cutline_proto_enumTypes[2].Descriptor()
 }
 
 func (OperationType) Type() protoreflect.EnumType {
-	return &file_cutline_v1_cutline_proto_enumTypes[1]
+	return &file_cutline_v1_cutline_proto_enumTypes[2]
 }
 
 func (x OperationType) Number() protoreflect.EnumNumber {
@@ -198,7 +268,7 @@ func (x OperationType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OperationType.Descriptor instead.
 func (OperationType) EnumDescriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{1}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{2}
 }
 
 type PinPeriod int32
@@ -237,11 +307,11 @@ func (x PinPeriod) String() string {
 }
 
 func (PinPeriod) Descriptor() protoreflect.EnumDescriptor {
-	return file_cutline_v1_cutline_proto_enumTypes[2].Descriptor()
+	return file_cutline_v1_cutline_proto_enumTypes[3].Descriptor()
 }
 
 func (PinPeriod) Type() protoreflect.EnumType {
-	return &file_cutline_v1_cutline_proto_enumTypes[2]
+	return &file_cutline_v1_cutline_proto_enumTypes[3]
 }
 
 func (x PinPeriod) Number() protoreflect.EnumNumber {
@@ -250,7 +320,7 @@ func (x PinPeriod) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PinPeriod.Descriptor instead.
 func (PinPeriod) EnumDescriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{3}
 }
 
 type Error struct {
@@ -266,8 +336,14 @@ type Error struct {
 	// Set with OUTCOME_UNKNOWN if RevokeLease has ended the lease, and was still deleting its keys at the timeout.
 	// To continue, repeat the call with this value in the header cutline-lease-end-revision.
 	LeaseEndRevision int64 `protobuf:"varint,6,opt,name=lease_end_revision,json=leaseEndRevision,proto3" json:"lease_end_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Distinguishes errors that have the same code.
+	Reason ErrorReason `protobuf:"varint,20,opt,name=reason,proto3,enum=cutline.v1.ErrorReason" json:"reason,omitempty"`
+	// The lease that reason concerns, if any.
+	Lease int64 `protobuf:"varint,21,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The key that reason concerns, if any.
+	Key           []byte `protobuf:"bytes,22,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -340,6 +416,27 @@ func (x *Error) GetLeaseEndRevision() int64 {
 		return x.LeaseEndRevision
 	}
 	return 0
+}
+
+func (x *Error) GetReason() ErrorReason {
+	if x != nil {
+		return x.Reason
+	}
+	return ErrorReason_ERROR_REASON_UNSPECIFIED
+}
+
+func (x *Error) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Error) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 type Row struct {
@@ -1136,9 +1233,9 @@ type TxnRequest struct {
 	Success    []*TxnOperation        `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
 	Failure    []*TxnOperation        `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
 	Options    *WriteOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
-	// Unless it is 0, the transaction takes effect before the end of this lease
-	// deletes any key, or fails with ERROR_CODE_CONDITION_FAILED. It needs Store.Txn.
-	// Send the rest of the token in the headers cutline-fence-revision and
+	// Unless it is 0, the transaction takes effect before the next holder acquires
+	// the key of the fencing token, or fails with ERROR_CODE_CONDITION_FAILED. It needs
+	// Store.Txn, and the rest of the token in the headers cutline-fence-revision and
 	// cutline-fence-key-bin; see docs/leases.md.
 	FenceLease int64 `protobuf:"varint,5,opt,name=fence_lease,json=fenceLease,proto3" json:"fence_lease,omitempty"`
 	// Set by the node that receives the call.
@@ -3226,14 +3323,17 @@ var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
 const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"\x18cutline/v1/cutline.proto\x12\n" +
-	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\xd9\x01\n" +
+	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\xb2\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cutline.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1b\n" +
 	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\x12,\n" +
-	"\x12lease_end_revision\x18\x06 \x01(\x03R\x10leaseEndRevision\"\x88\x02\n" +
+	"\x12lease_end_revision\x18\x06 \x01(\x03R\x10leaseEndRevision\x12/\n" +
+	"\x06reason\x18\x14 \x01(\x0e2\x17.cutline.v1.ErrorReasonR\x06reason\x12\x14\n" +
+	"\x05lease\x18\x15 \x01(\x03R\x05lease\x12\x10\n" +
+	"\x03key\x18\x16 \x01(\fR\x03key\"\x88\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -3475,7 +3575,16 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\x8b\x03\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xa1\x02\n" +
+	"\vErrorReason\x12\x1c\n" +
+	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
+	"\x1cERROR_REASON_LEASE_NOT_FOUND\x10\x01\x12\x1e\n" +
+	"\x1aERROR_REASON_FOREIGN_LEASE\x10\x02\x12\"\n" +
+	"\x1eERROR_REASON_STALE_LEASE_CHECK\x10\x03\x12\x1b\n" +
+	"\x17ERROR_REASON_OPEN_FENCE\x10\x04\x12&\n" +
+	"\"ERROR_REASON_KEYED_FENCES_REQUIRED\x10\x05\x12#\n" +
+	"\x1fERROR_REASON_LEGACY_LOCK_HOLDER\x10\x06\x12$\n" +
+	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a*\x8b\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -3529,148 +3638,150 @@ func file_cutline_v1_cutline_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_cutline_proto_rawDescData
 }
 
-var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_cutline_v1_cutline_proto_goTypes = []any{
 	(ErrorCode)(0),                   // 0: cutline.v1.ErrorCode
-	(OperationType)(0),               // 1: cutline.v1.OperationType
-	(PinPeriod)(0),                   // 2: cutline.v1.PinPeriod
-	(*Error)(nil),                    // 3: cutline.v1.Error
-	(*Row)(nil),                      // 4: cutline.v1.Row
-	(*KeyRange)(nil),                 // 5: cutline.v1.KeyRange
-	(*Snapshot)(nil),                 // 6: cutline.v1.Snapshot
-	(*WriteOptions)(nil),             // 7: cutline.v1.WriteOptions
-	(*GetRequest)(nil),               // 8: cutline.v1.GetRequest
-	(*GetResponse)(nil),              // 9: cutline.v1.GetResponse
-	(*PutRequest)(nil),               // 10: cutline.v1.PutRequest
-	(*DeleteRequest)(nil),            // 11: cutline.v1.DeleteRequest
-	(*WriteResponse)(nil),            // 12: cutline.v1.WriteResponse
-	(*IncrementRequest)(nil),         // 13: cutline.v1.IncrementRequest
-	(*IncrementResponse)(nil),        // 14: cutline.v1.IncrementResponse
-	(*TxnRequest)(nil),               // 15: cutline.v1.TxnRequest
-	(*TxnOperation)(nil),             // 16: cutline.v1.TxnOperation
-	(*TxnResponse)(nil),              // 17: cutline.v1.TxnResponse
-	(*TxnResult)(nil),                // 18: cutline.v1.TxnResult
-	(*ListRequest)(nil),              // 19: cutline.v1.ListRequest
-	(*ListResponse)(nil),             // 20: cutline.v1.ListResponse
-	(*Operation)(nil),                // 21: cutline.v1.Operation
-	(*Result)(nil),                   // 22: cutline.v1.Result
-	(*BatchRequest)(nil),             // 23: cutline.v1.BatchRequest
-	(*BatchResponse)(nil),            // 24: cutline.v1.BatchResponse
-	(*ScanRequest)(nil),              // 25: cutline.v1.ScanRequest
-	(*ScanResponse)(nil),             // 26: cutline.v1.ScanResponse
-	(*DigestResponse)(nil),           // 27: cutline.v1.DigestResponse
-	(*WriteReference)(nil),           // 28: cutline.v1.WriteReference
-	(*GetCutRequest)(nil),            // 29: cutline.v1.GetCutRequest
-	(*RangePosition)(nil),            // 30: cutline.v1.RangePosition
-	(*Cut)(nil),                      // 31: cutline.v1.Cut
-	(*WatchCutsRequest)(nil),         // 32: cutline.v1.WatchCutsRequest
-	(*CreatePinRequest)(nil),         // 33: cutline.v1.CreatePinRequest
-	(*Pin)(nil),                      // 34: cutline.v1.Pin
-	(*ListPinsRequest)(nil),          // 35: cutline.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),         // 36: cutline.v1.ListPinsResponse
-	(*RenewPinRequest)(nil),          // 37: cutline.v1.RenewPinRequest
-	(*PinSchedule)(nil),              // 38: cutline.v1.PinSchedule
-	(*ListPinSchedulesRequest)(nil),  // 39: cutline.v1.ListPinSchedulesRequest
-	(*ListPinSchedulesResponse)(nil), // 40: cutline.v1.ListPinSchedulesResponse
-	(*DeletePinRequest)(nil),         // 41: cutline.v1.DeletePinRequest
-	(*DeletePinResponse)(nil),        // 42: cutline.v1.DeletePinResponse
-	(*TxnCondition)(nil),             // 43: cutline.v1.TxnCondition
-	(*LeaseCheck)(nil),               // 44: cutline.v1.LeaseCheck
-	(*TxnRead)(nil),                  // 45: cutline.v1.TxnRead
-	(*TxnPut)(nil),                   // 46: cutline.v1.TxnPut
-	(*TxnDelete)(nil),                // 47: cutline.v1.TxnDelete
-	(*TxnIncrement)(nil),             // 48: cutline.v1.TxnIncrement
+	(ErrorReason)(0),                 // 1: cutline.v1.ErrorReason
+	(OperationType)(0),               // 2: cutline.v1.OperationType
+	(PinPeriod)(0),                   // 3: cutline.v1.PinPeriod
+	(*Error)(nil),                    // 4: cutline.v1.Error
+	(*Row)(nil),                      // 5: cutline.v1.Row
+	(*KeyRange)(nil),                 // 6: cutline.v1.KeyRange
+	(*Snapshot)(nil),                 // 7: cutline.v1.Snapshot
+	(*WriteOptions)(nil),             // 8: cutline.v1.WriteOptions
+	(*GetRequest)(nil),               // 9: cutline.v1.GetRequest
+	(*GetResponse)(nil),              // 10: cutline.v1.GetResponse
+	(*PutRequest)(nil),               // 11: cutline.v1.PutRequest
+	(*DeleteRequest)(nil),            // 12: cutline.v1.DeleteRequest
+	(*WriteResponse)(nil),            // 13: cutline.v1.WriteResponse
+	(*IncrementRequest)(nil),         // 14: cutline.v1.IncrementRequest
+	(*IncrementResponse)(nil),        // 15: cutline.v1.IncrementResponse
+	(*TxnRequest)(nil),               // 16: cutline.v1.TxnRequest
+	(*TxnOperation)(nil),             // 17: cutline.v1.TxnOperation
+	(*TxnResponse)(nil),              // 18: cutline.v1.TxnResponse
+	(*TxnResult)(nil),                // 19: cutline.v1.TxnResult
+	(*ListRequest)(nil),              // 20: cutline.v1.ListRequest
+	(*ListResponse)(nil),             // 21: cutline.v1.ListResponse
+	(*Operation)(nil),                // 22: cutline.v1.Operation
+	(*Result)(nil),                   // 23: cutline.v1.Result
+	(*BatchRequest)(nil),             // 24: cutline.v1.BatchRequest
+	(*BatchResponse)(nil),            // 25: cutline.v1.BatchResponse
+	(*ScanRequest)(nil),              // 26: cutline.v1.ScanRequest
+	(*ScanResponse)(nil),             // 27: cutline.v1.ScanResponse
+	(*DigestResponse)(nil),           // 28: cutline.v1.DigestResponse
+	(*WriteReference)(nil),           // 29: cutline.v1.WriteReference
+	(*GetCutRequest)(nil),            // 30: cutline.v1.GetCutRequest
+	(*RangePosition)(nil),            // 31: cutline.v1.RangePosition
+	(*Cut)(nil),                      // 32: cutline.v1.Cut
+	(*WatchCutsRequest)(nil),         // 33: cutline.v1.WatchCutsRequest
+	(*CreatePinRequest)(nil),         // 34: cutline.v1.CreatePinRequest
+	(*Pin)(nil),                      // 35: cutline.v1.Pin
+	(*ListPinsRequest)(nil),          // 36: cutline.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),         // 37: cutline.v1.ListPinsResponse
+	(*RenewPinRequest)(nil),          // 38: cutline.v1.RenewPinRequest
+	(*PinSchedule)(nil),              // 39: cutline.v1.PinSchedule
+	(*ListPinSchedulesRequest)(nil),  // 40: cutline.v1.ListPinSchedulesRequest
+	(*ListPinSchedulesResponse)(nil), // 41: cutline.v1.ListPinSchedulesResponse
+	(*DeletePinRequest)(nil),         // 42: cutline.v1.DeletePinRequest
+	(*DeletePinResponse)(nil),        // 43: cutline.v1.DeletePinResponse
+	(*TxnCondition)(nil),             // 44: cutline.v1.TxnCondition
+	(*LeaseCheck)(nil),               // 45: cutline.v1.LeaseCheck
+	(*TxnRead)(nil),                  // 46: cutline.v1.TxnRead
+	(*TxnPut)(nil),                   // 47: cutline.v1.TxnPut
+	(*TxnDelete)(nil),                // 48: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil),             // 49: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
-	6,  // 1: cutline.v1.GetRequest.snapshot:type_name -> cutline.v1.Snapshot
-	4,  // 2: cutline.v1.GetResponse.row:type_name -> cutline.v1.Row
-	7,  // 3: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
-	7,  // 4: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
-	7,  // 5: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
-	43, // 6: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
-	16, // 7: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
-	16, // 8: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
-	7,  // 9: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
-	44, // 10: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
-	45, // 11: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
-	46, // 12: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
-	47, // 13: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
-	48, // 14: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
-	15, // 15: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
-	18, // 16: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
-	4,  // 17: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
-	17, // 18: cutline.v1.TxnResult.txn:type_name -> cutline.v1.TxnResponse
-	5,  // 19: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
-	4,  // 20: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
-	1,  // 21: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
-	3,  // 22: cutline.v1.Result.error:type_name -> cutline.v1.Error
-	4,  // 23: cutline.v1.Result.row:type_name -> cutline.v1.Row
-	4,  // 24: cutline.v1.Result.rows:type_name -> cutline.v1.Row
-	21, // 25: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
-	22, // 26: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
-	5,  // 27: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 28: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
-	4,  // 29: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
-	6,  // 30: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 31: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
-	28, // 32: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
-	5,  // 33: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
-	30, // 34: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
-	30, // 35: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	5,  // 36: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	6,  // 37: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 38: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 39: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 40: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
-	34, // 41: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	2,  // 42: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
-	5,  // 43: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	38, // 44: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	8,  // 45: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	10, // 46: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	11, // 47: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	13, // 48: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	15, // 49: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
-	19, // 50: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	23, // 51: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	23, // 52: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	25, // 53: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	25, // 54: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	29, // 55: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	32, // 56: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	33, // 57: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	35, // 58: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	41, // 59: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	37, // 60: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	38, // 61: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	39, // 62: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	41, // 63: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	9,  // 64: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	12, // 65: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	12, // 66: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	14, // 67: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	17, // 68: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
-	20, // 69: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	24, // 70: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	24, // 71: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	26, // 72: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	27, // 73: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	31, // 74: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	31, // 75: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	34, // 76: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	36, // 77: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	42, // 78: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	34, // 79: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	38, // 80: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	40, // 81: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	42, // 82: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	64, // [64:83] is the sub-list for method output_type
-	45, // [45:64] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	1,  // 1: cutline.v1.Error.reason:type_name -> cutline.v1.ErrorReason
+	7,  // 2: cutline.v1.GetRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 3: cutline.v1.GetResponse.row:type_name -> cutline.v1.Row
+	8,  // 4: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
+	8,  // 5: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
+	8,  // 6: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
+	44, // 7: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
+	17, // 8: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
+	17, // 9: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
+	8,  // 10: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
+	45, // 11: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
+	46, // 12: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
+	47, // 13: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
+	48, // 14: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
+	49, // 15: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
+	16, // 16: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
+	19, // 17: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
+	5,  // 18: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
+	18, // 19: cutline.v1.TxnResult.txn:type_name -> cutline.v1.TxnResponse
+	6,  // 20: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
+	5,  // 21: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
+	2,  // 22: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
+	4,  // 23: cutline.v1.Result.error:type_name -> cutline.v1.Error
+	5,  // 24: cutline.v1.Result.row:type_name -> cutline.v1.Row
+	5,  // 25: cutline.v1.Result.rows:type_name -> cutline.v1.Row
+	22, // 26: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
+	23, // 27: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
+	6,  // 28: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 29: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 30: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
+	7,  // 31: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
+	7,  // 32: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
+	29, // 33: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
+	6,  // 34: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
+	31, // 35: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
+	31, // 36: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
+	6,  // 37: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	7,  // 38: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 39: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 40: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 41: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	35, // 42: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	3,  // 43: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	6,  // 44: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	39, // 45: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	9,  // 46: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	11, // 47: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	12, // 48: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	14, // 49: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	16, // 50: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	20, // 51: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	24, // 52: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	24, // 53: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	26, // 54: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	26, // 55: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	30, // 56: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	33, // 57: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	34, // 58: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	36, // 59: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	42, // 60: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	38, // 61: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	39, // 62: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	40, // 63: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	42, // 64: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	10, // 65: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	13, // 66: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	13, // 67: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	15, // 68: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	18, // 69: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	21, // 70: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	25, // 71: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	25, // 72: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	27, // 73: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	28, // 74: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	32, // 75: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	32, // 76: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	35, // 77: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	37, // 78: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	43, // 79: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	35, // 80: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	39, // 81: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	41, // 82: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	43, // 83: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	65, // [65:84] is the sub-list for method output_type
+	46, // [46:65] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }
@@ -3706,7 +3817,7 @@ func file_cutline_v1_cutline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cutline_proto_rawDesc), len(file_cutline_v1_cutline_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,

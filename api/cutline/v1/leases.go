@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -21,13 +20,11 @@ const (
 // only their retries have LeaseRegionHeader. Where that is required, the node makes them retry at once.
 const FirstAttemptHeader = "cutline-first-attempt"
 
-// FenceRevisionHeader is a request header of a call with a fence_lease. Its value is the decimal revision at which that lease
-// acquired its lock, so the write stays fenced if the lease loses the lock and acquires it again. It is no field, because earlier
-// releases refuse unknown fields.
+// FenceRevisionHeader is a required request header of a call with a fence_lease. Its value is the decimal revision at
+// which that lease acquired its lock. It is no field, because earlier releases refuse unknown fields.
 const FenceRevisionHeader = "cutline-fence-revision"
 
-// FenceKeyHeader accompanies FenceRevisionHeader. Its binary value is a key of that acquisition, which tells it from
-// another acquisition of the lease at the same revision.
+// FenceKeyHeader is required with FenceRevisionHeader. Its binary value is the key of the lock.
 const FenceKeyHeader = "cutline-fence-key-bin"
 
 // Nodes build the Leases service from operations of these types, which are no part of the API. The
@@ -56,28 +53,30 @@ func (t OperationType) HasLeaseArguments() bool {
 // FormatLeaseID returns the 16 hexadecimal digits of id.
 func FormatLeaseID(id int64) string { return fmt.Sprintf("%016x", uint64(id)) }
 
-const (
-	leaseNotFoundMessage = "the lease does not exist, or has ended"
-	foreignLeaseMessage  = "the lease belongs to another principal"
-)
+// NewLeaseError returns an error whose reason concerns the lease with id. Its message ends with id.
+func NewLeaseError(code ErrorCode, reason ErrorReason, message string, id int64) *Error {
+	return &Error{Code: code, Reason: reason, Lease: id, Message: message + FormatLeaseID(id)}
+}
 
 // NewLeaseNotFoundError returns an error for which IsLeaseNotFound holds.
 func NewLeaseNotFoundError(id int64) *Error {
-	return Errorf(ErrorCode_ERROR_CODE_NOT_FOUND, "%s: %s", leaseNotFoundMessage, FormatLeaseID(id))
+	return NewLeaseError(ErrorCode_ERROR_CODE_NOT_FOUND, ErrorReason_ERROR_REASON_LEASE_NOT_FOUND, leaseNotFoundMessage, id)
 }
 
 // IsLeaseNotFound distinguishes an absent lease from an absent key.
 func (e *Error) IsLeaseNotFound() bool {
-	return strings.HasPrefix(e.GetMessage(), leaseNotFoundMessage)
+	return e.findReason() == ErrorReason_ERROR_REASON_LEASE_NOT_FOUND
 }
 
 // NewForeignLeaseError returns an error for which IsForeignLease holds.
 func NewForeignLeaseError(id int64) *Error {
-	return Errorf(ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%s: %s", foreignLeaseMessage, FormatLeaseID(id))
+	return NewLeaseError(ErrorCode_ERROR_CODE_PERMISSION_DENIED, ErrorReason_ERROR_REASON_FOREIGN_LEASE, foreignLeaseMessage, id)
 }
 
 // IsForeignLease distinguishes the lease of another principal from a missing grant.
-func (e *Error) IsForeignLease() bool { return strings.HasPrefix(e.GetMessage(), foreignLeaseMessage) }
+func (e *Error) IsForeignLease() bool {
+	return e.findReason() == ErrorReason_ERROR_REASON_FOREIGN_LEASE
+}
 
 // ValidateTTL returns an error unless milliseconds is between minimum and MaxTTL.
 func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {

@@ -468,18 +468,17 @@ type LeaseCheck struct {
 	LiveRevision int64 `protobuf:"varint,2,opt,name=live_revision,json=liveRevision,proto3" json:"live_revision,omitempty"`
 	// Identifies the last recovery that the node knew before the check.
 	RecoveryVersion uint64 `protobuf:"varint,3,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
-	// The transaction creates the lock of the lease, if that key is absent.
+	// The transaction attaches a key to the lease, and has a condition on that key.
 	IsLock bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
-	// The lease has lost another lock, so the transaction is invalid if it creates that key.
-	HasLostOtherLock bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
-	// A put acquires a lock if any condition compares its key, and also if it overwrites that.
+	// The next four fields select the lock tracking of 14cca3b, and are unset with is_keyed.
+	HasLostOtherLock    bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
 	AcceptsAnyCondition bool `protobuf:"varint,6,opt,name=accepts_any_condition,json=acceptsAnyCondition,proto3" json:"accepts_any_condition,omitempty"`
-	// All keys that the transaction acquires together with a lock belong to that lock.
-	TracksAllKeys bool `protobuf:"varint,7,opt,name=tracks_all_keys,json=tracksAllKeys,proto3" json:"tracks_all_keys,omitempty"`
-	// The transaction is rejected if it acquires a key that the cell would not track.
+	TracksAllKeys       bool `protobuf:"varint,7,opt,name=tracks_all_keys,json=tracksAllKeys,proto3" json:"tracks_all_keys,omitempty"`
 	RejectsUntrackedKey bool `protobuf:"varint,8,opt,name=rejects_untracked_key,json=rejectsUntrackedKey,proto3" json:"rejects_untracked_key,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node follows the protocol in which each fencing token names its key.
+	IsKeyed       bool `protobuf:"varint,9,opt,name=is_keyed,json=isKeyed,proto3" json:"is_keyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseCheck) Reset() {
@@ -564,6 +563,13 @@ func (x *LeaseCheck) GetTracksAllKeys() bool {
 func (x *LeaseCheck) GetRejectsUntrackedKey() bool {
 	if x != nil {
 		return x.RejectsUntrackedKey
+	}
+	return false
+}
+
+func (x *LeaseCheck) GetIsKeyed() bool {
+	if x != nil {
+		return x.IsKeyed
 	}
 	return false
 }
@@ -742,7 +748,7 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
 	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
 	"\vlease_owner\x18\r \x01(\rR\n" +
-	"leaseOwner\"\xca\x02\n" +
+	"leaseOwner\"\xe5\x02\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
@@ -752,7 +758,8 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x13has_lost_other_lock\x18\x05 \x01(\bR\x10hasLostOtherLock\x122\n" +
 	"\x15accepts_any_condition\x18\x06 \x01(\bR\x13acceptsAnyCondition\x12&\n" +
 	"\x0ftracks_all_keys\x18\a \x01(\bR\rtracksAllKeys\x122\n" +
-	"\x15rejects_untracked_key\x18\b \x01(\bR\x13rejectsUntrackedKey\"X\n" +
+	"\x15rejects_untracked_key\x18\b \x01(\bR\x13rejectsUntrackedKey\x12\x19\n" +
+	"\bis_keyed\x18\t \x01(\bR\aisKeyed\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

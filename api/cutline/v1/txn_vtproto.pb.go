@@ -177,6 +177,7 @@ func (m *LeaseCheck) CloneVT() *LeaseCheck {
 	r.AcceptsAnyCondition = m.AcceptsAnyCondition
 	r.TracksAllKeys = m.TracksAllKeys
 	r.RejectsUntrackedKey = m.RejectsUntrackedKey
+	r.IsKeyed = m.IsKeyed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,6 +593,16 @@ func (m *LeaseCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsKeyed {
+		i--
+		if m.IsKeyed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RejectsUntrackedKey {
 		i--
 		if m.RejectsUntrackedKey {
@@ -948,6 +959,9 @@ func (m *LeaseCheck) SizeVT() (n int) {
 		n += 2
 	}
 	if m.RejectsUntrackedKey {
+		n += 2
+	}
+	if m.IsKeyed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1945,6 +1959,26 @@ func (m *LeaseCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RejectsUntrackedKey = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3184,6 +3218,26 @@ func (m *LeaseCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RejectsUntrackedKey = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

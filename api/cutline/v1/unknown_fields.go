@@ -77,6 +77,7 @@ var logSchema = [...]struct {
 		1<<3 | varintField: scalarField, 2<<3 | varintField: scalarField,
 		3<<3 | varintField: scalarField, 4<<3 | varintField: scalarField, 5<<3 | varintField: scalarField,
 		6<<3 | varintField: scalarField, 7<<3 | varintField: scalarField, 8<<3 | varintField: scalarField,
+		9<<3 | varintField: scalarField,
 	}},
 	deleteMessage: {"TxnDelete", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField, 3<<3 | varintField: scalarField,

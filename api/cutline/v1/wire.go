@@ -370,6 +370,9 @@ func (r *Result) Clone() *Result {
 	if failure := r.Error; failure != nil {
 		cloned.Error = &Error{Code: failure.Code, Message: failure.Message, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision}
 		cloned.Error.NodeWide, cloned.Error.LeaseEndRevision = failure.NodeWide, failure.LeaseEndRevision
+		cloned.Error.Reason = failure.Reason
+		cloned.Error.Lease = failure.Lease
+		cloned.Error.Key = bytes.Clone(failure.Key)
 	}
 	cloned.Rows = slices.Grow(cloned.Rows, len(r.Rows))
 	for _, row := range r.Rows {

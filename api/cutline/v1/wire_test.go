@@ -18,8 +18,11 @@ var (
 	}
 	fullResult = &Result{
 		Id: 1, Revision: 4,
-		Error: &Error{Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3, NodeWide: true, LeaseEndRevision: 6},
-		Row:   fullRow, Counter: -5, Rows: []*Row{fullRow, {}}, NextKey: []byte("n"),
+		Error: &Error{
+			Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3, NodeWide: true, LeaseEndRevision: 6,
+			Reason: ErrorReason_ERROR_REASON_OPEN_FENCE, Lease: 7, Key: []byte("k"),
+		},
+		Row: fullRow, Counter: -5, Rows: []*Row{fullRow, {}}, NextKey: []byte("n"),
 	}
 )
 

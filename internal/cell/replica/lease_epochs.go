@@ -2,7 +2,7 @@ package replica
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -43,7 +43,7 @@ func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Er
 	if !operation.Type.IsTxn() {
 		return r.checkLeaseCommandEpoch(cluster, operation)
 	}
-	for _, check := range cell.DecodeLeaseChecks(operation.Value) {
+	for _, check := range leasing.DecodeChecks(operation.Value) {
 		if err := r.checkRecoveryVersion(cluster, check.Lease, check.RecoveryVersion); err != nil {
 			return err
 		}
@@ -58,6 +58,10 @@ func (r *replica) checkLeaseCommandEpoch(
 	cluster *directory.Directory, operation *cutlinev1.Operation,
 ) *cutlinev1.Error {
 	arguments, _ := lease.DecodeArguments(operation.Value) // Apply refuses malformed arguments.
+	// The recovery may have lost the open fence of a former holder.
+	if arguments.Action == lease.ActionOpenFence && r.cell.FindUnsettledLoss() != 0 {
+		return r.newUnsettledError()
+	}
 	if operation.Type == cutlinev1.OperationReleaseKeys && arguments.ID != 0 {
 		return r.checkRecoveryVersion(cluster, arguments.ID, arguments.RecoveryVersion)
 	}

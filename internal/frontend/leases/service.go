@@ -65,6 +65,9 @@ type Service struct {
 	grantCount    atomic.Uint64
 	regionNumbers atomic.Pointer[regionNumbers]
 	limiter       *releaseLimiter
+	tokens        tokenCache
+	// hasSeenKeyedCell is set once a cell has shown directory.FeatureLevelKeyedFences, which the directory may still lack.
+	hasSeenKeyedCell atomic.Bool
 
 	mutex sync.Mutex
 	// releaseCounts holds the number of releases in progress, by lease ID.
@@ -152,7 +155,7 @@ func (s *Service) sendGrant(
 	done func(*cutlinev1.Lease, error),
 ) {
 	arguments := lease.Arguments{ID: id, TTL: int64(request.TtlMs) * microsecondsPerMillisecond}
-	arguments.HasChosenID = request.Id != 0 && s.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCheckedState
+	arguments.HasChosenID = request.Id != 0
 	operation := s.newOperation(cutlinev1.OperationGrantLease, lease.BuildKey(arguments.ID), &arguments, deadline)
 	setWriteOptions(operation, caller, request.Options)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -25,26 +24,13 @@ type leasedTxn struct {
 	isSent     bool
 	// cluster is the directory from before the latest checks.
 	cluster *directory.Directory
-	// acquisitions are those of the latest checks.
-	acquisitions []acquisition
+	// isKeyed is set if the latest checks use directory.FeatureLevelKeyedFences.
+	isKeyed bool
 	// token holds the values of cutlinev1.FenceRevisionHeader and cutlinev1.FenceKeyHeader.
 	token lease.Token
-	// fenceGrantRevision is the revision at which the lease of the fence was granted.
-	fenceGrantRevision int64
-	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the check that has set hasCheckedFence.
-	fenceLockRevision int64
-	hasCheckedFence   bool
 	// fenceHint is added to the error of a fenced write.
 	fenceHint string
-	// isTokenTracked is set once the token is known to name the first lock, and isTokenUnknown once no cell can verify it.
-	isTokenTracked, isTokenUnknown bool
-	// hasTrackedLease is set once a lease has shown directory.FeatureLevelExtendedState before the directory of this node.
-	hasTrackedLease bool
-	// hasRevokedOwnTokens is set once the transaction has tried to take a verified key from the lease of its fence.
-	hasRevokedOwnTokens bool
-	// lostLeaseIDs are the leases that the cell of their lock has not confirmed.
-	lostLeaseIDs []int64
-	done         func(*cutlinev1.Result)
+	done      func(*cutlinev1.Result)
 }
 
 // NeedsLeaseChecks reports whether operation must be run by ExecuteTxn.
@@ -66,7 +52,6 @@ func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Ar
 			uses = append(uses, lease.Arguments{ID: put.Lease, Key: put.Key})
 		}
 	}
-	markAcquisitions(request, uses)
 	return uses
 }
 
@@ -79,6 +64,10 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, token lease.Token, 
 		return
 	}
 	request, _ := operation.DecodeTxn()
+	if failure := validateToken(request, token); failure != nil {
+		done(&cutlinev1.Result{Error: failure})
+		return
+	}
 	pending := &leasedTxn{
 		service:   s,
 		operation: operation,
@@ -91,21 +80,18 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, token lease.Token, 
 	pending.checkLeases(0)
 }
 
+// checkLeases is step 1 of package leasing for each use, and continues with the others.
 func (t *leasedTxn) checkLeases(afterRevision int64) {
 	t.checkCount++
 	t.cluster = t.service.config.GetDirectory()
+	t.isKeyed = t.cluster.FeatureLevel >= directory.FeatureLevelKeyedFences || t.service.hasSeenKeyedCell.Load()
 	operations := make([]*cutlinev1.Operation, len(t.uses))
 	for index, use := range t.uses {
+		use.Action = lease.ActionRecordKey
 		use.RecoveryVersion = t.cluster.GetLeaseRecoveryVersion()
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
-		if use.IsFence && t.confirmsHolders() {
-			use.Action = lease.ActionCheckFence
-		}
-		use.TracksLocks = t.tracksLocks() || use.HasUntrackedKey
-		if !use.TracksLocks {
-			use.IsAcquisition = false
-		} else if use.IsFence {
-			use.TokenRevision = t.token.ComputeCacheKey()
+		if !t.isKeyed {
+			t.convertToLegacyAttachment(&use)
 		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
@@ -115,80 +101,60 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	results := make([]*cutlinev1.Result, len(operations))
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
-		if t.request.FenceLease != 0 {
-			t.fenceGrantRevision = results[0].Row.GetCreateRevision()
-		}
-		if t.detectTracking(results) {
-			t.checkLeases(0)
-		} else if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
-			t.confirmHolder(id, lockKey)
-		} else if t.needsAdoption(results) {
-			t.adoptLock(results[0].Row)
-		} else if t.needsVerification(results) {
+		if failure := t.setLeaseChecks(results); failure != nil {
+			t.handleFailedStep(failure)
+		} else if t.request.FenceLease != 0 && results[0].Error == nil {
 			t.verifyToken(results[0])
-		} else if failure := t.setLeaseChecks(results); failure != nil {
-			t.failTxn(failure)
 		} else {
-			t.acquisitions = t.listAcquisitions(results)
-			t.markLocks(t.acquisitions)
+			t.sendTxn()
 		}
 	})
 }
 
-// setLeaseChecks takes the result of each use. An ended lease is no failure here: the put may be in the
-// branch that does not run, and an earlier attempt of the request may have succeeded while the lease was
-// live. Only the cell of the keys knows either.
+// setLeaseChecks takes the result of each use. The check of the fence comes first. An ended lease is no failure here:
+// the put may be in the branch that does not run, and an earlier attempt of the request may have succeeded while the
+// lease was live. Only the cell of the keys knows either.
 func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error {
 	var checks []*cutlinev1.LeaseCheck
 	for index, result := range results {
 		if result.Error != nil && !result.Error.IsLeaseNotFound() {
-			return convertCheckError(result.Error)
+			return result.Error
 		}
-		check := t.buildLeaseCheck(&t.uses[index], result)
-		knownIndex := slices.IndexFunc(
-			checks,
-			func(known *cutlinev1.LeaseCheck) bool { return known.Lease == check.Lease },
-		)
-		if knownIndex < 0 {
-			checks = append(checks, check)
-		} else {
-			checks[knownIndex].LiveRevision = min(checks[knownIndex].LiveRevision, check.LiveRevision)
+		use, liveRevision := &t.uses[index], result.Revision
+		if result.Error != nil {
+			liveRevision = 0
+		}
+		checkIndex := slices.IndexFunc(checks, func(known *cutlinev1.LeaseCheck) bool { return known.Lease == use.ID })
+		if checkIndex < 0 {
+			checkIndex = len(checks)
+			checks = append(checks, &cutlinev1.LeaseCheck{
+				Lease: use.ID, LiveRevision: liveRevision, RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), IsKeyed: t.isKeyed,
+			})
+		}
+		check := checks[checkIndex]
+		check.LiveRevision = min(check.LiveRevision, liveRevision)
+		if t.isAcquisition(use) {
+			check.IsLock = true
+			if !t.isKeyed {
+				t.convertToLegacyCheck(check, use.Key, result.Row)
+			}
 		}
 	}
 	t.request.LeaseChecks = checks
 	return nil
 }
 
-func (t *leasedTxn) buildLeaseCheck(use *lease.Arguments, result *cutlinev1.Result) *cutlinev1.LeaseCheck {
-	check := &cutlinev1.LeaseCheck{Lease: use.ID, RecoveryVersion: t.cluster.GetLeaseRecoveryVersion()}
-	if result.Error == nil && (!use.IsFence || t.acceptFence(result.Row)) {
-		check.LiveRevision = result.Revision
-	}
-	t.hasCheckedFence = t.hasCheckedFence || use.IsFence
-	return check
+func (t *leasedTxn) isAcquisition(use *lease.Arguments) bool {
+	return !use.IsFence && t.request.ComparesKey(use.Key)
 }
 
-// acceptFence reports whether the live lease in row is a valid fence. A write from before the loss of the lock, or with
-// the token of an acquisition before it, stays fenced after a reacquisition.
-func (t *leasedTxn) acceptFence(row *cutlinev1.Row) bool {
-	stored := lease.Decode(row.GetValue())
-	if !t.hasCheckedFence {
-		t.fenceLockRevision = stored.LockRevision
+// handleFailedStep takes the error of a step that precedes the transaction.
+func (t *leasedTxn) handleFailedStep(failure *cutlinev1.Error) {
+	if failure.Reason == cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
+		t.handleRejection(failure)
+	} else {
+		t.failTxn(convertCheckError(failure))
 	}
-	if stored.HasChosenID {
-		t.fenceHint = chosenIDHint
-	}
-	return t.mayBeFence(&stored, row) && t.acceptToken(&stored)
-}
-
-// mayBeFence reports whether stored, the lease in row, can have a valid token.
-func (t *leasedTxn) mayBeFence(stored *lease.Lease, row *cutlinev1.Row) bool {
-	return !stored.HasChosenID && !mayHaveLostLock(t.cluster, row)
-}
-
-// hasKeptFirstLock reports whether stored has kept its first lock since the acquisition of the token, and since the first check.
-func (t *leasedTxn) hasKeptFirstLock(stored *lease.Lease) bool {
-	return stored.HasKeptFirstLock(t.token.Revision) && (!t.hasCheckedFence || stored.LockRevision == t.fenceLockRevision)
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -221,23 +187,42 @@ func (t *leasedTxn) sendTxn() {
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
 	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
-		untrackedID, formerAcquirer := cell.FindLeaseOfUntrackedKey(result.Error), cell.FindLeaseOfVerifiedKey(result.Error)
-		switch formerHolder, lockKey := cell.FindFormerHolder(result.Error); {
-		case formerHolder == 0 && untrackedID == 0 && formerAcquirer == 0 && !cell.IsStaleLeaseCheck(result.Error):
-			if result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
-				result.Error.Message += t.fenceHint
-			}
-			t.restoreFences(result)
-		case t.checkCount >= maxCheckCount:
-			t.failTxn(convertCheckError(result.Error))
-		case formerHolder != 0:
-			t.takeLock(formerHolder, lockKey, result.Revision)
-		case formerAcquirer != 0:
-			t.hasRevokedOwnTokens = t.hasRevokedOwnTokens || formerAcquirer == t.request.FenceLease
-			t.service.revokeTokens(formerAcquirer, t.operation.Key, result.Revision, t.deadline, t.buildRetry(result.Revision))
-		default:
-			t.recordUntrackedKey(untrackedID)
-			t.checkLeases(result.Revision)
+		if isRejection(result.Error) {
+			t.handleRejection(result.Error)
+			return
+		}
+		if result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+			result.Error.Message += t.fenceHint
+		}
+		t.done(result)
+	})
+}
+
+// isRejection reports whether failure is that of a leasing.Rejection. No other OVERLOADED error has a revision, which
+// also tells those of a leader of 14cca3b, whose errors have no reason.
+func isRejection(failure *cutlinev1.Error) bool {
+	return failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && failure.Revision != 0
+}
+
+// handleRejection takes the steps for which a cell has asked, and then checks all leases again.
+func (t *leasedTxn) handleRejection(rejection *cutlinev1.Error) {
+	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
+		t.service.hasSeenKeyedCell.Store(true)
+	}
+	if t.checkCount >= maxCheckCount {
+		t.failTxn(convertCheckError(rejection))
+		return
+	}
+	steps, hasOpenFence := planClosing(rejection, t.operation.Key)
+	if !hasOpenFence {
+		t.checkLeases(rejection.Revision)
+		return
+	}
+	t.service.closeFences(steps, t.deadline, func(revision int64, err error) {
+		if err != nil {
+			t.handleFailedStep(cutlinev1.ConvertError(err))
+		} else {
+			t.checkLeases(revision)
 		}
 	})
 }

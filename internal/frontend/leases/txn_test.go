@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -31,7 +30,7 @@ func TestTxnIsRefusedOnlyIfNoCopyCanTakeEffect(t *testing.T) {
 	)
 	success := &cutlinev1.Result{Revision: 1}
 	timeout := &cutlinev1.Result{Error: &cutlinev1.Error{Code: unknown}}
-	stale := &cutlinev1.Result{Revision: 2, Error: cell.NewStaleLeaseCheckError()}
+	stale := &cutlinev1.Result{Revision: 2, Error: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Revision: 2}}
 	// The results alternate between a check of the lease and the transaction.
 	for name, test := range map[string]struct {
 		results  []*cutlinev1.Result

@@ -51,7 +51,7 @@ func ShrinkResult(result *cutlinev1.Result, limitBytes int) *cutlinev1.Result {
 	default:
 		// The backend may share one Error between results.
 		failure = &cutlinev1.Error{
-			Code: failure.Code, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision,
+			Code: failure.Code, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision, Reason: failure.Reason,
 			Message: strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxShortMessageBytes)], ""),
 		}
 	}

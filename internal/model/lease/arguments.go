@@ -39,35 +39,15 @@ type Arguments struct {
 	RecoveryVersion uint64
 	// CommitDelays are those that the leader has measured (expire).
 	CommitDelays CommitDelays
-	// LockRevision is the revision at which the cell of a lock has rejected its next holder (ActionInvalidateFence,
-	// ActionForgetLock, ActionMarkFenced), or has applied or confirmed its acquisition (ActionRestoreFence).
+	// LockRevision is a revision of the cell of a lock (ActionOpenFence, ActionCloseFences).
 	LockRevision int64
 
 	// The remaining fields need directory.FeatureLevelCheckedState, and are encoded only if any of them is set.
 
 	// HasChosenID sets Lease.HasChosenID (grant).
 	HasChosenID bool
-	// AcquisitionRevision is the result of ActionConfirmHolder (ActionRestoreFence).
-	AcquisitionRevision int64
 
-	// The remaining fields need directory.FeatureLevelExtendedState, and are encoded only if any of them is set.
-
-	// TracksLocks enables Lease.ApplyTracking (attach), or selects only the tracked locks (read of keys).
-	TracksLocks bool
-	// IsAcquisition is set if a condition of the transaction reads Key (attach).
-	IsAcquisition bool
-	// HasLostLock is set if the first lock of the lease cannot verify the token (ActionVerifyToken).
-	HasLostLock bool
-	// TrackingRevision is that of the Lease, or 0 if that had no key before it (ActionVerifyToken).
-	TrackingRevision int64
-	// HasUntrackedKey is set if a cell has rejected the transaction for LeaseCheck.RejectsUntrackedKey (attach).
-	HasUntrackedKey bool
-	// TokenRevision is that of the fencing token, or 0 if it has none (ActionVerifyToken), or its Token.ComputeCacheKey (attach).
-	TokenRevision int64
-	// IsTokenVerified is set if ActionVerifyToken has succeeded for TokenRevision (attach).
-	IsTokenVerified bool
-	// VerificationEpoch is that of the Lease before that ActionVerifyToken (attach).
-	VerificationEpoch int64
+	Legacy LegacyArguments
 
 	// RemainingTTL needs directory.FeatureLevelRestoredClusters, and is encoded only if it is set. It is the time in
 	// microseconds for which a restore keeps the lease alive, instead of the whole TTL (grant, renew).
@@ -75,22 +55,16 @@ type Arguments struct {
 }
 
 func (a *Arguments) hasExtendedFields() bool {
-	return a.TracksLocks || a.IsAcquisition || a.HasLostLock || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified ||
-		a.TrackingRevision != 0 || a.VerificationEpoch != 0 || a.RemainingTTL != 0
-}
-
-// NeedsExtendedState reports whether a has a field that needs directory.FeatureLevelExtendedState.
-func (a *Arguments) NeedsExtendedState() bool {
-	return a.hasExtendedFields() || a.Action >= ActionVerifyToken
+	return a.Legacy.hasExtendedFields() || a.RemainingTTL != 0
 }
 
 func (a *Arguments) hasCheckedFields() bool {
-	return a.HasChosenID || a.AcquisitionRevision != 0 || a.hasExtendedFields()
+	return a.HasChosenID || a.Legacy.AcquisitionRevision != 0 || a.hasExtendedFields()
 }
 
 // NeedsCheckedState reports whether a has a field that needs directory.FeatureLevelCheckedState.
 func (a *Arguments) NeedsCheckedState() bool {
-	return a.hasCheckedFields() || a.Action >= ActionCheckFence
+	return a.hasCheckedFields() || a.Action >= LegacyActionCheckFence
 }
 
 // NeedsStrictApply reports whether a has a field that needs directory.FeatureLevelStrictApply.
@@ -122,13 +96,10 @@ func (a *Arguments) Encode() []byte {
 		buffer = codec.AppendInt(buffer, a.LockRevision)
 	}
 	if a.hasCheckedFields() {
-		buffer = codec.AppendInt(codec.AppendBool(buffer, a.HasChosenID), a.AcquisitionRevision)
+		buffer = codec.AppendInt(codec.AppendBool(buffer, a.HasChosenID), a.Legacy.AcquisitionRevision)
 	}
 	if a.hasExtendedFields() {
-		buffer = codec.AppendBool(codec.AppendBool(buffer, a.TracksLocks), a.HasUntrackedKey)
-		buffer = codec.AppendBool(codec.AppendInt(buffer, a.TokenRevision), a.IsTokenVerified)
-		buffer = codec.AppendBool(codec.AppendBool(buffer, a.IsAcquisition), a.HasLostLock)
-		buffer = codec.AppendInt(codec.AppendInt(buffer, a.TrackingRevision), a.VerificationEpoch)
+		buffer = a.Legacy.appendExtendedFields(buffer)
 	}
 	if a.RemainingTTL != 0 {
 		buffer = codec.AppendInt(buffer, a.RemainingTTL)
@@ -161,13 +132,10 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		decoded.LockRevision = reader.ReadInt()
 	}
 	if reader.HasMore() {
-		decoded.HasChosenID, decoded.AcquisitionRevision = reader.ReadBool(), reader.ReadInt()
+		decoded.HasChosenID, decoded.Legacy.AcquisitionRevision = reader.ReadBool(), reader.ReadInt()
 	}
 	if reader.HasMore() {
-		decoded.TracksLocks, decoded.HasUntrackedKey = reader.ReadBool(), reader.ReadBool()
-		decoded.TokenRevision, decoded.IsTokenVerified = reader.ReadInt(), reader.ReadBool()
-		decoded.IsAcquisition, decoded.HasLostLock = reader.ReadBool(), reader.ReadBool()
-		decoded.TrackingRevision, decoded.VerificationEpoch = reader.ReadInt(), reader.ReadInt()
+		decoded.Legacy.readExtendedFields(reader)
 	}
 	if reader.HasMore() {
 		decoded.RemainingTTL = reader.ReadInt()

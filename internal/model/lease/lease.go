@@ -98,38 +98,12 @@ type Lease struct {
 	IsRestored bool
 	// HasChosenID is set if the caller chose the ID. Such a lease is never a valid fence, for the reason of IsRestored.
 	HasChosenID bool
-	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence until the
-	// cell of that lock confirms it as the holder.
-	HasLostLock bool
-	// LockKey is the last lock that the lease has lost. It is empty if that is unknown, or if it has lost several.
-	LockKey []byte
-	// LockRevision is the revision, in the cell of the lock, of the last loss or reacquisition, or 0.
-	LockRevision int64
-	// AcquisitionRevision is that of the last acquisition that the cell of the lock has confirmed, or 0.
-	AcquisitionRevision int64
-	// HasAttachedKey is set once a node has seen a key of the lease, or its lock if HasOnlyTrackedAcquisition is set. No later key is its first one.
-	HasAttachedKey bool
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
 	FirstKeyRevision int64
-
-	// The next seven fields are zero below directory.FeatureLevelExtendedState.
-
-	// HasOnlyTrackedAcquisition is set while every token of the lease can only name a lock that a cell tracks, and its first tenure.
-	HasOnlyTrackedAcquisition bool
-	// HasOneEarlierAcquisition replaces HasOnlyTrackedAcquisition in a lease that had a range before TrackingRevision. Only a cell
-	// knows whether it tracks that lock.
-	HasOneEarlierAcquisition bool
-	// FirstLossRevision is the lowest LockRevision of a loss while either of these flags is set, or 0.
-	FirstLossRevision int64
-	// acquiredKeyHash is that of the key of all attempted acquisitions while HasOnlyTrackedAcquisition is set. It is 0 before the first,
-	// and severalKeysHash if their keys differ.
-	acquiredKeyHash uint64
-	// TrackingRevision is that of the first attachment with Arguments.TracksLocks. Cells record the acquisitions of all later checks.
-	TrackingRevision int64
-	// VerificationEpoch increases whenever the verifications of tokens are discarded.
-	VerificationEpoch int64
-	// VerifiedRevisions holds Token.ComputeCacheKey of the last tokens that are known to name a tracked lock.
-	VerifiedRevisions []int64
+	// InvalidationRevision is that of the last ActionInvalidateTokens, or 0. A token must be verified again once it changes.
+	InvalidationRevision int64
+	// Legacy is zero from the first attachment with a keyed Action on.
+	Legacy LegacyTracking
 
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
 	encodedRanges []byte
@@ -142,7 +116,7 @@ const (
 	lostLockFlag
 	// firstKeyFlag announces FirstKeyRevision.
 	firstKeyFlag
-	// lockFlag announces LockKey and LockRevision.
+	// lockFlag announces LegacyTracking.LockKey and LockRevision.
 	lockFlag
 	attachedKeyFlag
 	chosenIDFlag
@@ -154,43 +128,24 @@ const (
 	verifiedRevisionsFlag
 	// trackingFlag announces TrackingRevision, VerificationEpoch, FirstLossRevision and HasOneEarlierAcquisition.
 	trackingFlag
+	// invalidationFlag announces InvalidationRevision.
+	invalidationFlag
 )
 
-func (l *Lease) encodeFlags() (flags uint64) {
-	if l.IsFence {
-		flags |= fenceFlag
+func selectFlag(isSet bool, flag uint64) uint64 {
+	if isSet {
+		return flag
 	}
-	if l.IsRestored {
-		flags |= restoredFlag
-	}
-	if l.HasLostLock {
-		flags |= lostLockFlag
-	}
-	if l.FirstKeyRevision != 0 {
-		flags |= firstKeyFlag
-	}
-	if l.LockRevision != 0 {
-		flags |= lockFlag
-	}
-	if l.HasAttachedKey {
-		flags |= attachedKeyFlag
-	}
-	if l.HasChosenID {
-		flags |= chosenIDFlag
-	}
-	if l.AcquisitionRevision != 0 {
-		flags |= acquisitionFlag
-	}
-	if l.HasOnlyTrackedAcquisition {
-		flags |= trackedAcquisitionFlag
-	}
-	if len(l.VerifiedRevisions) > 0 {
-		flags |= verifiedRevisionsFlag
-	}
-	if l.TrackingRevision != 0 {
-		flags |= trackingFlag
-	}
-	return flags
+	return 0
+}
+
+func (l *Lease) encodeFlags() uint64 {
+	return selectFlag(l.IsFence, fenceFlag) |
+		selectFlag(l.IsRestored, restoredFlag) |
+		selectFlag(l.HasChosenID, chosenIDFlag) |
+		selectFlag(l.FirstKeyRevision != 0, firstKeyFlag) |
+		selectFlag(l.InvalidationRevision != 0, invalidationFlag) |
+		l.Legacy.encodeFlags()
 }
 
 // AppendEncoding appends the input of Decode to buffer.
@@ -204,24 +159,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	if l.FirstKeyRevision != 0 {
 		buffer = codec.AppendInt(buffer, l.FirstKeyRevision)
 	}
-	if l.LockRevision != 0 {
-		buffer = codec.AppendInt(codec.AppendBytes(buffer, l.LockKey), l.LockRevision)
-	}
-	if l.AcquisitionRevision != 0 {
-		buffer = codec.AppendInt(buffer, l.AcquisitionRevision)
-	}
-	if l.HasOnlyTrackedAcquisition {
-		buffer = codec.AppendUint(buffer, l.acquiredKeyHash)
-	}
-	if l.TrackingRevision != 0 {
-		buffer = codec.AppendInt(codec.AppendInt(buffer, l.TrackingRevision), l.VerificationEpoch)
-		buffer = codec.AppendBool(codec.AppendInt(buffer, l.FirstLossRevision), l.HasOneEarlierAcquisition)
-	}
-	if len(l.VerifiedRevisions) > 0 {
-		buffer = codec.AppendUint(buffer, uint64(len(l.VerifiedRevisions)))
-		for _, revision := range l.VerifiedRevisions {
-			buffer = codec.AppendInt(buffer, revision)
-		}
+	buffer = l.Legacy.appendEncoding(buffer)
+	if l.InvalidationRevision != 0 {
+		buffer = codec.AppendInt(buffer, l.InvalidationRevision)
 	}
 	return append(buffer, l.encodedRanges...)
 }
@@ -239,29 +179,14 @@ func Decode(value []byte) Lease {
 	}
 	flags := reader.ReadUint()
 	decoded.IsFence, decoded.IsRestored = flags&fenceFlag != 0, flags&restoredFlag != 0
-	decoded.HasLostLock = flags&lostLockFlag != 0
+	decoded.HasChosenID = flags&chosenIDFlag != 0
 	if flags&firstKeyFlag != 0 {
 		decoded.FirstKeyRevision = reader.ReadInt()
 	}
-	if flags&lockFlag != 0 {
-		decoded.LockKey, decoded.LockRevision = reader.ReadBytes(), reader.ReadInt()
+	decoded.Legacy.readFields(reader, flags)
+	if flags&invalidationFlag != 0 {
+		decoded.InvalidationRevision = reader.ReadInt()
 	}
-	if flags&acquisitionFlag != 0 {
-		decoded.AcquisitionRevision = reader.ReadInt()
-	}
-	if flags&trackedAcquisitionFlag != 0 {
-		decoded.HasOnlyTrackedAcquisition, decoded.acquiredKeyHash = true, reader.ReadUint()
-	}
-	if flags&trackingFlag != 0 {
-		decoded.TrackingRevision, decoded.VerificationEpoch = reader.ReadInt(), reader.ReadInt()
-		decoded.FirstLossRevision, decoded.HasOneEarlierAcquisition = reader.ReadInt(), reader.ReadBool()
-	}
-	if flags&verifiedRevisionsFlag != 0 {
-		for range reader.ReadCount() {
-			decoded.VerifiedRevisions = append(decoded.VerifiedRevisions, reader.ReadInt())
-		}
-	}
-	decoded.HasAttachedKey, decoded.HasChosenID = flags&attachedKeyFlag != 0, flags&chosenIDFlag != 0
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded
 }

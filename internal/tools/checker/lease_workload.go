@@ -27,6 +27,10 @@ type LeaseStore interface {
 	RenewLease(id int64) error
 	RevokeLease(id int64) error
 	PutKey(request *cutlinev1.PutRequest) (revision int64, err error)
+	// PutFencedKey is PutKey for a request with a fence, whose lease has acquired lock at lockRevision.
+	PutFencedKey(request *cutlinev1.PutRequest, lock string, lockRevision int64) (revision int64, err error)
+	// GetRevision returns 0 if key is absent.
+	GetRevision(key string) (int64, error)
 	// GetKey fails as NOT_FOUND if key is absent.
 	GetKey(key string) error
 }
@@ -43,6 +47,9 @@ type LeaseWorkload struct {
 	// keys holds the acknowledged keys that end with the trace.
 	keys []string
 	puts []*Operation
+	// tenures are those of RunContendedTrace, and releases its puts that do not depend on the lease.
+	tenures  []*LeaseTrace
+	releases []*Operation
 }
 
 // RunTrace uses one lease or one TTL until after its end. It returns false if it could not create one.
@@ -92,7 +99,7 @@ func (w *LeaseWorkload) RunLockAttempt(lock string, ttl time.Duration) *LeaseTra
 func (w *LeaseWorkload) RecordTrace(history *History) (highestRevision int64) {
 	for _, put := range w.puts {
 		highestRevision = max(highestRevision, put.Revision)
-		if put.ExpiresFrom != 0 && w.trace != nil {
+		if put.ExpiresFrom != 0 && w.trace != nil && !slices.Contains(w.releases, put) {
 			put.ExpiresFrom = max(put.Call, w.trace.getEarliestEnd())
 		}
 	}
@@ -100,19 +107,24 @@ func (w *LeaseWorkload) RecordTrace(history *History) (highestRevision int64) {
 	if w.trace != nil {
 		history.Leases.Traces = append(history.Leases.Traces, w.trace)
 		history.Leases.HasFinalRows = false
+		w.recordTenures(history)
 	}
 	return highestRevision
 }
 
 // putKey sends request with a unique value.
 func (w *LeaseWorkload) putKey(request *cutlinev1.PutRequest) (int64, error) {
+	return w.recordPut(request, w.Store.PutKey)
+}
+
+func (w *LeaseWorkload) recordPut(request *cutlinev1.PutRequest, sendPut func(*cutlinev1.PutRequest) (int64, error)) (int64, error) {
 	request.Value = fmt.Appendf(nil, "%x-%d", w.trace.Lease, len(w.puts))
 	prefix, _, _ := strings.Cut(string(request.Key), LeaseKeyMarker)
 	if !slices.Contains(w.trace.KeyPrefixes, ByteString(prefix)) {
 		w.trace.KeyPrefixes = append(w.trace.KeyPrefixes, ByteString(prefix))
 	}
 	call := w.Store.GetTimestamp()
-	revision, err := w.Store.PutKey(request)
+	revision, err := sendPut(request)
 	w.puts = append(w.puts, NewLeasePut(request, call, w.Store.GetTimestamp(), revision, err))
 	return revision, err
 }
@@ -133,7 +145,7 @@ func (w *LeaseWorkload) runSteps(duration time.Duration, isRenewing bool) {
 		case w.trace.Token == 0:
 			w.useLease(func() error { return w.acquireLock(w.Prefixes[0] + LeaseKeyMarker + "lock") })
 		default:
-			w.useLease(w.putFencedKey)
+			w.useLease(w.putKeyWithOnlyToken)
 		}
 	}
 }
@@ -206,13 +218,21 @@ func (w *LeaseWorkload) acquireLock(key string) error {
 	return err
 }
 
-func (w *LeaseWorkload) putFencedKey() error {
-	key := w.newKey(fencedKeyName)
-	revision, err := w.putKey(&cutlinev1.PutRequest{Key: key, FenceLease: w.trace.Lease})
-	write := &FencedWrite{Key: ByteString(key), Outcome: ClassifyError(err), Revision: revision}
-	w.trace.FencedWrites = append(w.trace.FencedWrites, write)
-	if write.Outcome == OutcomeConditionFailed {
+// putKeyWithOnlyToken is for a lock that no client overwrites, so a rejection shows the end of the lease.
+func (w *LeaseWorkload) putKeyWithOnlyToken() error {
+	err := w.putFencedKey(w.trace)
+	if ClassifyError(err) == OutcomeConditionFailed {
 		w.trace.FirstFencedReturn = cmp.Or(w.trace.FirstFencedReturn, w.Store.GetTimestamp())
 	}
+	return err
+}
+
+// putFencedKey writes with the token of tenure, and records the write there.
+func (w *LeaseWorkload) putFencedKey(tenure *LeaseTrace) error {
+	key := w.newKey(fencedKeyName)
+	revision, err := w.recordPut(&cutlinev1.PutRequest{Key: key, FenceLease: tenure.Lease}, func(request *cutlinev1.PutRequest) (int64, error) {
+		return w.Store.PutFencedKey(request, string(tenure.Lock), tenure.Token)
+	})
+	tenure.FencedWrites = append(tenure.FencedWrites, &FencedWrite{Key: ByteString(key), Outcome: ClassifyError(err), Revision: revision})
 	return err
 }

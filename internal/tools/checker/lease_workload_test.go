@@ -23,10 +23,11 @@ func (s *renewalOnlyStore) Sleep(duration time.Duration) bool {
 	return true
 }
 
-func (s *renewalOnlyStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
-	if request.FenceLease == 0 {
-		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected failure")
-	}
+func (s *renewalOnlyStore) PutKey(*cutlinev1.PutRequest) (int64, error) {
+	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected failure")
+}
+
+func (s *renewalOnlyStore) PutFencedKey(*cutlinev1.PutRequest, string, int64) (int64, error) {
 	return 0, cutlinev1.Errorf(s.fencedPutCode, "injected failure")
 }
 

@@ -44,8 +44,8 @@ func (o *Operation) buildExpiry() *Operation {
 	}
 }
 
-// LeaseTrace is what one client has observed of one lease, or of one key with a TTL. Timestamps of
-// events that did not happen are 0.
+// LeaseTrace is what one client has observed of one lease, of one further tenure of a lease, or of one key
+// with a TTL. Timestamps of events that did not happen are 0.
 type LeaseTrace struct {
 	// Lease is 0 for a key with a TTL.
 	Lease int64         `json:"lease,omitempty"`
@@ -65,7 +65,7 @@ type LeaseTrace struct {
 	// of the last read that found one of its keys.
 	LastLiveCall Timestamp `json:"last_live_call,omitempty"`
 	LastKeyCall  Timestamp `json:"last_key_call,omitempty"`
-	// Lock is the key that the client has created with the lease, at the revision Token.
+	// Lock is the key that the client has acquired with the lease, at the revision Token.
 	Lock         ByteString     `json:"lock,omitempty"`
 	Token        int64          `json:"token,omitempty"`
 	FencedWrites []*FencedWrite `json:"fenced_writes,omitempty"`
@@ -151,8 +151,15 @@ func (v *verifier) checkLeases() {
 	for index, trace := range traces {
 		v.checkLifetime(trace)
 		var nextToken int64
-		if index+1 < len(traces) && traces[index+1].Lock == trace.Lock {
-			nextToken = traces[index+1].Token
+		for _, next := range traces[index+1:] {
+			if next.Lock != trace.Lock || len(trace.FencedWrites) == 0 {
+				break
+			}
+			// The holder may update its own lock.
+			if next.Lease != trace.Lease {
+				nextToken = next.Token
+				break
+			}
 		}
 		for _, write := range trace.FencedWrites {
 			v.checkFencedWrite(trace, write, finalRevisions[write.Key], nextToken)

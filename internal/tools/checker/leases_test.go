@@ -22,6 +22,12 @@ func TestLeaseViolationsAreFound(t *testing.T) {
 			history.FinalRows = append(history.FinalRows, Row{Key: "a" + LeaseKeyMarker + "lock"})
 		}},
 		"late write": {PromiseFencing, func(history *LeaseHistory, _ *LeaseTrace) { history.FinalRows[0].Revision = 9 }},
+		"write after an update of the lock": {"", func(history *LeaseHistory, _ *LeaseTrace) {
+			history.Traces = append(history.Traces, &LeaseTrace{Lease: 1, Lock: "lock", Token: 6})
+		}},
+		"earlier token after a reacquisition": {PromiseFencing, func(history *LeaseHistory, _ *LeaseTrace) {
+			history.Traces = append(history.Traces, &LeaseTrace{Lease: 3, Lock: "lock", Token: 6}, &LeaseTrace{Lease: 1, Lock: "lock", Token: 7})
+		}},
 		"effect of a fenced write": {PromiseFencing, func(_ *LeaseHistory, first *LeaseTrace) {
 			first.FencedWrites[0].Outcome = OutcomeConditionFailed
 		}},

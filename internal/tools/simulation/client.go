@@ -37,16 +37,14 @@ type Client struct {
 	highestRevision int64
 	// library, if set, executes the operations on keys.
 	library *GoClient
-	// tokenRevisions holds, by lease, the value of cutlinev1.FenceRevisionHeader in the writes with its fence.
-	tokenRevisions map[int64]int64
-	// tokenKeys does the same for cutlinev1.FenceKeyHeader.
-	tokenKeys map[int64]string
+	// tokens holds, by lease, the rest of the token in the writes with its fence.
+	tokens map[int64]lease.Token
 }
 
 // NewClient returns a client that sends each attempt to a random one of nodes.
 func (c *Cluster) NewClient(name string, nodes ...*Node) *Client {
 	return &Client{
-		name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom(), tokenRevisions: map[int64]int64{}, tokenKeys: map[int64]string{},
+		name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom(), tokens: map[int64]lease.Token{},
 	}
 }
 
@@ -90,7 +88,7 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
 			request, _ := operation.DecodeTxn()
-			token := lease.Token{Revision: c.tokenRevisions[request.FenceLease], Key: []byte(c.tokenKeys[request.FenceLease])}
+			token := c.tokens[request.FenceLease]
 			running.Leases.ExecuteTxn(proto.CloneOf(operation), token, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -17,13 +17,7 @@ func (s *scenario) requireValidFence(store *leaseStore, id int64) {
 func (s *scenario) requireInvalidFence(store *leaseStore, id int64) {
 	_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.cell, "fenced")), FenceLease: id})
 	s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed,
-		"the put with the fence %x and the token revision %d has the error %v", id, store.tokenRevisions[id], err)
-}
-
-// requireInvalidTokens checks the token of id both with and without its revision.
-func (s *scenario) requireInvalidTokens(store *leaseStore, id int64) {
-	s.requireInvalidFence(store, id)
-	s.requireInvalidFence(s.newLeaseStore(store.nodes...), id)
+		"the put with the fence %x and the token %+v has the error %v", id, store.tokens[id], err)
 }
 
 // passLockToNewLease deletes lock, and acquires it with another lease, whose fence must then be valid.
@@ -59,13 +53,13 @@ func TestNextHolderOfSecondLockFencesFormerHolder(t *testing.T) {
 					s.requireSuccess(store.acquireToken(lock, holder))
 					if !writesBeforeLoss {
 						s.passLockToNewLease(store, lock)
-						s.requireInvalidTokens(store, holder)
+						s.requireInvalidFence(store, holder)
 						return
 					}
 					s.requireValidFence(store, holder)
 					delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], "delayed"), holder)
 					s.requireOnlyHolder(store, s.passLockToNewLease(store, lock), holder, delayed)
-					s.requireInvalidTokens(store, holder)
+					s.requireInvalidFence(store, holder)
 				})
 			})
 		}
@@ -77,8 +71,7 @@ func TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart(t *testing.T) {
 		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock/")
 		holder := store.requireLease(time.Hour)
 		s.declareKeyGroup(lock)
-		_, err := store.executeUnrecorded(s.buildTxnOperation(buildJointAcquisition(holder, lock+"a", lock+"b")))
-		s.requireSuccess(err)
+		s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, lock+"a", lock+"b"), lock+"b", holder))
 		s.requireValidFence(store, holder)
 		s.splitAt(formatLeasedKey(s.cell, "child"), s.Nodes...)
 		s.Scheduler.RunFor(failoverTimeout)
@@ -95,33 +88,10 @@ func TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken(t *testing.T) {
 		holder, firstStore := store.requireLease(time.Hour), s.newLeaseStore(s.Nodes...)
 		s.declareKeyGroup(lock)
 		s.requireSuccess(firstStore.acquireToken(formatLeasedKey(s.cell, "first"), holder))
-		s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, lock+"a", lock+"b"), holder))
+		s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, lock+"a", lock+"b"), lock+"b", holder))
 		s.passLockToNewLease(store, lock+"b")
-		s.requireInvalidTokens(store, holder)
-		s.requireValidFence(firstStore, holder)
-	})
-}
-
-// Neither a failed acquisition nor a conditional update of the lock is a second acquisition.
-func TestTokenWithoutRevisionIsValidUntilSecondAcquisition(t *testing.T) {
-	runSeeds(t, newClockOptions(1), func(s *scenario) {
-		store, lock, task := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock"), formatLeasedKey(s.cell, "task")
-		holder := store.requireLease(time.Hour)
-		revision, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: holder, IfRevision: new(int64(0))})
-		s.requireSuccess(err)
-		s.requireValidFence(store, holder)
-		store.requirePut(lock, &cutlinev1.PutRequest{Lease: holder, IfRevision: &revision})
-		store.requirePut(task, &cutlinev1.PutRequest{Lease: holder})
-		s.require(store.acquireLock(task, holder) != nil, "the acquisition of the existing key %q has succeeded", task)
-		store.deleteLockKey(lock)
-		s.requireSuccess(store.acquireLock(lock, holder))
-		s.requireValidFence(store, holder)
-
-		store.deleteLockKey(task)
-		store.requirePut(task, &cutlinev1.PutRequest{Lease: holder, IfRevision: new(int64(0)), FenceLease: holder})
 		s.requireInvalidFence(store, holder)
-		store.tokenRevisions[holder] = revision
-		s.requireValidFence(store, holder)
+		s.requireValidFence(firstStore, holder)
 	})
 }
 
@@ -135,7 +105,7 @@ func TestFirstAcquisitionAfterUnconditionalKeyIsLock(t *testing.T) {
 				if failsFirst {
 					s.require(store.acquireLock(member, holder) != nil, "the acquisition of the existing key %q has succeeded", member)
 				}
-				s.requireSuccess(store.acquireLock(lock, holder))
+				s.requireSuccess(store.acquireToken(lock, holder))
 				s.requireValidFence(store, holder)
 				s.passLockToNewLease(store, lock)
 				s.requireInvalidFence(store, holder)
@@ -144,79 +114,13 @@ func TestFirstAcquisitionAfterUnconditionalKeyIsLock(t *testing.T) {
 	}
 }
 
-func TestReacquiredLockRefusesTokenWithoutRevision(t *testing.T) {
-	runSeeds(t, newClockOptions(1), func(s *scenario) {
-		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock")
-		holder := store.requireLease(time.Hour)
-		s.requireSuccess(store.acquireLock(lock, holder))
-		s.passLockToNewLease(store, lock)
-		store.deleteLockKey(lock)
-		s.requireSuccess(store.acquireToken(lock, holder))
-		for range 2 {
-			s.requireInvalidFence(s.newLeaseStore(s.Nodes...), holder)
-			s.requireValidFence(store, holder)
-		}
-	})
-}
-
-func TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade(t *testing.T) {
-	runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		store.requirePut(formatLeasedKey(s.cell, "second"), &cutlinev1.PutRequest{Lease: holder})
-		s.passLockToNewLease(store, lock)
-		s.requireInvalidTokens(store, holder)
-	})
-}
-
-// 7437957 has recorded only the locks that it created under a condition of absence.
-func TestSwappedLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
-	swapLock := func(store *leaseStore, lock string, id int64) error {
-		store.requirePut(lock, &cutlinev1.PutRequest{TtlMs: 3_600_000})
-		request := buildAcquisition(lock, id)
-		request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
-		return store.executeAcquisition(request, id)
-	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, swapLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		s.requireValidFence(store, holder)
-		s.passLockToNewLease(store, lock)
-		s.requireInvalidTokens(store, holder)
-	})
-}
-
-func TestTrackedLockFromBeforeUpgradeAcceptsTokenWithoutRevision(t *testing.T) {
-	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, _ string, holder int64) {
-		s.requireValidFence(store, holder)
-		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "second"), holder))
-		s.requireInvalidFence(store, holder)
-	})
-}
-
 // updateLock puts lock, which the lease with id has, under a condition.
 func (s *leaseStore) updateLock(lock string, id int64) error {
 	request := buildAcquisition(lock, id)
 	request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
-	tokenRevision := s.tokenRevisions[id]
-	defer func() { s.tokenRevisions[id] = tokenRevision }()
-	return s.executeAcquisition(request, id)
-}
-
-func TestUpdateAfterUpgradeKeepsTokenWithoutRevisionValid(t *testing.T) {
-	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		s.requireSuccess(store.updateLock(lock, holder))
-		s.requireValidFence(store, holder)
-		s.require(store.acquireLock(formatLeasedKey(s.cell, "a-second-key"), holder) != nil, "the acquisition of an existing key has succeeded")
-		s.requireValidFence(store, holder)
-		s.passLockToNewLease(store, lock)
-		s.requireInvalidFence(store, holder)
-	})
-}
-
-// The clients of 7bd288b send no revision, and its cells have recorded no lock.
-func TestUpgradeInvalidatesUnrecordedTokenWithoutRevision(t *testing.T) {
-	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		s.requireInvalidFence(store, holder)
-		s.passLockToNewLease(store, lock)
-		s.requireInvalidFence(store, holder)
-	})
+	token := s.tokens[id]
+	defer func() { s.tokens[id] = token }()
+	return s.executeAcquisition(request, lock, id)
 }
 
 func TestLossOfLockKeepsOtherTokenValid(t *testing.T) {
@@ -234,7 +138,7 @@ func TestLossOfLockKeepsOtherTokenValid(t *testing.T) {
 				restartNodes(s.Nodes...)
 				s.waitForHealth()
 				s.passLockToNewLease(stores[0], locks[lostIndex])
-				s.requireInvalidTokens(stores[lostIndex], holder)
+				s.requireInvalidFence(stores[lostIndex], holder)
 				s.requireValidFence(stores[1-lostIndex], holder)
 			})
 		})
@@ -276,11 +180,11 @@ func TestLeaseVerifiesUnlimitedReleasedLocks(t *testing.T) {
 			s.requireSuccess(store.acquireToken(lock, holder))
 			s.requireValidFence(store, holder)
 			if index == 1 {
-				heldStore.tokenRevisions[holder] = store.tokenRevisions[holder]
+				heldStore.tokens[holder] = store.tokens[holder]
 				continue
 			}
 			if index == 2 {
-				earlyStore.tokenRevisions[holder] = store.tokenRevisions[holder]
+				earlyStore.tokens[holder] = store.tokens[holder]
 			}
 			store.deleteLockKey(lock)
 		}
@@ -308,36 +212,76 @@ func TestTakeoverDiscardsConcurrentVerification(t *testing.T) {
 			s.requireSuccess(err)
 			s.WaitUntil(RecoveryTimeout, "the fenced write has ended", func() bool { return result != nil })
 			s.require(result.Error != nil || result.Revision < revision, "the fenced write of round %d follows the takeover", round)
-			s.requireInvalidTokens(store, holder)
+			s.requireInvalidFence(store, holder)
 		}
 	})
 }
 
-func TestTakeoverOfOtherLockKeepsUpdatedLockFromBeforeUpgradeValid(t *testing.T) {
-	acquireSecondLock := func(store *leaseStore, lock string, id int64) error {
-		store.cluster.requireSuccess(store.acquireLock(lock+"-first", id))
-		return store.acquireToken(lock, id)
+// A node that knows neither the split nor the takeover must refuse the token too.
+func TestLockAtSameRevisionVerifiesNoTokenOfLostLock(t *testing.T) {
+	for _, isUsedBeforeLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("isUsedBeforeLoss=", isUsedBeforeLoss), func(t *testing.T) {
+			runSeeds(t, scenarioOptions{Config: Config{NodesPerRegion: 6}}, func(s *scenario) {
+				s.StopLoad()
+				returning, others := s.Nodes[len(s.Nodes)-1], s.Nodes[:len(s.Nodes)-1]
+				store, returningStore := s.newLeaseStore(others...), s.newLeaseStore(returning)
+				returningStore.tokens = store.tokens
+				holder, lock := store.requireLease(time.Hour), formatLeasedKey(s.cell, "lock/")
+				keptLock, lostLock := lock+"group/a", lock+"group/b"
+				s.declareKeyGroup(lock)
+				s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, keptLock, lostLock), lostLock, holder))
+				lostToken := store.tokens[holder]
+				if isUsedBeforeLoss {
+					s.requireValidFence(returningStore, holder)
+				}
+				s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes...).SetGroupDepth(lock, 0, done) }))
+				s.Scheduler.RunFor(3 * time.Second)
+				s.partitionNodes(returning)
+				s.Scheduler.RunFor(failoverTimeout)
+				s.splitAt(lostLock, others...)
+				s.Scheduler.RunFor(failoverTimeout)
+				s.passLockToNewLease(store, lostLock)
+				s.Heal()
+				_, err := returningStore.PutKey(&cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.cell, "fenced")), FenceLease: holder})
+				s.require(err != nil, "the returning node has accepted the token of the lost lock")
+				s.Scheduler.RunFor(failoverTimeout)
+				// The second iteration follows a cached verification of keptLock.
+				for range 2 {
+					for _, key := range []string{lostLock, keptLock + "-unattached", string(lease.BuildKey(holder))} {
+						store.tokens[holder] = lease.Token{Key: []byte(key), Revision: lostToken.Revision}
+						s.requireInvalidFence(returningStore, holder)
+					}
+					store.tokens[holder] = lease.Token{Key: []byte(keptLock), Revision: lostToken.Revision}
+					s.requireValidFence(returningStore, holder)
+				}
+			})
+		})
 	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, acquireSecondLock, checkUpdatedLockAfterOtherTakeover)
 }
 
-func checkUpdatedLockAfterOtherTakeover(s *scenario, store *leaseStore, lock string, holder int64) {
-	s.requireValidFence(store, holder)
-	s.requireSuccess(store.updateLock(lock, holder))
-	otherStore := s.newLeaseStore(s.Nodes...)
-	s.requireSuccess(otherStore.acquireToken(lock+"-third", holder))
-	s.requireValidFence(otherStore, holder)
-	s.passLockToNewLease(otherStore, lock+"-third")
-	s.requireValidFence(store, holder)
-	s.passLockToNewLease(store, lock)
-	s.requireInvalidTokens(store, holder)
+func TestTokenWithoutKeyOrRevisionIsRefused(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, key := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "fenced")
+		holder := store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "lock"), holder))
+		whole := store.tokens[holder]
+		for _, store.tokens[holder] = range []lease.Token{{}, {Key: whole.Key}, {Revision: whole.Revision}, {Key: whole.Key, Revision: -1}} {
+			_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: holder})
+			s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID && store.isAbsent(key),
+				"the put with the token %+v has the error %v", store.tokens[holder], err)
+		}
+	})
 }
 
-func TestRecreatedLockFromBeforeUpgradeStaysValidAfterUpdate(t *testing.T) {
-	recreateLock := func(store *leaseStore, lock string, id int64) error {
-		store.cluster.requireSuccess(store.acquireLock(lock, id))
-		store.deleteLockKey(lock)
-		return store.acquireToken(lock, id)
-	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, recreateLock, checkUpdatedLockAfterOtherTakeover)
+// The key keeps its create revision, and has the first lease again.
+func TestTokenStaysInvalidAfterOverwritesReturnItsKey(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock")
+		holder := store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireToken(lock, holder))
+		store.requirePut(lock, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
+		store.requirePut(lock, &cutlinev1.PutRequest{Lease: holder})
+		s.requireSuccess(store.updateLock(lock, holder))
+		s.requireInvalidFence(store, holder)
+	})
 }

@@ -1,26 +1,34 @@
 package simulation
 
 import (
-	"cmp"
 	"iter"
-	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-const leaseClientsPerRegion = 2
+const (
+	leaseClientsPerRegion = 2
+	// maxStepPause exceeds a takeover by a client that does not pause.
+	maxStepPause = time.Second
+	// contendedClientCount includes one client that pauses, and one that does not, in each of two regions.
+	contendedClientCount = 4
+)
 
 // leaseStore implements checker.LeaseStore.
 type leaseStore struct {
 	*Client
 	isPausing bool
+	// pausingService is set by pauseRandomSteps.
+	pausingService *leases.Service
+	// checkingService runs checkLeaseOfPut, and passes its last step to receiveCheckedTxn.
+	checkingService   *leases.Service
+	receiveCheckedTxn func(*cutlinev1.Operation)
 	// await returns once the request that start sends has called done.
 	await func(start func(done func()))
 }
@@ -32,12 +40,19 @@ func (c *Cluster) newLeaseStore(nodes ...*Node) *leaseStore {
 	}}
 }
 
-// StartLeaseLoad adds clients of TTLs, leases and one lock in every region to the load of StartLoad.
+// StartLeaseLoad adds clients of TTLs, leases and locks in every region to the load of StartLoad.
 func (c *Cluster) StartLeaseLoad() {
 	for index := range leaseClientsPerRegion * c.config.RegionCount {
 		store := c.newLeaseStore(c.ListRegionNodes(index % c.config.RegionCount)...)
 		store.isPausing = true
-		c.workload.runClient(store.Client, store.startTrace)
+		c.workload.runClient(store.Client, func(done func()) { store.startTrace((*checker.LeaseWorkload).RunTrace, done) })
+	}
+	for index := range contendedClientCount {
+		store := c.newLeaseStore(c.ListRegionNodes(index / 2 % c.config.RegionCount)...)
+		if index%2 == 0 {
+			store.pauseRandomSteps()
+		}
+		c.workload.runClient(store.Client, func(done func()) { store.startTrace((*checker.LeaseWorkload).RunContendedTrace, done) })
 	}
 }
 
@@ -49,11 +64,11 @@ func (c *Cluster) listLeasePrefixes() (prefixes []string) {
 }
 
 // startTrace runs the workload as a coroutine, so that only one goroutine runs at a time.
-func (s *leaseStore) startTrace(done func()) {
+func (s *leaseStore) startTrace(runTrace func(*checker.LeaseWorkload) bool, done func()) {
 	getNextRequest, _ := iter.Pull(func(yield func(func(func())) bool) {
 		s.await = func(start func(func())) { yield(start) }
 		workload := checker.LeaseWorkload{Store: s, Random: s.random, Prefixes: s.cluster.listLeasePrefixes()}
-		workload.RunTrace()
+		runTrace(&workload)
 		workload.RecordTrace(&s.cluster.History)
 	})
 	var resumeTrace func()
@@ -130,31 +145,6 @@ func (s *leaseStore) executeUnrecorded(operation *cutlinev1.Operation) (result *
 	return result, nil
 }
 
-// checkLeaseOfPut returns a put whose lease was live now, as a node holds it between its two steps.
-func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Operation, error) {
-	arguments := lease.Arguments{ID: cmp.Or(put.Lease, put.FenceLease), Key: put.Key, IsFence: put.FenceLease != 0}
-	if running := s.nodes[0].GetRunning(); running != nil {
-		arguments.RecoveryVersion = running.GetDirectory().GetLeaseRecoveryVersion()
-	}
-	// The first node may be down, and an attachment without this field would be that of a node before the upgrade.
-	arguments.TracksLocks = !s.cluster.config.HasInitialFeatureLevel || slices.ContainsFunc(s.cluster.Nodes, func(member *Node) bool {
-		running := member.GetRunning()
-		return running != nil && running.GetDirectory().FeatureLevel >= directory.FeatureLevelExtendedState
-	})
-	result, err := s.executeUnrecorded(&cutlinev1.Operation{
-		Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode(),
-	})
-	if err != nil {
-		return nil, err
-	}
-	request := put.BuildTxn()
-	request.LeaseChecks = []*cutlinev1.LeaseCheck{
-		{Lease: arguments.ID, LiveRevision: result.Revision, RecoveryVersion: arguments.RecoveryVersion},
-	}
-	encoded, err := request.MarshalVT()
-	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: put.Key, Value: encoded}, err
-}
-
 // PutKey sometimes acts as a node that pauses between the check of the lease and the write. Injected
 // faults rarely hit that interval.
 func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
@@ -169,7 +159,13 @@ func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 			s.Sleep(chooseDuration(s.random, 0, maxFaultDuration))
 		}
 	}
-	result, err := s.executeUnrecorded(operation)
+	execute := s.executeUnrecorded
+	if s.pausingService != nil && request.TtlMs == 0 {
+		execute = func(operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+			return s.executeStepped(s.pausingService, operation, s.tokens[request.FenceLease])
+		}
+	}
+	result, err := execute(operation)
 	if err != nil {
 		return 0, err
 	}
@@ -177,7 +173,21 @@ func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 	if err == nil && !response.Succeeded {
 		return 0, cutlinev1.NewRevisionMismatchError(request.Key, request.GetIfRevision(), result.Revision)
 	}
+	// A test that names no token uses that of the first key of the lease.
+	if _, hasToken := s.tokens[request.Lease]; !hasToken && request.Lease != 0 {
+		s.tokens[request.Lease] = lease.Token{Key: request.Key, Revision: result.Revision}
+	}
 	return result.Revision, err
+}
+
+func (s *leaseStore) PutFencedKey(request *cutlinev1.PutRequest, lock string, lockRevision int64) (int64, error) {
+	s.tokens[request.FenceLease] = lease.Token{Key: []byte(lock), Revision: lockRevision}
+	return s.PutKey(request)
+}
+
+func (s *leaseStore) GetRevision(key string) (int64, error) {
+	result, err := s.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+	return result.GetRow().GetRevision(), err
 }
 
 func (s *leaseStore) GetKey(key string) error {

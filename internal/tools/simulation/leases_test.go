@@ -6,7 +6,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -147,7 +146,7 @@ func TestLockOutlastsDelayedWritesOfItsHolder(t *testing.T) {
 		s.waitForHealth()
 		for _, operation := range delayedPuts {
 			_, err := store.executeUnrecorded(operation)
-			s.require(cell.IsStaleLeaseCheck(cutlinev1.FindError(err)), "a delayed put has the error %v", err)
+			s.require(cutlinev1.FindError(err).GetReason() == cutlinev1.ErrorReason_ERROR_REASON_STALE_LEASE_CHECK, "a delayed put has the error %v", err)
 		}
 	})
 }

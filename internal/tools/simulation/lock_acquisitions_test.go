@@ -6,7 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -63,30 +63,19 @@ func TestRetryAfterLossOfLockReturnsFirstResult(t *testing.T) {
 	})
 }
 
-func TestSecondKeyIsNoLockDuringPartition(t *testing.T) {
-	for _, isLockReachable := range []bool{true, false} {
-		t.Run(fmt.Sprint("isLockReachable=", isLockReachable), func(t *testing.T) {
-			runSeeds(t, newClockOptions(2), func(s *scenario) {
-				store, local := s.newRegionalLeaseStore(0), s.Initial.Cells[0]
-				s.splitAt(formatLeasedKey(local, "m"), s.ListRegionNodes(0)...)
-				s.Scheduler.RunFor(failoverTimeout)
-				holder, key := store.requireLease(time.Hour), formatLeasedKey(local, "second")
-				lock := formatLeasedKey(s.cell, "lock/")
-				if isLockReachable {
-					lock = "z-lock"
-				}
-				s.requireSuccess(store.acquireToken(lock, holder))
-				store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
-				s.partitionNodes(s.ListRegionNodes(1)...)
-				err := store.acquireLock(key, holder)
-				s.require((err == nil) == isLockReachable, "the put of the second key has the error %v", err)
-				s.Network.Heal()
-				s.Scheduler.RunFor(2 * failoverTimeout)
-				store.requirePut(key, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
-				store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
-			})
-		})
-	}
+func TestSecondAcquisitionNeedsNoCellOfFirstLock(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store := s.newRegionalLeaseStore(0)
+		holder, key := store.requireLease(time.Hour), formatLeasedKey(s.Initial.Cells[0], "second")
+		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "lock"), holder))
+		s.requireValidFence(store, holder)
+		s.partitionNodes(s.ListRegionNodes(1)...)
+		s.requireSuccess(store.acquireLock(key, holder))
+		store.requirePut(key, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
+		s.Network.Heal()
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.requireValidFence(store, holder)
+	})
 }
 
 func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
@@ -101,7 +90,7 @@ func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
 			holder, waiter = waiter, holder
 			request := buildAcquisition(lock, holder)
 			request.Success = append(buildAcquisition(lock+"owner", holder).Success, request.Success...)
-			s.requireSuccess(store.executeAcquisition(request, holder))
+			s.requireSuccess(store.executeAcquisition(request, lock, holder))
 			s.requireOnlyHolder(store, holder, waiter, delayed)
 		}
 	})
@@ -141,7 +130,7 @@ func TestEveryConditionalPutAcquiresLock(t *testing.T) {
 				s.declareKeyGroup(lock)
 				var delayed *cutlinev1.Operation
 				for round := range 4 {
-					s.requireSuccess(store.executeAcquisition(buildRequest(store, lock, holder), holder))
+					s.requireSuccess(store.executeAcquisition(buildRequest(store, lock, holder), lock, holder))
 					if delayed != nil {
 						s.requireOnlyHolder(store, holder, waiter, delayed)
 					}
@@ -155,19 +144,10 @@ func TestEveryConditionalPutAcquiresLock(t *testing.T) {
 }
 
 func TestInterruptedOverwriteKeepsFenceOfHolderValid(t *testing.T) {
-	for _, hasRevision := range []bool{true, false} {
-		t.Run(fmt.Sprint("hasRevision=", hasRevision), func(t *testing.T) { checkInterruptedOverwrite(t, hasRevision) })
-	}
-}
-
-func checkInterruptedOverwrite(t *testing.T, hasRevision bool) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		store, lock := s.newRegionalLeaseStore(0), formatLeasedKey(s.Initial.Cells[0], "lock")
 		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
 		s.requireSuccess(store.acquireToken(lock, holder))
-		if !hasRevision {
-			delete(store.tokenRevisions, holder)
-		}
 		key := formatLeasedKey(s.cell, "fenced")
 		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
 		s.partitionNodes(s.ListRegionNodes(1)...)
@@ -175,10 +155,7 @@ func checkInterruptedOverwrite(t *testing.T, hasRevision bool) {
 		s.require(err != nil, "the overwrite has succeeded during the partition")
 		s.Network.Heal()
 		s.Scheduler.RunFor(2 * failoverTimeout)
-		// A second acquisition invalidates a token without a revision.
-		if hasRevision {
-			s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "task"), holder))
-		}
+		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "task"), holder))
 		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
 
 		delayed := store.delayFencedPut(formatLeasedKey(s.cell, "delayed"), holder)
@@ -198,10 +175,14 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 			winner, loser := store.requireLease(time.Hour), store.requireLease(time.Hour)
 			revision, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: winner, IfRevision: new(int64(0))})
 			s.requireSuccess(err)
+			s.requireValidFence(store, winner)
 			takeover := s.buildTxnOperation((&cutlinev1.PutRequest{Key: []byte(lock), Lease: loser, IfRevision: &revision}).BuildTxn())
 			contenderStore.prepareOperation(takeover)
 			isFinished := false
-			contenderStore.startAttempt(takeover, 1, func(*cutlinev1.Result) { isFinished = true })
+			contenderStore.startAttempt(takeover, 1, func(result *cutlinev1.Result) {
+				isFinished = true
+				store.tokens[loser] = lease.Token{Key: []byte(lock), Revision: result.Revision}
+			})
 			s.Scheduler.RunFor(time.Duration(round) * 30 * time.Millisecond)
 			_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: winner, IfRevision: &revision})
 			s.WaitUntil(RecoveryTimeout, "the takeover has ended", func() bool { return isFinished })
@@ -220,59 +201,4 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 		}
 		s.require(keptCount > 1 && keptCount < roundCount, "the holder has won %d of %d rounds", keptCount, roundCount)
 	})
-}
-
-func (s *scenario) upgradeAllNodes(level directory.FeatureLevel) {
-	for _, member := range s.Nodes {
-		restartWithLevel(member, level)
-		s.Scheduler.RunFor(failoverTimeout)
-	}
-	s.waitForEnabledLevel(s.Nodes, level)
-}
-
-// runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
-func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
-	acquireTokenWithKey := func(store *leaseStore, lock string, id int64) error {
-		store.tokenKeys[id] = lock
-		return store.acquireToken(lock, id)
-	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, acquireTokenWithKey, check)
-}
-
-func runAfterUpgradeFrom(
-	t *testing.T, formerLevel directory.FeatureLevel, acquireLock func(store *leaseStore, lock string, id int64) error,
-	check func(s *scenario, store *leaseStore, lock string, holder int64),
-) {
-	options := newClockOptions(2)
-	options.HasInitialFeatureLevel = true
-	runSeeds(t, options, func(s *scenario) {
-		s.upgradeAllNodes(formerLevel)
-		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
-		store.requirePut(formatLeasedKey(s.cell, "a-second-key"), &cutlinev1.PutRequest{TtlMs: 3_600_000})
-		s.Scheduler.RunFor(time.Second)
-		holder := store.requireLease(time.Hour)
-		s.requireSuccess(acquireLock(store, lock, holder))
-		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "earlier"), &cutlinev1.PutRequest{FenceLease: holder})
-		s.upgradeAllNodes(directory.SupportedFeatureLevel)
-		check(s, store, lock, holder)
-	})
-}
-
-func TestLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
-	for _, writesAfterUpgrade := range []bool{true, false} {
-		t.Run(fmt.Sprint("writesAfterUpgrade=", writesAfterUpgrade), func(t *testing.T) {
-			runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
-				key, successor := formatLeasedKey(s.cell, "fenced"), store.requireLease(time.Hour)
-				if writesAfterUpgrade {
-					store.requirePut(formatLeasedKey(s.cell, "a-second-key"), &cutlinev1.PutRequest{Lease: holder})
-					store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
-				}
-				store.deleteLockKey(lock)
-				s.requireSuccess(store.acquireLock(lock, successor))
-				store.requirePut(key, &cutlinev1.PutRequest{FenceLease: successor})
-				_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: holder})
-				s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the former holder got the error %v", err)
-			})
-		})
-	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -14,14 +16,14 @@ func (s *leaseStore) acquireLock(key string, id int64) error {
 	return err
 }
 
-// acquireToken is acquireLock, after which the writes with the fence of id carry the revision of this acquisition.
+// acquireToken is acquireLock, after which the writes with the fence of id carry the token of this acquisition.
 func (s *leaseStore) acquireToken(key string, id int64) error {
-	return s.executeAcquisition(buildAcquisition(key, id), id)
+	return s.executeAcquisition(buildAcquisition(key, id), key, id)
 }
 
-// executeAcquisition is acquireToken for any request that acquires a lock for the lease with id. The branch Success must run,
+// executeAcquisition is acquireToken for any request that acquires lock for the lease with id. The branch Success must run,
 // unless the branch Failure has operations.
-func (s *leaseStore) executeAcquisition(request *cutlinev1.TxnRequest, id int64) error {
+func (s *leaseStore) executeAcquisition(request *cutlinev1.TxnRequest, lock string, id int64) error {
 	operation, failure := request.BuildOperation()
 	if failure != nil {
 		return failure
@@ -34,7 +36,7 @@ func (s *leaseStore) executeAcquisition(request *cutlinev1.TxnRequest, id int64)
 	if err == nil && !response.Succeeded && len(request.Failure) == 0 {
 		return cutlinev1.NewRevisionMismatchError(operation.Key, 0, result.Revision)
 	}
-	s.tokenRevisions[id] = result.Revision
+	s.tokens[id] = lease.Token{Key: []byte(lock), Revision: result.Revision}
 	return err
 }
 
@@ -42,6 +44,9 @@ func (s *leaseStore) executeAcquisition(request *cutlinev1.TxnRequest, id int64)
 func (s *leaseStore) delayFencedPut(key string, id int64) *cutlinev1.Operation {
 	delayed, err := s.checkLeaseOfPut(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: id})
 	s.cluster.requireSuccess(err)
+	if leasing.DecodeChecks(delayed.Value)[0].LiveRevision == 0 {
+		s.cluster.Failf("the token %+v of lease %x is invalid", s.tokens[id], id)
+	}
 	return delayed
 }
 
@@ -121,6 +126,7 @@ func TestDelayedWriteIsFencedAfterItsLeaseIsLost(t *testing.T) {
 		})
 		second := survivor.requireLease(time.Hour)
 		s.requireSuccess(survivor.acquireLock(lock, second))
+		survivor.tokens[first] = store.tokens[first]
 		s.requireOnlyHolder(survivor, second, first, delayed)
 	})
 }
@@ -135,6 +141,8 @@ func TestLostLockWaitsForRegionOfItsHolder(t *testing.T) {
 		lock := formatLeasedKey(s.FindCell([]byte("r02")), "lock")
 		s.blockLinks(s.ListRegionNodes(2), s.ListRegionNodes(1))
 		s.requireSuccess(isolated.acquireLock(lock, first))
+		// Only the first write with the token needs the cell of the lock.
+		isolated.delayFencedPut(formatLeasedKey(s.cell, "fenced"), first)
 		s.partitionNodes(isolated.nodes...)
 		for _, victim := range s.ListRegionNodes(2) {
 			victim.Destroy()
@@ -147,6 +155,7 @@ func TestLostLockWaitsForRegionOfItsHolder(t *testing.T) {
 		s.Network.Heal()
 		s.Scheduler.RunFor(2 * failoverTimeout)
 		s.requireSuccess(survivor.acquireLock(lock, second))
+		isolated.tokens[second] = survivor.tokens[second]
 		s.requireOnlyHolder(isolated, second, first, delayed)
 	})
 }
@@ -171,9 +180,8 @@ func TestLockAfterFailedAcquisitionFencesItsHolder(t *testing.T) {
 		s.requireSuccess(store.acquireLock(lock, second))
 		s.requireOnlyHolder(store, second, first, delayed)
 
-		err := store.acquireLock(formatLeasedKey(s.cell, "slot3"), first)
-		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"the acquisition of another lock with an invalid fence has the error %v", err)
+		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "slot3"), first))
+		s.requireValidFence(store, first)
 	})
 }
 
@@ -221,7 +229,7 @@ func TestWinnerOfConcurrentAcquisitionsHasOnlyValidFence(t *testing.T) {
 			contender := waiter
 			store.startAttempt(takeover, 1, func(result *cutlinev1.Result) {
 				if response, err := result.DecodeTxn(); err == nil && response.Succeeded {
-					store.tokenRevisions[contender] = result.Revision
+					store.tokens[contender] = lease.Token{Key: []byte(lock), Revision: result.Revision}
 				}
 			})
 			s.Scheduler.RunFor(time.Duration(round) * 10 * time.Millisecond)

@@ -75,6 +75,7 @@ func TestFormerHolderStaysFencedAfterItsRevocationIsLost(t *testing.T) {
 		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "lock"), &cutlinev1.PutRequest{Lease: formerID})
 		s.loseWrites(func() { s.requireSuccess(store.RevokeLease(formerID)) })
 		survivor := s.newLeaseStore(s.ListRegionNodes(0)...)
+		survivor.tokens = store.tokens
 		key := []byte(formatLeasedKey(s.Initial.Cells[0], "fenced"))
 		_, err := survivor.PutKey(&cutlinev1.PutRequest{Key: key, FenceLease: formerID})
 		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the fenced put has the error %v", err)

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -45,18 +46,28 @@ func (s leaseStore) RevokeLease(id int64) error {
 
 func (s leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 	var options []client.WriteOption
-	switch {
-	case request.TtlMs != 0:
+	if request.TtlMs != 0 {
 		options = append(options, client.WithTTL(time.Duration(request.TtlMs)*time.Millisecond))
-	case request.Lease != 0:
+	} else {
 		options = append(options, client.WithLease(client.LeaseID(request.Lease)))
-	default:
-		options = append(options, client.WithFence(client.FencingToken{Lease: client.LeaseID(request.FenceLease)}))
 	}
 	if request.IfRevision != nil {
 		options = append(options, client.IfRevision(*request.IfRevision))
 	}
 	return s.client.Put(context.Background(), string(request.Key), request.Value, options...)
+}
+
+func (s leaseStore) PutFencedKey(request *cutlinev1.PutRequest, lock string, lockRevision int64) (int64, error) {
+	token := client.FencingToken{Lease: client.LeaseID(request.FenceLease), Revision: lockRevision, Key: lock}
+	return s.client.Put(context.Background(), string(request.Key), request.Value, client.WithFence(token))
+}
+
+func (s leaseStore) GetRevision(key string) (int64, error) {
+	row, err := s.client.Get(context.Background(), key)
+	if errors.Is(err, client.ErrNotFound) {
+		return 0, nil
+	}
+	return row.Revision, err
 }
 
 func (s leaseStore) GetKey(key string) error {
@@ -74,7 +85,11 @@ func (r *Recorder) listLeasePrefixes() (prefixes []string) {
 
 func (w *worker) runLeaseStep(ctx context.Context) checker.Outcome {
 	workload := checker.LeaseWorkload{Store: leaseStore{w, ctx}, Random: w.random, Prefixes: w.listLeasePrefixes()}
-	isCreated := workload.RunTrace()
+	runTrace := workload.RunTrace
+	if w.random.IntN(3) == 0 {
+		runTrace = workload.RunContendedTrace
+	}
+	isCreated := runTrace()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.highestRevision = max(w.highestRevision, workload.RecordTrace(&w.history))

@@ -1,4 +1,4 @@
-package cell
+package leasing
 
 import (
 	"encoding/binary"
@@ -16,8 +16,8 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// From directory.FeatureLevelExtendedState on, a cell records each acquisition, until another lease has one of its keys. That record
-// verifies the token of the acquisition. Once it has done so, the next holder of a key must first revoke the verification.
+// 14cca3b also recorded each acquisition, until another lease had one of its keys. Once that record had verified a
+// token, the next holder of a key had to revoke the verification.
 
 // retainedKeyCount is how many unverified keys of one lease a cell keeps at least, and how many released ones start a revocation.
 // Apply depends on it.
@@ -25,18 +25,6 @@ const retainedKeyCount = 256
 
 // acquisitionEntryBytes is the size of one acquiredKey in an acquisitionTable, in nodes that are half full, without its key.
 const acquisitionEntryBytes = 224
-
-const verifiedKeyMessage = "the key is a lock, whose token is not yet revoked for lease "
-
-// newVerifiedKeyError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
-func newVerifiedKeyError(id int64) *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "%s%s", verifiedKeyMessage, cutlinev1.FormatLeaseID(id))
-}
-
-// FindLeaseOfVerifiedKey returns the lease for which failure asks for lease.ActionRevokeTokens, or 0.
-func FindLeaseOfVerifiedKey(failure *cutlinev1.Error) (id int64) {
-	return parseLeaseID(failure, verifiedKeyMessage)
-}
 
 // acquiredKey is one key of an acquisition.
 type acquiredKey struct {
@@ -157,17 +145,17 @@ func (a *acquisitionTable) releaseLease(id, endRevision int64) {
 	a.updateKeys(id, func(acquired *acquiredKey) bool { return acquired.liveRevision >= endRevision })
 }
 
-func (c *Cell) hasLeaseKey(id int64, key string) bool {
+func (c legacyCell) hasLeaseKey(id int64, key string) bool {
 	var current record.Record
-	c.table.Find([]byte(key), &current)
+	c.FindRecord([]byte(key), &current)
 	return current.Expiry.Lease == id
 }
 
 // recordAcquisition follows the commit of the distinct keys, which the lease of check has acquired.
-func (c *Cell) recordAcquisition(check *cutlinev1.LeaseCheck, keys []string) {
-	table, added := &c.expiry.acquisitions, make([]acquiredKey, len(keys))
+func (c legacyCell) recordAcquisition(check *cutlinev1.LeaseCheck, keys []string) {
+	table, added := &c.acquisitions, make([]acquiredKey, len(keys))
 	for index, key := range keys {
-		added[index] = acquiredKey{key: key, revision: c.revision, liveRevision: check.LiveRevision, keyCount: len(keys)}
+		added[index] = acquiredKey{key: key, revision: c.GetRevision(), liveRevision: check.LiveRevision, keyCount: len(keys)}
 		if id, previous := table.findKey(key); id != 0 {
 			table.removeKey(key)
 			// The next holder must still revoke the token of the previous acquisition.
@@ -184,18 +172,18 @@ func (c *Cell) recordAcquisition(check *cutlinev1.LeaseCheck, keys []string) {
 
 // recordEarlierAcquisition records keys, which the lease with id got in one write before it was tracked, so that they verify their
 // token again after an update.
-func (c *Cell) recordEarlierAcquisition(id int64, keys []acquiredKey) {
+func (c legacyCell) recordEarlierAcquisition(id int64, keys []acquiredKey) {
 	for _, acquired := range keys {
 		acquired.keyCount = len(keys)
-		if formerID, _ := c.expiry.acquisitions.findKey(acquired.key); formerID == 0 {
-			c.expiry.acquisitions.setKey(id, acquired)
+		if formerID, _ := c.acquisitions.findKey(acquired.key); formerID == 0 {
+			c.acquisitions.setKey(id, acquired)
 		}
 	}
 }
 
 // pruneUnverifiedKeys keeps the last retainedKeyCount unverified keys that the lease with id still has, once twice as many are recorded.
-func (c *Cell) pruneUnverifiedKeys(id int64) {
-	table := &c.expiry.acquisitions
+func (c legacyCell) pruneUnverifiedKeys(id int64) {
+	table := &c.acquisitions
 	countUnverifiedKeys := func() int {
 		counts, _ := table.byLease.Get(id)
 		return counts.unverified
@@ -213,20 +201,20 @@ func (c *Cell) pruneUnverifiedKeys(id int64) {
 	})
 }
 
-// verifyAcquisition returns the counter of lease.ActionVerifyToken. It cancels a takeover that is older than takeoverTimeout.
+// verifyAcquisition returns the counter of lease.LegacyActionVerifyToken. It cancels a takeover that is older than takeoverTimeout.
 // It refuses an acquisition whose lease check is below minLiveRevision.
-func (c *Cell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (counter int64) {
-	table := &c.expiry.acquisitions
+func (c legacyCell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (counter int64) {
+	table := &c.acquisitions
 	keys := slices.Collect(table.scanKeys(id, tokenRevision))
 	isLost := func(acquired acquiredKey) bool {
 		return acquired.liveRevision < minLiveRevision || acquired.rejectionRevision != 0 && !c.hasLeaseKey(id, acquired.key)
 	}
 	if len(keys) == 0 || len(keys) < keys[0].keyCount || slices.ContainsFunc(keys, isLost) {
-		return lease.LockLost
+		return lease.TokenInvalid
 	}
 	for _, acquired := range keys {
-		if acquired.rejectionRevision != 0 && c.revision < acquired.rejectionRevision+takeoverTimeout {
-			return lease.LockContested
+		if acquired.rejectionRevision != 0 && c.GetRevision() < acquired.rejectionRevision+takeoverTimeout {
+			return lease.TokenContested
 		}
 	}
 	previous, _ := table.byLease.Get(id)
@@ -235,9 +223,9 @@ func (c *Cell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (coun
 		table.setKey(id, acquired)
 	}
 	if counts, _ := table.byLease.Get(id); crossesScanThreshold(previous.verified, counts.verified) && c.rejectReleasedKeys(id, tokenRevision) {
-		return lease.TokenVerifiedWithReleasedKeys
+		return lease.TokenValidWithClosingFences
 	}
-	return lease.TokenVerified
+	return lease.TokenValid
 }
 
 // crossesScanThreshold reports whether the verified keys of a lease have grown past a count at which the cell looks for released ones.
@@ -249,9 +237,9 @@ func crossesScanThreshold(previousCount, keyCount int) bool {
 
 // rejectReleasedKeys starts the revocation of the keys that the lease with id no longer has, except those of tokenRevision. It does
 // nothing and returns false if they are fewer than retainedKeyCount.
-func (c *Cell) rejectReleasedKeys(id, tokenRevision int64) bool {
+func (c legacyCell) rejectReleasedKeys(id, tokenRevision int64) bool {
 	releasedKeys := map[string]bool{}
-	for acquired := range c.expiry.acquisitions.scanKeys(id) {
+	for acquired := range c.acquisitions.scanKeys(id) {
 		if acquired.isVerified && acquired.rejectionRevision == 0 && acquired.revision != tokenRevision && !c.hasLeaseKey(id, acquired.key) {
 			releasedKeys[acquired.key] = true
 		}
@@ -264,18 +252,18 @@ func (c *Cell) rejectReleasedKeys(id, tokenRevision int64) bool {
 }
 
 // startRevocation stops the verification of the tokens of the selected keys of the lease with id.
-func (c *Cell) startRevocation(id int64, isSelected func(key string) bool) {
-	c.expiry.acquisitions.updateKeys(id, func(acquired *acquiredKey) bool {
+func (c legacyCell) startRevocation(id int64, isSelected func(key string) bool) {
+	c.acquisitions.updateKeys(id, func(acquired *acquiredKey) bool {
 		if acquired.isVerified && acquired.rejectionRevision == 0 && isSelected(acquired.key) {
-			acquired.rejectionRevision = c.revision
+			acquired.rejectionRevision = c.GetRevision()
 		}
 		return true
 	})
 }
 
-// finishRevocation executes lease.ActionRevokeTokens. A key that the lease still has stays recorded, because its takeover may fail.
-func (c *Cell) finishRevocation(id, lockRevision int64) {
-	c.expiry.acquisitions.updateKeys(id, func(acquired *acquiredKey) bool {
+// finishRevocation executes lease.LegacyActionRevokeTokens. A key that the lease still has stays recorded, because its takeover may fail.
+func (c legacyCell) finishRevocation(id, lockRevision int64) {
+	c.acquisitions.updateKeys(id, func(acquired *acquiredKey) bool {
 		if acquired.rejectionRevision == 0 || acquired.rejectionRevision > lockRevision {
 			return true
 		}

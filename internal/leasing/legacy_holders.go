@@ -1,52 +1,19 @@
-package cell
+package leasing
 
 import (
 	"cmp"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tidwall/btree"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// Any write can delete or overwrite the key of a lock, and the lease of its holder then remains a valid fence. The
-// cell therefore remembers the holder apart from the key, until that lease is released. It refuses to attach the key
-// to another lease before then, and the node of that write first invalidates the fence of the holder. That
-// write may still fail, so the cell can confirm a holder that has kept the key, which makes its fence valid again.
-
-// takeoverTimeout is how long, in microseconds, a rejected write has to take a lock before its holder can be confirmed.
-// Without it, a holder that writes often would cancel every takeover.
-const takeoverTimeout = 2_000_000
-
-const formerHolderMessage = "the key is a lock, whose former holder is not yet fenced: "
-
-// newFormerHolderError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
-func newFormerHolderError(id int64, lockKey string) *cutlinev1.Error {
-	const overloaded = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
-	return cutlinev1.Errorf(overloaded, "%s%s %q", formerHolderMessage, cutlinev1.FormatLeaseID(id), lockKey)
-}
-
-// FindFormerHolder returns the lease that failure asks to fence, or 0, and its lock. The lease checks of the attempt are then stale.
-func FindFormerHolder(failure *cutlinev1.Error) (id int64, lockKey []byte) {
-	text, isFound := strings.CutPrefix(failure.GetMessage(), formerHolderMessage)
-	if !isFound {
-		return 0, nil
-	}
-	idText, text, _ := strings.Cut(text, " ")
-	quotedKey, err := strconv.QuotedPrefix(text)
-	if err != nil {
-		return 0, nil
-	}
-	key, _ := strconv.Unquote(quotedKey)               // QuotedPrefix has validated it.
-	unsignedID, _ := strconv.ParseUint(idText, 16, 64) // It returns 0 for a syntax error.
-	return int64(unsignedID), []byte(key)
-}
+// Up to 14cca3b, a cell remembered the holder of the first lock of each lease apart from its key, until that lease was
+// released. It rejected a put of the key with another lease until the holder was fenced.
 
 type lockHolder struct {
 	key string
@@ -116,7 +83,7 @@ func (h *lockHolders) finishFencing(arguments *lease.Arguments, keys keyspace.Ra
 	holder, _ := h.byLease.Get(arguments.ID)
 	switch {
 	case holder.rejectionRevision == 0 || holder.rejectionRevision > arguments.LockRevision || !keys.Contains([]byte(holder.key)):
-	case arguments.Action == lease.ActionForgetLock:
+	case arguments.Action == lease.LegacyActionForgetLock:
 		h.removeHolder(arguments.ID)
 	default:
 		holder.isFenced = true
@@ -124,33 +91,33 @@ func (h *lockHolders) finishFencing(arguments *lease.Arguments, keys keyspace.Ra
 	}
 }
 
-// confirmHolder executes lease.ActionConfirmHolder. No other lease has had key while its holder is recorded.
-func (c *Cell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
-	holder, _ := c.expiry.locks.byLease.Get(id)
+// confirmHolder executes lease.LegacyActionConfirmHolder. No other lease has had key while its holder is recorded.
+func (c legacyCell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
+	holder, _ := c.holders.byLease.Get(id)
 	var current record.Record
-	c.table.Find(key, &current)
+	c.FindRecord(key, &current)
 	switch {
 	case !holder.hasKey(string(key)) || current.Expiry.Lease != id:
-		return lease.LockLost
-	case holder.rejectionRevision != 0 && c.revision < holder.rejectionRevision+takeoverTimeout:
-		return lease.LockContested
+		return lease.TokenInvalid
+	case holder.rejectionRevision != 0 && c.GetRevision() < holder.rejectionRevision+takeoverTimeout:
+		return lease.TokenContested
 	}
 	holder.rejectionRevision, holder.isFenced = 0, false
-	c.expiry.locks.byLease.Set(id, holder)
+	c.holders.byLease.Set(id, holder)
 	return cmp.Or(holder.acquisitionRevision, current.CreateRevision)
 }
 
-// adoptLock executes lease.ActionAdoptLock.
+// adoptLock executes lease.LegacyActionAdoptLock.
 // The lease was granted at grantRevision.
-func (c *Cell) adoptLock(id, grantRevision int64) {
-	if _, hasLock := c.expiry.locks.byLease.Get(id); hasLock {
+func (c legacyCell) adoptLock(id, grantRevision int64) {
+	if _, hasLock := c.holders.byLease.Get(id); hasLock {
 		return
 	}
 	var oldest lockHolder
 	var oldestAttachedAt int64
 	var current record.Record
-	for key := range c.scanLeaseKeys(id, c.keys) {
-		c.table.Find(key, &current)
+	for key := range c.ScanLeaseKeys(id, c.GetRange()) {
+		c.FindRecord(key, &current)
 		// A key that is older than the lease was attached by a later write.
 		attachedAt := current.CreateRevision
 		if attachedAt < grantRevision {
@@ -161,8 +128,8 @@ func (c *Cell) adoptLock(id, grantRevision int64) {
 			oldestAttachedAt = attachedAt
 		}
 	}
-	if _, isTaken := c.expiry.locks.leaseByKey.Get(oldest.key); oldest.key != "" && !isTaken {
-		c.expiry.locks.addHolder(id, oldest)
+	if _, isTaken := c.holders.leaseByKey.Get(oldest.key); oldest.key != "" && !isTaken {
+		c.holders.addHolder(id, oldest)
 	}
 }
 
@@ -205,7 +172,7 @@ func readLockHolders(reader *codec.Reader) (holders lockHolders) {
 	return holders
 }
 
-// hasCheckedFields reports whether the holders need the format checkedStateFormatVersion.
+// hasCheckedFields reports whether the holders need state format 4.
 func (h *lockHolders) hasCheckedFields() bool {
 	for _, holder := range h.byLease.Scan {
 		if holder.acquisitionRevision != 0 || holder.isFenced {
@@ -230,7 +197,7 @@ func (h *lockHolders) readCheckedFields(reader *codec.Reader) {
 	}
 }
 
-// hasOtherKeys reports whether the holders need the format extendedStateFormatVersion.
+// hasOtherKeys reports whether the holders need state format 5.
 func (h *lockHolders) hasOtherKeys() bool {
 	for _, holder := range h.byLease.Scan {
 		if len(holder.otherKeys) > 0 {

@@ -1,0 +1,23 @@
+package cutlinev1
+
+import "strings"
+
+// The clients and nodes of 14cca3b recognize errors by these texts, and their own errors have no reason.
+const (
+	leaseNotFoundMessage = "the lease does not exist, or has ended: "
+	foreignLeaseMessage  = "the lease belongs to another principal: "
+)
+
+// findReason returns e.Reason, or the reason that an error of 14cca3b would have.
+func (e *Error) findReason() ErrorReason {
+	switch {
+	case e.GetReason() != ErrorReason_ERROR_REASON_UNSPECIFIED:
+		return e.Reason
+	case strings.HasPrefix(e.GetMessage(), leaseNotFoundMessage):
+		return ErrorReason_ERROR_REASON_LEASE_NOT_FOUND
+	case strings.HasPrefix(e.GetMessage(), foreignLeaseMessage):
+		return ErrorReason_ERROR_REASON_FOREIGN_LEASE
+	default:
+		return ErrorReason_ERROR_REASON_UNSPECIFIED
+	}
+}

@@ -1,0 +1,121 @@
+package cell
+
+import (
+	"fmt"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+const (
+	holderID, successorID = 7, 8
+	// pastTakeoverTimeout lets a holder cancel a takeover.
+	pastTakeoverTimeout = 3 * second
+)
+
+// attachKey puts key with the lease with id, after a keyed check at the current revision.
+func (h *expiryHarness) attachKey(key string, id int64) *cutlinev1.Result {
+	txn := (&cutlinev1.PutRequest{Key: []byte(key), Lease: id}).BuildTxn()
+	txn.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: id, LiveRevision: h.cell.revision + 1, IsKeyed: true}}
+	encoded, _ := txn.MarshalVT()
+	return h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: []byte(key), Value: encoded})
+}
+
+func (h *expiryHarness) applyFenceStep(action lease.Action, key string, revision int64) *cutlinev1.Result {
+	arguments := lease.Arguments{ID: holderID, Action: action, LockRevision: revision}
+	return h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationReleaseKeys, Key: []byte(key), Value: arguments.Encode()})
+}
+
+func (h *expiryHarness) checkVerdict(key string, tokenRevision int64, expected lease.Verdict) {
+	h.t.Helper()
+	if result := h.applyFenceStep(lease.ActionOpenFence, key, tokenRevision); result.Error != nil || result.Counter != expected {
+		h.t.Fatalf("the token of %q at %d has the result %v, expected the verdict %d", key, tokenRevision, result, expected)
+	}
+}
+
+// rejectTakeover returns the revision at which the cell rejects a put of key by the successor.
+func (h *expiryHarness) rejectTakeover(key string) int64 {
+	h.t.Helper()
+	failure := h.attachKey(key, successorID).Error
+	if failure.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE || failure.Lease != holderID {
+		h.t.Fatalf("the takeover of %q has the error %v, expected an open fence of lease %d", key, failure, holderID)
+	}
+	return failure.Revision
+}
+
+func TestDelayedClosingSparesReopenedFence(t *testing.T) {
+	h := newExpiryHarness(t)
+	token := h.attachKey("lock", holderID).Revision
+	h.checkVerdict("lock", token, lease.TokenValid)
+	firstRejection := h.rejectTakeover("lock")
+	h.checkVerdict("lock", token, lease.TokenContested)
+	h.now += pastTakeoverTimeout
+	h.checkVerdict("lock", token, lease.TokenValid)
+	secondRejection := h.rejectTakeover("lock")
+	h.applyFenceStep(lease.ActionCloseFences, "lock", firstRejection)
+	h.restartCell()
+	h.rejectTakeover("lock")
+
+	h.applyFenceStep(lease.ActionCloseFences, "lock", secondRejection)
+	h.checkVerdict("lock", token, lease.TokenContested)
+	if result := h.attachKey("lock", successorID); result.Error != nil {
+		t.Fatalf("the takeover of a closed fence has the error %v", result.Error)
+	}
+	h.checkVerdict("lock", token, lease.TokenInvalid)
+}
+
+func TestRejectedTakeoverStaysRejected(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.checkVerdict("lock", h.attachKey("lock", holderID).Revision, lease.TokenValid)
+	rejection, delayedCopy := h.rejectTakeover("lock"), h.operation
+	h.applyFenceStep(lease.ActionCloseFences, "lock", rejection)
+	if result := h.applyOperation(delayedCopy); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_STALE_LEASE_CHECK {
+		t.Fatalf("a delayed copy of a rejected put has the result %v", result)
+	}
+}
+
+func TestOnlyUsedTokensTakeMemoryUntilEndOfTheirLease(t *testing.T) {
+	const lockCount = 100
+	h := newExpiryHarness(t)
+	state := &h.cell.expiry.leases
+	for index := range lockCount {
+		h.attachKey(fmt.Sprint("lock", index), holderID)
+	}
+	if byteCount := state.GetMemoryBytes(); byteCount != 0 {
+		t.Fatalf("locks with unused tokens take %d bytes", byteCount)
+	}
+	for index := range lockCount {
+		key := fmt.Sprint("lock", index)
+		h.checkVerdict(key, h.cell.revision, lease.TokenValid)
+		if index%2 == 0 {
+			h.applyOperation(&cutlinev1.Operation{Type: remove, Key: []byte(key)})
+		}
+	}
+	if byteCount := state.GetMemoryBytes(); byteCount < lockCount*int64(len("lock")) {
+		t.Fatalf("%d open fences take only %d bytes", lockCount, byteCount)
+	}
+	h.applyLeaseCommand(cutlinev1.OperationReleaseKeys, lease.Arguments{ID: holderID, EndRevision: h.cell.revision})
+	if byteCount := state.GetMemoryBytes(); byteCount != 0 {
+		t.Fatalf("the fences take %d bytes after the end of their lease", byteCount)
+	}
+}
+
+// The earlier releases have not recorded these keys, so only their rows can verify their tokens.
+func TestMigrationAcceptsOnlyLastWriteOfUnrecordedKey(t *testing.T) {
+	h := newExpiryHarness(t)
+	putLegacyKey := func(key string, id int64) *cutlinev1.Result {
+		return h.putKey(key, &cutlinev1.PutRequest{Lease: id}, h.cell.revision+1)
+	}
+	keptToken, lostToken := putLegacyKey("kept", holderID).Revision, putLegacyKey("lost", holderID).Revision
+	putLegacyKey("lost", successorID)
+	putLegacyKey("lost", holderID)
+	h.attachKey("kept", holderID)
+	h.attachKey("lost", holderID)
+	h.restartCell()
+	h.checkVerdict("kept", keptToken, lease.TokenValid)
+	h.checkVerdict("lost", lostToken, lease.TokenInvalid)
+	if result := putLegacyKey("kept", successorID); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
+		t.Fatalf("a takeover of 14cca3b has the result %v in a migrated cell", result)
+	}
+}

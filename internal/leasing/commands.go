@@ -1,0 +1,84 @@
+package leasing
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+// AdmitCommand precedes each command with arguments. The first with a keyed action migrates the cell.
+func (s *State) AdmitCommand(cell Cell, operationType cutlinev1.OperationType, arguments *lease.Arguments) Rejection {
+	if arguments.Action.IsKeyed() {
+		s.migrateLocks(cell)
+	} else if s.IsKeyed() && isLegacyLockCommand(operationType, arguments) {
+		return Rejection{Kind: keyedFencesRequired}
+	}
+	return Rejection{}
+}
+
+// Attachment is an OperationAttachToLease that its cell has accepted for a live lease.
+type Attachment struct {
+	*lease.Arguments
+	// Revision is that of the command, and GrantRevision that of the grant.
+	Revision, GrantRevision int64
+	// IsExact is unset in the commands below directory.FeatureLevelStrictApply.
+	IsExact bool
+}
+
+// ApplyTo executes the attachment, which may be step 1 or step 5, and reports whether that has changed stored.
+func (a Attachment) ApplyTo(stored *lease.Lease) (hasChanged bool) {
+	if a.Action.IsKeyed() {
+		stored.Legacy = lease.LegacyTracking{}
+	}
+	switch a.Action {
+	case lease.ActionInvalidateTokens:
+		stored.InvalidationRevision = a.Revision
+		return true
+	case lease.ActionRecordKey, lease.ActionDefault, lease.LegacyActionCheckFence:
+		return a.recordKey(stored)
+	default:
+		return stored.Legacy.ApplyAction(a.Arguments, stored)
+	}
+}
+
+func (a Attachment) recordKey(stored *lease.Lease) (hasChanged bool) {
+	if a.IsExact && stored.FirstKeyRevision == 0 && len(stored.ListRanges()) == 0 {
+		stored.FirstKeyRevision = a.Revision
+	}
+	hasChanged = stored.Legacy.ApplyAttachment(a.Arguments, stored, a.GrantRevision, a.Revision)
+	if a.IsFence && !stored.IsFence {
+		stored.IsFence = true
+		hasChanged = true
+	}
+	if a.IsExact {
+		return stored.AddExactKey(a.Key, a.CellKeys) || hasChanged
+	}
+	return stored.AddKey(a.Key, a.CellKeys) || hasChanged
+}
+
+// OpenFence executes a lease.ActionOpenFence with key.
+func (s *State) OpenFence(cell Cell, key []byte, arguments *lease.Arguments) lease.Verdict {
+	return s.fences.openFence(cell, arguments.ID, lease.Token{Key: key, Revision: arguments.LockRevision})
+}
+
+// ApplyRelease executes an OperationReleaseKeys for keys, which may be step 6, step 7 or a step of the Barrier. If it
+// returns true, the cell must delete keys of the lease, and call RemoveFences.
+func (s *State) ApplyRelease(cell Cell, keys keyspace.Range, arguments *lease.Arguments) (deletesKeys bool) {
+	if s.Barrier.applyStep(arguments, cell.GetRevision()) {
+		return false
+	}
+	if arguments.Action == lease.LegacyActionAdoptLock {
+		s.bindLegacy(cell).adoptLock(arguments.ID, arguments.LockRevision)
+		return false
+	}
+	s.rejectChecksBelow(arguments.ID, min(arguments.EndRevision, cell.GetRevision()))
+	switch {
+	case arguments.IsFence:
+		return false
+	case arguments.Action == lease.ActionCloseFences:
+		s.fences.closeFences(cell, arguments.ID, arguments.LockRevision)
+		return false
+	default:
+		return s.IsKeyed() || s.bindLegacy(cell).applyRelease(keys, arguments)
+	}
+}
