@@ -59,7 +59,7 @@ func (c *Client) failBacklogs(limit time.Duration, failCall func(*call)) {
 	}
 }
 
-func (c *Client) canRouteCalls() bool { return c.primary != nil && !c.comparison.isPending }
+func (c *Client) canRouteCalls() bool { return c.primary != nil }
 
 // routeCall queues the next attempt of pending on a connection, or in its backlog.
 func (c *Client) routeCall(pending *call, now time.Duration) {
@@ -69,8 +69,6 @@ func (c *Client) routeCall(pending *call, now time.Duration) {
 	case pending.isFinished():
 	case c.isClosed:
 		c.abandonCall(pending, closedReason)
-	case c.comparison.conflict != nil:
-		c.failCall(pending, c.findRejection())
 	case !c.canRouteCalls():
 		waiting.addCall(pending)
 	case waiting.countCalls() == 0 && waiting.window.CheckSpace(now):

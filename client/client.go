@@ -33,9 +33,9 @@ const defaultMaxOutstanding = 1 << 16
 type Config struct {
 	// Endpoints holds the HOST:PORT addresses of nodes, in order of preference.
 	Endpoints []string
-	// ClusterID, as `cutline status` prints it, makes the Client ignore the nodes of other clusters. The default is
-	// the cluster of the first two endpoints that answer, or of the first if no other does within 300 ms. If those two
-	// name different clusters, every call fails with ErrInvalid.
+	// ClusterID, as `cutline status` prints it, makes the Client ignore the nodes of other clusters. With TLS the
+	// default is the cluster that the certificate names, or else that of its authority. Without TLS it is required
+	// unless all Endpoints are on loopback, where the default is the cluster of the first node that answers.
 	ClusterID string
 	// Timeout limits a call whose context has no deadline, and the time that an
 	// iterator or a digest may spend without progress. The default is 10 s.
@@ -101,7 +101,6 @@ type Client struct {
 	connectionError string
 	// hasAuthenticated is set once any node has responded.
 	hasAuthenticated bool
-	comparison       clusterComparison
 	// connectionsChanged is closed and replaced whenever connections are reselected.
 	connectionsChanged chan struct{}
 	// waiterCount is the number of goroutines that wait for connectionsChanged.
@@ -152,9 +151,6 @@ func New(config Config) (*Client, error) {
 		return nil, newInvalidError("load the TLS files: %v", err)
 	}
 	c := &Client{config: config, certificates: store, random: processRandom, connectionsChanged: make(chan struct{})}
-	c.cluster = new(clusterBinding)
-	_ = c.cluster.bindCluster(config.ClusterID) // The first call succeeds.
-	c.comparison.isPending = config.ClusterID == "" && len(config.Endpoints) > 1
 	c.limitFailure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 		"the client has reached its limit of %d outstanding operations", config.MaxOutstanding)
 	startTime := time.Now()
@@ -164,6 +160,10 @@ func New(config Config) (*Client, error) {
 			return nil, newInvalidError("endpoint %q does not have the form HOST:PORT", address)
 		}
 		c.endpoints = append(c.endpoints, &endpoint{address: address})
+	}
+	c.cluster, err = newClusterBinding(config, store)
+	if err != nil {
+		return nil, err
 	}
 	return c, nil
 }

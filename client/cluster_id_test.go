@@ -4,44 +4,11 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
-
-var errNoGrant = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the caller has no grant")
-
-// fakeAccess lists one grant, or denies the call.
-type fakeAccess struct {
-	cutlinev1.UnimplementedAccessServer
-	hasGrant bool
-	isListed atomic.Bool
-}
-
-func (f *fakeAccess) ListAccess(context.Context, *cutlinev1.ListAccessRequest) (*cutlinev1.ListAccessResponse, error) {
-	if !f.hasGrant {
-		return nil, errNoGrant
-	}
-	f.isListed.Store(true)
-	return &cutlinev1.ListAccessResponse{Grants: []*cutlinev1.Grant{{Prefix: []byte("tenant/")}}}, nil
-}
-
-// startLegacyNode starts a node of 7bd288b. If access is set, the node denies LocateCells until that has listed a grant.
-func startLegacyNode(t *testing.T, clusterID string, access *fakeAccess) *fakeNode {
-	node := &fakeNode{omitsClusterID: true}
-	if access != nil {
-		node.access = access
-	}
-	node.handleLocateCells = func() (*cutlinev1.LocateCellsResponse, error) {
-		if access != nil && !access.isListed.Swap(false) {
-			return nil, errNoGrant
-		}
-		return &cutlinev1.LocateCellsResponse{ClusterId: clusterID}, nil
-	}
-	return startNode(t, node)
-}
 
 // requireRefusedPut requires that node receives no operation, and that the error of a put contains expectedText.
 func requireRefusedPut(t *testing.T, store *Client, node *fakeNode, expectedText string) {
@@ -62,34 +29,16 @@ func requireRefusedPut(t *testing.T, store *Client, node *fakeNode, expectedText
 	}
 }
 
-func TestClientChecksClusterOfEarlierRelease(t *testing.T) {
-	for name, test := range map[string]struct {
-		configuredID, expectedError string
-		access                      *fakeAccess
-	}{
-		"same cluster":            {configuredID: "actual"},
-		"same cluster as tenant":  {configuredID: "actual", access: &fakeAccess{hasGrant: true}},
-		"any cluster, no grant":   {access: new(fakeAccess)},
-		"other cluster":           {configuredID: "intended", expectedError: `"actual"`},
-		"other cluster as tenant": {configuredID: "intended", access: &fakeAccess{hasGrant: true}, expectedError: `"actual"`},
-		"no grant":                {configuredID: "actual", access: new(fakeAccess), expectedError: "names no cluster"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			node := startLegacyNode(t, "actual", test.access)
-			config := Config{Endpoints: []string{node.address}, ClusterID: test.configuredID, Timeout: longTimeout}
-			store := newTestClient(t, config)
-			if test.expectedError != "" {
-				requireRefusedPut(t, store, node, test.expectedError)
-			} else if _, err := store.Put(t.Context(), "key", nil); err != nil {
-				t.Fatal(err)
-			}
-		})
+func TestClientRefusesNodeOfOtherOrUnknownCluster(t *testing.T) {
+	for expectedError, node := range map[string]*fakeNode{`"other"`: {clusterID: "other"}, "names no cluster": {omitsClusterID: true}} {
+		config := Config{Endpoints: []string{startNode(t, node).address}, ClusterID: "intended", Timeout: longTimeout}
+		requireRefusedPut(t, newTestClient(t, config), node, expectedError)
 	}
 }
 
-func TestClientStaysWithClusterOfEarlierRelease(t *testing.T) {
+func TestClientStaysWithItsFirstCluster(t *testing.T) {
 	for _, usesGRPC := range []bool{false, true} {
-		first, other := startLegacyNode(t, "first", nil), startLegacyNode(t, "other", nil)
+		first, other := startNode(t, new(fakeNode)), startNode(t, &fakeNode{clusterID: "other"})
 		store := connectConfiguredClient(t, Config{Timeout: longTimeout, UseGRPCStream: usesGRPC}, first)
 		if _, err := store.Put(t.Context(), "key", nil); err != nil {
 			t.Fatal(err)
@@ -103,33 +52,18 @@ func TestClientStaysWithClusterOfEarlierRelease(t *testing.T) {
 	}
 }
 
-// A client that reaches only another cluster has nothing to compare.
-func TestKnownBugNewClientWithoutClusterIDUsesAnyCluster(t *testing.T) {
-	store := connectConfiguredClient(t, Config{Timeout: longTimeout}, startLegacyNode(t, "other", nil))
-	if _, err := store.Put(t.Context(), "key", nil); err != nil {
-		t.Fatalf("the put has the error %v, so the bug is fixed", err)
-	}
-}
-
-func TestNewClientRefusesEndpointsOfTwoClusters(t *testing.T) {
-	for _, usesGRPC := range []bool{false, true} {
-		nodes := []*fakeNode{startLegacyNode(t, "other", nil), startNode(t, new(fakeNode))}
-		store := newTestClient(t, Config{Endpoints: []string{nodes[0].address, nodes[1].address}, UseGRPCStream: usesGRPC})
-		// Only the answers end the comparison, however slow the machine is.
-		store.comparison.deadline = 2 * longTimeout
-		for range 2 {
-			_, err := store.Put(t.Context(), "key", nil)
-			checkError(t, err, ErrInvalid)
-			_, err = store.GetSettings(t.Context())
-			checkError(t, err, ErrInvalid)
-		}
-		for _, node := range nodes {
-			node.mutex.Lock()
-			if len(node.attempts) > 0 {
-				t.Errorf("node %s has received %d attempts; expected 0", node.address, len(node.attempts))
-			}
-			node.mutex.Unlock()
-		}
+// New opens no connection.
+func TestClientOutsideLoopbackNeedsClusterID(t *testing.T) {
+	for endpoint, expected := range map[string]error{
+		"127.0.0.2:1": nil, "[::1]:1": nil, "localhost:1": nil, ":1": nil,
+		"192.0.2.1:1": ErrInvalid, "[2001:db8::1]:1": ErrInvalid, "node.invalid:1": ErrInvalid, "localhost.invalid:1": ErrInvalid,
+	} {
+		config := Config{Endpoints: []string{"127.0.0.1:1", endpoint}}
+		_, err := New(config)
+		checkError(t, err, expected)
+		config.ClusterID = "intended"
+		_, err = New(config)
+		checkError(t, err, nil)
 	}
 }
 
@@ -141,7 +75,7 @@ func TestNewClientUsesOnlyEndpointThatAnswers(t *testing.T) {
 	checkError(t, err, nil)
 }
 
-func TestComparisonEndsWithoutReadyNode(t *testing.T) {
+func TestUnaryCallNeedsNoReadyNode(t *testing.T) {
 	config := Config{}
 	for range 2 {
 		node := new(fakeNode)

@@ -28,8 +28,8 @@ type connection struct {
 	// responseBuffer belongs to the transport.
 	responseBuffer cutlinev1.ResponseBuffer
 	openedAt       time.Duration
-	// clusterCheck is the state of streamOwner.checkCluster. It does not need the mutex.
-	clusterCheck atomic.Int32
+	// isIdentified is set once the node has named the expected cluster. Only the reader of the stream uses it.
+	isIdentified bool
 
 	queue []*call
 	// queuedBytes is the size of the calls that were added since queue was last sent completely.
@@ -118,7 +118,6 @@ func (c *Client) handleStreamEnd(ended *connection, err error) {
 		}
 		now := c.getElapsed()
 		c.failConnection(ended, status.Convert(err).Message(), now)
-		c.recordConflict(ended.endpoint, err)
 		c.recordRejection(ended.endpoint, err)
 		c.updateConnections(now)
 	}

@@ -124,7 +124,6 @@ func (c *Client) updateConnections(now time.Duration) {
 			connectingCount++
 		}
 	}
-	c.updateComparison(now)
 	c.routeBacklogs(now)
 	if c.waiterCount > 0 {
 		close(c.connectionsChanged)

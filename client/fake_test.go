@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -51,7 +52,9 @@ type fakeNode struct {
 	isSilent, isDraining, hasNoTime atomic.Bool
 	// omitsClusterID makes the stream behave like that of release 7bd288b.
 	omitsClusterID bool
-	region         string
+	// clusterID replaces fakeClusterID.
+	clusterID string
+	region    string
 	// isUnrecorded keeps attempts empty.
 	isUnrecorded bool
 	batchCount   atomic.Int64
@@ -151,7 +154,7 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 			return nil
 		}
 		if !hasSentClusterID {
-			response, hasSentClusterID = cutlinev1.AppendRegion(cutlinev1.AppendClusterID(response, fakeClusterID), f.region), true
+			response, hasSentClusterID = cutlinev1.AppendRegion(cutlinev1.AppendClusterID(response, cmp.Or(f.clusterID, fakeClusterID)), f.region), true
 		}
 		return sendResponse(cutlinev1.AppendResponseStatus(response, clusterTime, f.isDraining.Load()))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRedirectReordersAndBoundsEndpoints(t *testing.T) {
-	c, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, FollowRedirects: true})
+	c, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, ClusterID: fakeClusterID, FollowRedirects: true})
 	if err != nil {
 		t.Fatal(err)
 	}

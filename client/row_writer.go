@@ -151,7 +151,7 @@ func (c *Client) newPinnedClient(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	pinned.cluster, pinned.comparison.isPending = c.cluster, false
+	pinned.cluster = c.cluster
 	pinned.endpoints[0].isPinned = true
 	return pinned, nil
 }

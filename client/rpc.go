@@ -170,7 +170,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 			}
 			return nil, r.newFinalError(ctx)
 		}
-		if selected != nil && !c.comparison.isPending {
+		if selected != nil {
 			selected.rpcCount++
 			if r.isChange {
 				selected.changeCount++

@@ -40,12 +40,8 @@ func (c *Client) recordRejection(target *endpoint, err error) {
 	}
 }
 
-// findRejection returns nil unless every endpoint has only ever failed to authenticate, or the endpoints have
-// named different clusters.
+// findRejection returns nil unless every endpoint has only ever failed to authenticate.
 func (c *Client) findRejection() *cutlinev1.Error {
-	if c.comparison.conflict != nil {
-		return c.comparison.conflict.CloneVT()
-	}
 	if c.hasAuthenticated || slices.ContainsFunc(c.endpoints, func(target *endpoint) bool { return !target.isRejected }) {
 		return nil
 	}

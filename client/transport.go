@@ -56,7 +56,7 @@ func (o streamOwner) handleMessage(message []byte) error {
 	if err := buffer.Decode(message); err != nil {
 		return err
 	}
-	if isAccepted, err := o.checkCluster(buffer.Response.ClusterId); !isAccepted {
+	if err := o.checkCluster(buffer.Response.ClusterId); err != nil {
 		return err
 	}
 	o.client.handleResponse(o.connection, &buffer.Response)

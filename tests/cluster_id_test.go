@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os/exec"
 	"strings"
@@ -16,6 +17,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -136,4 +139,84 @@ func TestNodeSendsNoJoinToOtherClusterOfEarlierRelease(t *testing.T) {
 		return nil
 	})
 	requireEqual(t, "the joins at the other cluster", other.joinCount.Load(), 0)
+}
+
+// replaceLoopback returns an address of the same local listener that is not on loopback.
+func replaceLoopback(endpoint string) string { return strings.Replace(endpoint, "127.0.0.1", "0.0.0.0", 1) }
+
+func TestClusterOutsideLoopbackNeedsItsID(t *testing.T) {
+	t.Parallel()
+	c, port := startCluster(t, devcluster.Config{}), reservePorts(t)
+	endpoint, clusterID := replaceLoopback(c.ListEndpoints()[0]), c.initialStatus.ClusterId
+	runBinary(t, "--endpoints", endpoint, "put", "key", "value").requireMessage(t, 2, "--cluster-id")
+	if status := runBinary(t, "--endpoints", endpoint, "status").requireExitCode(t, 0); !strings.Contains(status.stdout, clusterID) {
+		t.Fatalf("the status lacks the cluster ID: %v", status)
+	}
+	runBinary(t, "--endpoints", endpoint, "--cluster-id", clusterID, "get", "key").requireExitCode(t, 3)
+
+	// The first join endpoint stands for a stopped node of the intended cluster, and c has reused the second.
+	runBinary(t, "server", "--name", "added", "--region", "r00", "--zone", "added", "--data-dir", t.TempDir(),
+		"--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+		"--join", formatAddress(port+3)+","+endpoint).requireMessage(t, 2, "needs TLS or cluster-id")
+	requireEqual(t, "node count", len(c.getStatus().Nodes), replicaCount)
+}
+
+func TestFoundingNodesOutsideLoopbackNeedNoClusterID(t *testing.T) {
+	t.Parallel()
+	var endpoints []string
+	var ports []int
+	for range replicaCount {
+		ports = append(ports, reservePorts(t))
+		endpoints = append(endpoints, replaceLoopback(formatAddress(ports[len(ports)-1])))
+	}
+	var identities []*cutlinev1.NodeIdentity
+	var services []cutlinev1.ClusterClient
+	for index, port := range ports {
+		name := fmt.Sprint("n", index)
+		founder := exec.CommandContext(t.Context(), binaryPath, "server", "--name", name, "--region", "r", "--zone", name,
+			"--data-dir", t.TempDir(), "--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+			"--join", strings.Join(endpoints, ","))
+		requireNoError(t, founder.Start())
+		t.Cleanup(func() { _ = founder.Wait() }) // The end of the context has killed it.
+		channel, err := grpc.NewClient(formatAddress(port), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = channel.Close() })
+		services = append(services, cutlinev1.NewClusterClient(channel))
+		description, err := services[index].DescribeNode(newContext(t, waitTimeout), new(cutlinev1.DescribeNodeRequest), grpc.WaitForReady(true))
+		requireNoError(t, err)
+		identities = append(identities, description.Identity)
+	}
+	// An init is interrupted after its first node.
+	initial, err := provision.Plan{}.BuildDirectory("founded", identities)
+	requireNoError(t, err)
+	_, err = services[0].Bootstrap(t.Context(), &cutlinev1.BootstrapRequest{Directory: initial.Encode()})
+	requireNoError(t, err)
+	requireNoError(t, provision.WaitUntilReady(newContext(t, waitTimeout), endpoints, client.TLSFiles{}))
+}
+
+func TestCertificateNamesItsCluster(t *testing.T) {
+	t.Parallel()
+	c, port := startCluster(t, devcluster.Config{UsesTLS: true}), reservePorts(t)
+	app := c.newPrincipal("app", c.ListEndpoints(), "", "write")
+	c.runCerts("client", "app", "--cluster-id", "other")
+	app.runCommand("--timeout", "1s", "put", "key", "value").requireMessage(t, 5, `expected "other"`)
+	app.runCommand("--cluster-id", c.initialStatus.ClusterId, "get", "key").requireMessage(t, 2, "is a certificate of cluster")
+
+	// The node enforces it for clients that send no header.
+	store, err := certificates.Load(app.files)
+	requireNoError(t, err)
+	channel, err := grpc.NewClient("passthrough:///"+c.ListEndpoints()[0], store.NewDialOption())
+	requireNoError(t, err)
+	_, err = cutlinev1.NewStoreClient(channel).Put(t.Context(), &cutlinev1.PutRequest{Key: []byte("key")})
+	requireEqual(t, "error code", cutlinev1.FindError(err).GetCode(), cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	requireNoError(t, channel.Close())
+
+	c.runCerts("client", "app", "--cluster-id", c.initialStatus.ClusterId)
+	app.runCommand("get", "key").requireExitCode(t, 3)
+
+	c.runCerts("node", "added", "--cluster-id", "other")
+	files := devcluster.GetAuthority(c.directory).GetFiles(certificates.Identity{Role: certificates.RoleNode, Name: "added"})
+	runBinary(t, append(listTLSArguments(files), "server", "--name", "added", "--region", "r00", "--zone", "added",
+		"--data-dir", t.TempDir(), "--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+		"--join", c.ListEndpoints()[0], "--cluster-id", c.initialStatus.ClusterId)...).requireMessage(t, 2, "is a certificate of cluster")
 }

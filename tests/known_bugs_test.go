@@ -1,8 +1,6 @@
 package tests
 
 import (
-	"errors"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -85,21 +83,3 @@ func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	requirePartialSnapshot("restore", directory, "--prefix", "vm/")
 }
 
-// The first join endpoint stands for a stopped node of the intended cluster, and another cluster has reused the second.
-func TestKnownBugEmptyNodeWithoutClusterIDJoinsAnyCluster(t *testing.T) {
-	t.Parallel()
-	other, port := startCluster(t, devcluster.Config{}), reservePorts(t)
-	joining := exec.CommandContext(t.Context(), binaryPath,
-		"server", "--name", "added", "--region", "r00", "--zone", "added", "--data-dir", t.TempDir(),
-		"--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
-		"--join", formatAddress(port+3)+","+other.ListEndpoints()[0])
-	requireNoError(t, joining.Start())
-	t.Cleanup(func() { _ = joining.Wait() }) // The end of the context has killed it.
-	waitUntil(t, "the node has joined the other cluster", func() error {
-		status, err := other.client.GetStatus(t.Context())
-		if err == nil && len(status.Nodes) == replicaCount {
-			err = errors.New("its status lacks the node, so the bug is fixed")
-		}
-		return err
-	})
-}

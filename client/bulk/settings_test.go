@@ -32,7 +32,7 @@ func (n *scriptedNode) Stream(stream cutlinev1.Store_StreamServer) error {
 	var results []*cutlinev1.Result
 	for {
 		// Recv reports the end of the stream.
-		_ = stream.Send(&cutlinev1.BatchResponse{ClusterTime: time.Now().UnixMicro(), Results: results})
+		_ = stream.Send(&cutlinev1.BatchResponse{ClusterId: "cluster", ClusterTime: time.Now().UnixMicro(), Results: results})
 		request, err := stream.Recv()
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ func (n *throttledNode) Stream(stream cutlinev1.Store_StreamServer) error {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		// Recv reports the end of the stream.
-		_ = stream.Send(&cutlinev1.BatchResponse{ClusterTime: time.Now().UnixMicro(), Results: results})
+		_ = stream.Send(&cutlinev1.BatchResponse{ClusterId: "cluster", ClusterTime: time.Now().UnixMicro(), Results: results})
 	}
 	for {
 		sendResults()

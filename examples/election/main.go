@@ -27,7 +27,7 @@ func main() {
 	name := flag.String("name", "candidate", "the name of this candidate")
 	ttl := flag.Duration("ttl", 5*time.Second, "how long a silent leader keeps its role")
 	flag.Parse()
-	store, err := client.New(client.Config{Endpoints: strings.Split(*endpoints, ",")})
+	store, err := client.New(client.Config{Endpoints: strings.Split(*endpoints, ","), ClusterID: os.Getenv("CUTLINE_CLUSTER_ID")})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -86,11 +86,12 @@ func newIssueCommand(options *globalOptions, authority *certificates.Authority, 
 				return newUsageError("%v", err)
 			}
 		}
-		issueCertificate := authority.Issue
-		if *revokesPrevious {
-			issueCertificate = authority.IssueAndRevokePrevious
+		settings := certificates.IssueOptions{RevokesPrevious: *revokesPrevious}
+		// $CUTLINE_CLUSTER_ID names the cluster of other commands, which need not be that of the holder.
+		if command.Flags().Changed("cluster-id") {
+			settings.ClusterID = options.clusterID
 		}
-		issued, err := issueCertificate(identity, hosts, *lifetime)
+		issued, err := authority.IssueWithOptions(identity, hosts, *lifetime, settings)
 		if err != nil {
 			return newUsageError("%v", err)
 		}

@@ -34,7 +34,7 @@ func serveScriptedFrames(connection net.Conn) {
 		if err := request.UnmarshalVT(message); err != nil {
 			return err
 		}
-		frame := cutlinev1.AppendResponseStatus(frames.StartMessage(nil), 1, false)
+		frame := cutlinev1.AppendResponseStatus(cutlinev1.AppendClusterID(frames.StartMessage(nil), "cluster"), 1, false)
 		for _, operation := range request.Operations {
 			result := &cutlinev1.Result{
 				Id: operation.Id, Revision: int64(len(operation.Value)) + operation.GetIfRevision() + operation.AfterRevision,

@@ -11,18 +11,29 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/control/provision"
 )
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
+	printStatus := options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
+		status, err := store.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return options.printResult(convertStatus(status), formatStatus(status))
+	})
 	return &cobra.Command{
 		Use: "status", Short: "Show the nodes, the cells and the root", Args: cobra.ExactArgs(0),
-		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
-			status, err := store.GetStatus(ctx)
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			// The result names its cluster, and is how an operator learns the ID that the other commands require.
+			if options.clusterID == "" && options.tls.NeedsClusterID(options.endpoints) {
+				options.clusterID, err = provision.FetchClusterID(command.Context(), options.endpoints, options.timeout)
+			}
 			if err != nil {
 				return err
 			}
-			return options.printResult(convertStatus(status), formatStatus(status))
-		}),
+			return printStatus(command, arguments)
+		},
 	}
 }
 

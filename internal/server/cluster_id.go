@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,72 +26,53 @@ func (e *enrollment) checkClusterID(first *directory.Directory) error {
 	return nil
 }
 
-// findCommonCluster returns the cluster of the endpoints that name one, or "". A list of endpoints outlives their
-// nodes, and a join to a cluster that has reused one address would retire the node with this name there.
-func (e *enrollment) findCommonCluster(ctx context.Context, endpoints []string) (string, error) {
-	clusterIDs := make([]string, len(endpoints))
+// identifyCluster returns the cluster that a node without an ID may join, or "" while no endpoint serves one. A list of
+// endpoints outlives their nodes, and a join to a cluster that has reused one address would retire the node with this
+// name there.
+func (e *enrollment) identifyCluster(ctx context.Context, endpoints []string) (clusterID string, err error) {
+	clusterIDs, isFounder := make([]string, len(endpoints)), make([]bool, len(endpoints))
 	var queries sync.WaitGroup
 	for index, endpoint := range endpoints {
-		queries.Go(func() { clusterIDs[index] = e.queryClusterID(ctx, endpoint) })
+		queries.Go(func() { clusterIDs[index], isFounder[index] = e.queryCluster(ctx, endpoint) })
 	}
 	queries.Wait()
-	firstIndex := 0
-	for index, clusterID := range clusterIDs {
-		if clusterIDs[firstIndex] == "" {
-			firstIndex = index
-		} else if clusterID != "" && clusterID != clusterIDs[firstIndex] {
+	firstIndex := slices.IndexFunc(clusterIDs, func(clusterID string) bool { return clusterID != "" })
+	if firstIndex < 0 {
+		return "", nil
+	}
+	clusterID = clusterIDs[firstIndex]
+	for index, otherID := range clusterIDs {
+		if otherID != "" && otherID != clusterID {
 			return "", newInvalid("the join endpoint %s belongs to cluster %q, and %s to %q; correct join, or set cluster-id",
-				endpoints[firstIndex], clusterIDs[firstIndex], endpoints[index], clusterID)
+				endpoints[firstIndex], clusterID, endpoints[index], otherID)
 		}
 	}
-	return clusterIDs[firstIndex], nil
+	if e.options.TLS.NeedsClusterID(endpoints) && !slices.Contains(isFounder, true) {
+		return "", newInvalid("a join outside loopback needs TLS or cluster-id; the join endpoint %s belongs to cluster %q",
+			endpoints[firstIndex], clusterID)
+	}
+	return clusterID, nil
 }
 
-// queryClusterID returns "" if endpoint does not answer, or serves no cluster.
-func (e *enrollment) queryClusterID(ctx context.Context, endpoint string) string {
+// queryCluster returns "" if endpoint does not answer, or serves no cluster. isFounder is set without TLS if `init` has
+// created that cluster with the disk of this node, which may not have received the directory yet.
+func (e *enrollment) queryCluster(ctx context.Context, endpoint string) (clusterID string, isFounder bool) {
 	connection, err := e.openChannel(endpoint)
 	if err != nil {
-		return ""
+		return "", false
 	}
 	defer func() { _ = connection.Close() }() // It fails only if it is called twice.
-	clusterID, _ := fetchClusterID(ctx, connection)
-	return clusterID
-}
-
-// fetchClusterID returns "" if the node at connection serves no cluster, or hides its ID from this caller.
-func fetchClusterID(ctx context.Context, connection *grpc.ClientConn) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, clusterQueryTimeout)
 	defer cancel()
 	service := cutlinev1.NewClusterClient(connection)
-	var header metadata.MD
-	// A request without an identity fails, and only the response headers matter.
-	joinContext := metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
-	_, _ = service.Join(joinContext, new(cutlinev1.JoinRequest), grpc.Header(&header))
-	if clusterID := strings.Join(header.Get(cutlinev1.ClusterIDHeader), ""); clusterID != "" {
-		return clusterID, nil
+	if e.options.TLS.IsSet() {
+		// A node may not call DescribeNode. A join without an identity fails, and only its response headers matter.
+		var header metadata.MD
+		ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
+		_, _ = service.Join(ctx, new(cutlinev1.JoinRequest), grpc.Header(&header))
+		return strings.Join(header.Get(cutlinev1.ClusterIDHeader), ""), false
 	}
-	// Release 7bd288b sends no such header.
-	response, err := service.DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
-	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
-		return "", nil
-	}
-	return response.GetClusterId(), err
-}
-
-// checkEndpointCluster fails if the node at connection does not name the cluster expectedID.
-// It must precede a join, because release 7bd288b ignores the cluster that the request names.
-func checkEndpointCluster(ctx context.Context, connection *grpc.ClientConn, expectedID string) error {
-	actualID, err := fetchClusterID(ctx, connection)
-	switch {
-	case err != nil:
-		return err
-	case actualID == "":
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the node serves no cluster, or has an earlier release that names none to a joining node; expected %q", expectedID)
-	case actualID != expectedID:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the node belongs to cluster %q; expected %q", actualID, expectedID)
-	default:
-		return nil
-	}
+	description, _ := service.DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
+	initial, err := directory.Decode(description.GetInitialDirectory())
+	return description.GetClusterId(), err == nil && initial.FindNodeByDisk(e.diskID) != nil
 }

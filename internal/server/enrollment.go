@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -149,7 +150,7 @@ func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 		}
 		if clusterID == "" {
 			var err error
-			clusterID, err = e.findCommonCluster(ctx, endpoints)
+			clusterID, err = e.identifyCluster(ctx, endpoints)
 			if err != nil {
 				return err
 			}
@@ -174,18 +175,20 @@ func (e *enrollment) openChannel(endpoint string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+endpoint, e.guard.GetCertificates().NewDialOption(), grpc.WithNoProxy())
 }
 
-// requestJoin accepts any cluster if clusterID is empty.
+// requestJoin asks endpoint to add this node, if it belongs to the cluster with clusterID.
 func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string) ([]byte, error) {
+	// Another cluster may run a release that ignores the header.
+	switch actualID, _ := e.queryCluster(ctx, endpoint); {
+	case actualID == "" || clusterID == "":
+		return nil, errors.New("the endpoint is unreachable, or names no cluster")
+	case actualID != clusterID:
+		return nil, fmt.Errorf("the node belongs to cluster %q; expected %q", actualID, clusterID)
+	}
 	connection, err := e.openChannel(endpoint)
 	if err != nil {
 		return nil, err
 	}
-	if clusterID != "" {
-		if err := checkEndpointCluster(ctx, connection, clusterID); err != nil {
-			return nil, errors.Join(err, connection.Close())
-		}
-		ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
-	}
+	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout+time.Second)
 	defer cancel()
 	response, err := cutlinev1.NewClusterClient(connection).Join(ctx, &cutlinev1.JoinRequest{Identity: e.getIdentity()}, grpc.MaxCallRecvMsgSize(maxDirectoryBytes))

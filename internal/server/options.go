@@ -23,7 +23,8 @@ type Options struct {
 	AdvertiseHost string
 	// Join lists client endpoints through which an uninitialized node joins a cluster.
 	Join []string
-	// ClusterID, unless it is empty, is the only cluster that the node may join or belong to.
+	// ClusterID, unless it is empty, is the only cluster that the node may join or belong to. The default is
+	// the one that its certificate names.
 	ClusterID string
 	// TLS, if set, makes every listener require mutual TLS, and enables access control.
 	TLS certificates.Files

@@ -64,6 +64,10 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	if err != nil {
 		return err
 	}
+	options.ClusterID, err = guard.GetCertificates().SelectClusterID(options.ClusterID)
+	if err != nil {
+		return newInvalid("%v", err)
+	}
 	if err := durable.CreateDirectory(filesystem.System, options.DataDirectory); err != nil {
 		return classifyStartError("create the data directory", err)
 	}

@@ -85,7 +85,9 @@ type Caller struct {
 	guard    *Guard
 	identity certificates.Identity
 	issuedAt int64
-	account  *account
+	// clusterID is the cluster that the certificate names, or "".
+	clusterID string
+	account   *account
 	// Trusted ends once the caller's certificate is no longer trusted.
 	Trusted context.Context
 	rights  atomic.Pointer[Rights]
@@ -109,6 +111,7 @@ func (g *Guard) OpenCaller(ctx context.Context, state tls.ConnectionState) (*Cal
 	}
 	opened := &Caller{guard: g, identity: identity, Trusted: g.Certificates.WatchPeer(ctx, state)}
 	opened.issuedAt = certificates.GetIssueTime(state.VerifiedChains[0][0])
+	opened.clusterID = certificates.GetClusterID(state.VerifiedChains[0][0])
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.accounts[identity] == nil {
@@ -138,6 +141,13 @@ func (c *Caller) GetRights() *Rights {
 		current = new(directory.Directory)
 		rights := newRights(c.identity, c.guard.findPrincipalID(c.identity, current), &current.Access)
 		rights.failure = errNoRules
+		return rights
+	}
+	if c.clusterID != "" && c.clusterID != current.ClusterID {
+		// The caller has no identity here. The code lets it try its other endpoints.
+		rights := newRights(certificates.Identity{}, 0, new(directory.Access))
+		rights.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the node belongs to cluster %q; the certificate names %.64q", current.ClusterID, c.clusterID)
 		return rights
 	}
 	// Below directory.FeatureLevelStrictApply, two epochs can have the same version.

@@ -110,25 +110,37 @@ func (a Authority) addAuthority(trusted []*x509.Certificate, generations generat
 	return created, replaceFile(a.getKeyFile(), key, 0o600)
 }
 
+// IssueOptions holds the optional settings of a certificate.
+type IssueOptions struct {
+	// RevokesPrevious records in the list of authorities that all earlier certificates of the identity are revoked.
+	RevokesPrevious bool
+	// ClusterID, unless it is empty, is the only cluster in which the certificate is valid.
+	ClusterID string
+}
+
 // Issue creates or replaces the certificate and the key of identity. The certificate of a
-// node is valid for hosts, for loopback, and for the names below those that select an etcd namespace.
+// node is valid for hosts and for loopback.
 func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
-	return a.issueCertificate(identity, hosts, lifetime, false)
+	return a.IssueWithOptions(identity, hosts, lifetime, IssueOptions{})
 }
 
-// IssueAndRevokePrevious is Issue, and records in the list of authorities that all earlier certificates of identity
-// are revoked.
-func (a Authority) IssueAndRevokePrevious(identity Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
-	return a.issueCertificate(identity, hosts, lifetime, true)
-}
-
-func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime time.Duration, revokesPrevious bool) (*x509.Certificate, error) {
+// IssueWithOptions is Issue with options.
+func (a Authority) IssueWithOptions(
+	identity Identity, hosts []string, lifetime time.Duration, options IssueOptions,
+) (*x509.Certificate, error) {
 	if err := cutlinev1.ValidatePrincipal(identity.Name); err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, BasicConstraintsValid: true,
+	}
+	if options.ClusterID != "" {
+		stated, err := encodeClusterID(options.ClusterID)
+		if err != nil {
+			return nil, err
+		}
+		template.URIs = append(template.URIs, stated)
 	}
 	if identity.Role == RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -154,7 +166,7 @@ func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime 
 	if err != nil {
 		return nil, err
 	}
-	if revokesPrevious {
+	if options.RevokesPrevious {
 		generations[identity]++
 	}
 	if generations[identity] > 0 {
@@ -169,7 +181,7 @@ func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime 
 		return nil, err
 	}
 	// The list is first, so that no certificate has a generation that the next revocation would spare.
-	if revokesPrevious {
+	if options.RevokesPrevious {
 		if err := a.writeTrusted(generations, trusted...); err != nil {
 			return nil, err
 		}

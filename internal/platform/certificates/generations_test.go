@@ -19,7 +19,7 @@ func TestRevocationEndsTrustInPreviousCertificatesOfOneIdentity(t *testing.T) {
 			if !store.IsPeerTrusted(previous) {
 				t.Fatal("a certificate from after the last revocation is not trusted")
 			}
-			authority.Require(authority.IssueAndRevokePrevious(certificates.Identity{Role: role, Name: "leaked"}, nil, time.Hour))
+			authority.Require(authority.IssueWithOptions(certificates.Identity{Role: role, Name: "leaked"}, nil, time.Hour, certificates.IssueOptions{RevokesPrevious: true}))
 			if err := store.Reload(); err != nil {
 				t.Fatal(err)
 			}

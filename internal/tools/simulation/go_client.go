@@ -39,7 +39,7 @@ type GoClient struct {
 func (c *Cluster) NewGoClient(name string, maxDelay time.Duration, nodes ...*Node) *GoClient {
 	process := c.Network.AddMachine(name).StartProcess()
 	g := &GoClient{Process: process, cluster: c, loop: process.NewLoop("library"), maxDelay: maxDelay}
-	config := client.Config{Timeout: goClientTimeout}
+	config := client.Config{ClusterID: c.Initial.ClusterID, Timeout: goClientTimeout}
 	for _, target := range nodes {
 		config.Endpoints = append(config.Endpoints, target.Identity.ClientAddress)
 	}
