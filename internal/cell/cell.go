@@ -1,6 +1,6 @@
 // Package cell is the state machine of one cell: a key range, its latest records,
 // its revision and the results of recent writes. It performs no I/O and reads no
-// clock, so its state is a function of the applied entries alone.
+// clock, so its state is a function of the applied entries alone. Only the commit delays (commit_timing.go) are not.
 //
 // Every command, whether or not it changes a key, and every advance entry takes
 // the revision max(previous revision + 1, entry time, after_revision + 1). A command with a
@@ -58,6 +58,7 @@ type Cell struct {
 	// index is the expiry index. It is nil until a key has an expiry.
 	index  *table.Table
 	leases leaseIndex
+	timing commitTiming
 	// lostIntervals includes those of the cell's ancestors.
 	lostIntervals []directory.LostInterval
 
@@ -97,14 +98,19 @@ func (c *Cell) Release() {
 
 // LoadRecord copies a live record into a restored cell. Ascending key order is
 // fastest.
-func (c *Cell) LoadRecord(row *record.Record) {
+func (c *Cell) LoadRecord(row *record.Record) { c.copyVersion(row, UnknownTime) }
+
+// copyVersion stores a version that another cell has applied.
+func (c *Cell) copyVersion(version *record.Record, commitDelay int64) {
 	var previous record.Record
-	c.storeVersion(c.table.Find(row.Key, &previous), &previous, row)
+	c.storeVersion(c.table.Find(version.Key, &previous), &previous, version, commitDelay)
 }
 
 // storeVersion replaces previous, the record of entry or else zero, by version.
-func (c *Cell) storeVersion(entry table.Entry, previous, version *record.Record) {
-	c.updateIndex(version.Key, &previous.Expiry, &version.Expiry)
+func (c *Cell) storeVersion(entry table.Entry, previous, version *record.Record, commitDelay int64) {
+	if previous.Expiry.IsSet() || version.Expiry.IsSet() {
+		c.replaceIndexEntry(version.Key, &previous.Expiry, &version.Expiry, commitDelay)
+	}
 	c.leases.updateReservedKeys(version)
 	if !version.Deleted {
 		c.table.Put(entry, version)
@@ -131,7 +137,7 @@ func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observe
 	}
 	c.expiry.keepCommitDelay(previous, &c.version)
 	c.recordLeasedVersion(previous)
-	c.storeVersion(entry, previous, &c.version)
+	c.storeVersion(entry, previous, &c.version, c.timeVersion(previous))
 	observer.HandleVersion(&c.version)
 }
 
@@ -236,6 +242,12 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	}
 	if write.operationType == CommandSetKeyGroups {
 		return c.applyKeyGroups(write)
+	}
+	if write.operationType == CommandReportCommits {
+		return c.applyCommitReport(write)
+	}
+	if write.operationType == CommandExpire {
+		return c.applyExpire(write, observer)
 	}
 	if !c.keys.Contains(write.key) {
 		return Outcome{revision: c.revision, code: codeNotOwned}

@@ -106,8 +106,8 @@ func TestSlowCommitDelaysNoExpiryOfLaterKey(t *testing.T) {
 	h.checkDeletions("slow")
 }
 
-// As TestSlowCommitDelaysNoExpiryOfLaterKey, but the key is written before the slow commits of other deadlines.
-func TestKnownBugKeyGetsCommitDelayOfMergedRange(t *testing.T) {
+// Stored entries keep this result. TestEachRecordExpiresAfterItsOwnCommitDelay has that of new ones.
+func TestLegacyExpireGivesKeyCommitDelayOfMergedRange(t *testing.T) {
 	h := newExpiryHarness(t)
 	h.putKey("earlier", &cutlinev1.PutRequest{TtlMs: 1000}, 0)
 	h.addMergedDelays()

@@ -46,12 +46,19 @@ func (d *Divider) HandleVersion(version *record.Record) {
 	if !d.child.keys.Contains(version.Key) || d.nextKey != nil && bytes.Compare(version.Key, d.nextKey) >= 0 {
 		return
 	}
-	var previous record.Record
-	d.child.storeVersion(d.child.table.Find(version.Key, &previous), &previous, version)
+	d.copyVersion(version)
+}
+
+func (d *Divider) copyVersion(version *record.Record) {
+	d.child.copyVersion(version, d.parent.findCommitDelay(version))
 }
 
 // SetState takes over the state that Cell.ApplySplit has returned for the child.
-func (d *Divider) SetState(state *State) { d.state = state }
+func (d *Divider) SetState(state *State) {
+	d.state = state
+	d.child.timing.slowCommits = d.parent.timing.slowCommits
+	d.child.timing.slowRevision = d.parent.timing.slowRevision
+}
 
 // CopyBatch copies some records or results, and reports whether it has caught up with the parent.
 func (d *Divider) CopyBatch() (isCaughtUp bool) {
@@ -63,7 +70,7 @@ func (d *Divider) CopyBatch() (isCaughtUp bool) {
 				d.nextKey = bytes.Clone(row.Key)
 				return false
 			}
-			d.child.LoadRecord(row)
+			d.copyVersion(row)
 			remainingCost -= recordCost*getSplitCostFactor(row) + len(row.Key) + len(row.Value)
 		}
 	}

@@ -114,7 +114,7 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	}
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS,
-		cutlinev1.OperationType_OPERATION_TYPE_TXN, CommandSetKeyGroups,
+		cutlinev1.OperationType_OPERATION_TYPE_TXN, CommandSetKeyGroups, CommandReportCommits, CommandExpire,
 		cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
@@ -159,6 +159,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	_, commands, _ := decodeEntry(data, nil)
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsRestoredClusters() }) {
 		return directory.FeatureLevelRestoredClusters
+	}
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsExpiryGrace() }) {
+		return directory.FeatureLevelExpiryGrace
 	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.hasKeyedFences() }) {
 		return directory.FeatureLevelKeyedFences
@@ -286,6 +289,10 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 		return nil
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, commandBoundedTxn:
 		return readTxnCommand(reader, decoded)
+	case CommandReportCommits, CommandExpire:
+		decoded.value = reader.ReadBytes()
+		checkExpiryCommand(reader, decoded)
+		return nil
 	case CommandSetKeyGroups:
 		decoded.value = reader.ReadBytes()
 		checkKeyGroups(reader, decoded.value)

@@ -7,7 +7,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -107,63 +106,20 @@ func (c *Cell) GetNextDeadline() (deadline int64, exists bool) {
 	return deadline + c.expiry.skippedTime, deadline != 0
 }
 
-// scanDueRecords yields the keys of the records that are due at clusterTime, as scanIndex does. Leases
-// come first, so that a backlog of keys delays no lock.
-func (c *Cell) scanDueRecords(clusterTime int64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		scanKeys := func(firstDeadline int64) iter.Seq2[int64, []byte] {
-			return c.scanIndex(deadlineSection, firstDeadline, nil)
-		}
-		lastDeadline := c.getLastDueDeadline(clusterTime)
-		if c.yieldDueKeys(c.leases.scanKeys, lastDeadline, yield) {
-			c.yieldDueKeys(scanKeys, lastDeadline, yield)
-		}
-	}
-}
-
-// yieldDueKeys yields the keys of an index whose deadline plus commit delay is at most lastDeadline. It returns false
-// once yield does. Whether it yields a key depends on no entry of another cell, because replicas purge at
-// different times.
-func (c *Cell) yieldDueKeys(
-	scanFrom func(firstDeadline int64) iter.Seq2[int64, []byte], lastDeadline int64, yield func([]byte) bool,
-) bool {
-	passedCount := 0
-	for firstDeadline, hasMore := int64(endedLeaseBasis+1), true; hasMore; {
-		hasMore = false
-		for deadline, key := range scanFrom(firstDeadline) {
-			if deadline > lastDeadline {
-				break
-			}
-			if delayed := c.expiry.commitDelays.FindRange(deadline); delayed.Delay > lastDeadline-deadline {
-				if c.expiry.longDelayRevision == 0 || lastDeadline-deadline < maxShortDelay || passedCount == maxPassedRecordCount {
-					firstDeadline, hasMore = delayed.LastDeadline+1, delayed.LastDeadline < lastDeadline
-					break
-				}
-				if !c.keys.Contains(key) {
-					continue
-				}
-				if !c.followsLongDelays(key) {
-					passedCount++
-					continue
-				}
-			}
-			if !yield(key) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// DeletionBatchSize is the number of records that one OperationExpire ends, unless fewer are due.
+// DeletionBatchSize is the number of records that one CommandExpire ends, unless fewer are due.
 const DeletionBatchSize = deletionBatchSize
 
-// ListDueBatchSizes returns how many of the records that are due at clusterTime each successive OperationExpire would end.
+// ListDueBatchSizes returns how many of the records that are due at clusterTime each successive CommandExpire would end.
 // It stops after the batch that reaches minRecordCount. hasKeys is set if not all of those records are leases.
 func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes []int, hasKeys bool) {
 	var lastKey []byte
 	recordCount := 0
-	for key := range c.scanDueRecords(clusterTime) {
+	selection := c.SelectExpiry(clusterTime)
+	dueKeys := c.scanSelectedKeys(selection)
+	if c.NeedsLegacyExpire() {
+		dueKeys = c.scanDueRecords(c.FindLegacyExpiryTime(selection))
+	}
+	for key := range dueKeys {
 		if len(sizes) == 0 || isBatchFull(c.keyGroups, sizes[len(sizes)-1], lastKey, key) {
 			if recordCount >= minRecordCount {
 				break
@@ -191,18 +147,11 @@ func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
 	return clusterTime - c.expiry.skippedTime - ExpiryDelay
 }
 
-// expireRecords deletes the first keys that are due, and ends the leases among them.
-func (c *Cell) expireRecords(arguments *lease.Arguments, observer Observer) {
-	c.addCommitDelays(arguments.CommitDelays)
-	if arguments.StepEnd != 0 {
-		// The leader may know further steps, so nothing expires yet.
-		c.expiry.skipTime(arguments.StepStart, arguments.StepEnd)
-		return
-	}
+// expireRecords deletes the first of dueKeys, and ends the leases among them.
+func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
 	batch := deletionBatch{groups: c.keyGroups}
-	c.expiry.dropElapsedDelays(c.getLastDueDeadline(arguments.Time))
 	var foreignKeys [][]byte
-	for key := range c.scanDueRecords(arguments.Time) {
+	for key := range dueKeys {
 		if !c.keys.Contains(key) {
 			foreignKeys = append(foreignKeys, bytes.Clone(key))
 		} else if !batch.addKey(key) {

@@ -28,8 +28,11 @@ type expiryState struct {
 	leases       leasing.State
 	// lastEntryTime is not stored, and no result depends on it.
 	lastEntryTime int64
+	// grace is enabled at directory.FeatureLevelExpiryGrace, even if the cell uses no TTL or lease.
+	grace graceState
 
 	// The remaining fields are zero below directory.FeatureLevelStrictApply.
+	// They are zero again once grace is enabled.
 	commitDelays lease.CommitDelays
 	// longDelayRevision is at least the revision of every record whose own commit delay exceeds maxShortDelay. It is 0 if
 	// that is unknown, as below directory.FeatureLevelCheckedState.
@@ -40,6 +43,8 @@ type expiryState struct {
 func (s *expiryState) getFormatVersion() byte {
 	version := max(stateFormatVersion, s.leases.GetFormatVersion())
 	switch {
+	case s.grace.isEnabled:
+		return latestStateFormatVersion
 	case s.longDelayRevision != 0:
 		return max(version, checkedStateFormatVersion)
 	case len(s.commitDelays) > 0:
@@ -102,6 +107,7 @@ func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 	}
 	if formatVersion >= latestStateFormatVersion {
 		buffer = s.leases.AppendSection(buffer, latestStateFormatVersion)
+		buffer = s.grace.appendEncoding(buffer)
 	}
 	return buffer
 }
@@ -122,8 +128,8 @@ func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	}
 	if formatVersion >= latestStateFormatVersion {
 		state.leases.ReadSection(reader, latestStateFormatVersion)
-	}
-	if !state.isUsed() {
+		state.grace = readGraceState(reader)
+	} else if !state.isUsed() {
 		reader.Fail()
 	}
 	return state

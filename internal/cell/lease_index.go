@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -13,13 +12,13 @@ const (
 	// endedLeaseBasis is the record.Expiry.Basis of an ended lease. Every deadline is above it.
 	endedLeaseBasis = 0
 	// leaseEntryBytes is the size of a leaseEntry in nodes that are half full.
-	leaseEntryBytes = 32
+	leaseEntryBytes = 48
 	// maxNewlyEndedLeases bounds leaseIndex.newlyEndedIDs, which only a leader drains.
 	maxNewlyEndedLeases = 1024
 )
 
-// leaseEntry is a lease and its deadline in measured time.
-type leaseEntry struct{ deadline, id int64 }
+// leaseEntry is a lease, its deadline in measured time, and the commit delay of that deadline.
+type leaseEntry struct{ deadline, id, commitDelay int64 }
 
 // isBefore orders equal deadlines as the keys of their leases.
 func (e leaseEntry) isBefore(other leaseEntry) bool {
@@ -44,15 +43,16 @@ func (x *leaseIndex) addNewlyEnded(id int64) {
 	x.newlyEndedIDs = append(x.newlyEndedIDs, id)
 }
 
-func (x *leaseIndex) addLease(expiry *record.Expiry) {
+func (x *leaseIndex) addLease(expiry *record.Expiry, commitDelay int64) {
 	if x.entries == nil {
 		x.entries = btree.NewBTreeGOptions(leaseEntry.isBefore, btree.Options{NoLocks: true})
 	}
-	x.entries.Set(leaseEntry{deadline: expiry.Basis, id: expiry.Lease})
+	x.entries.Set(leaseEntry{deadline: expiry.Basis, id: expiry.Lease, commitDelay: commitDelay})
 }
 
-func (x *leaseIndex) removeLease(expiry *record.Expiry) {
-	x.entries.Delete(leaseEntry{deadline: expiry.Basis, id: expiry.Lease})
+func (x *leaseIndex) removeLease(expiry *record.Expiry) (commitDelay int64) {
+	removed, _ := x.entries.Delete(leaseEntry{deadline: expiry.Basis, id: expiry.Lease})
+	return removed.commitDelay
 }
 
 // scanFrom yields the entries from first on.
@@ -68,11 +68,11 @@ func (x *leaseIndex) scanLiveLeases() iter.Seq[leaseEntry] {
 	return x.scanFrom(leaseEntry{deadline: endedLeaseBasis + 1})
 }
 
-// scanKeys yields the deadlines from firstDeadline on, and the keys of their leases.
-func (x *leaseIndex) scanKeys(firstDeadline int64) iter.Seq2[int64, []byte] {
-	return func(yield func(int64, []byte) bool) {
+// scanDeadlines is the deadlineScanner of the leases.
+func (x *leaseIndex) scanDeadlines(firstDeadline int64) iter.Seq[deadlineEntry] {
+	return func(yield func(deadlineEntry) bool) {
 		for entry := range x.scanFrom(leaseEntry{deadline: firstDeadline}) {
-			if !yield(entry.deadline, lease.BuildKey(entry.id)) {
+			if !yield(deadlineEntry{deadline: entry.deadline, commitDelay: entry.commitDelay, leaseID: entry.id}) {
 				return
 			}
 		}

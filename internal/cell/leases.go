@@ -88,7 +88,7 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 	}
 	switch write.operationType {
 	case cutlinev1.OperationExpire:
-		c.expireRecords(&arguments, observer)
+		c.applyLegacyExpire(&arguments, observer)
 	case cutlinev1.OperationGrantLease:
 		return c.grantLease(write, &arguments, observer)
 	case cutlinev1.OperationReleaseKeys:

@@ -23,7 +23,7 @@ const (
 	checkedStateFormatVersion = 4
 	// Format 5 adds the fields of directory.FeatureLevelExtendedState, if any is set.
 	extendedStateFormatVersion = 5
-	// Format 6 adds the fields of the feature levels after 14cca3b, if any is set.
+	// Format 6 adds the fields of the feature levels after 14cca3b, if any is set. Its expiryState may be unused.
 	latestStateFormatVersion = 6
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
@@ -85,7 +85,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	for _, split := range s.Splits {
 		buffer = split.AppendTo(buffer)
 	}
-	if s.expiry.isUsed() {
+	if s.expiry.isUsed() || s.expiry.grace.isEnabled {
 		buffer[0] = s.expiry.getFormatVersion()
 		buffer = s.expiry.appendEncoding(buffer, buffer[0])
 	}
@@ -160,6 +160,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	}
 	if encoded[0] >= stateFormatVersion {
 		restored.expiry = readExpiryState(reader, encoded[0])
+		restored.assumeSlowCommits()
 	}
 	restored.lostIntervals = lostIntervals
 	var request RequestKey

@@ -35,6 +35,8 @@ type transaction struct {
 	leaseRejection leasing.Rejection
 	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
 	showsMovedDeadlines bool
+	// startsTTL is set once a put has a TTL.
+	startsTTL bool
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
@@ -157,6 +159,9 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlin
 // commitWrites applies the writes in key order.
 func (t *transaction) commitWrites(observer Observer) {
 	c := t.cell
+	if t.startsTTL {
+		c.timing.ttlRevision = c.revision
+	}
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
 		c.version = t.writes[key]
 		var current record.Record

@@ -30,6 +30,7 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 	case put.KeepExpiry:
 		return current.Expiry, nil
 	case put.TtlMs != 0:
+		t.startsTTL = true
 		return t.cell.newDeadline(t.cell.revision + int64(put.TtlMs)*microsecondsPerMillisecond), nil
 	case put.ExpiresAt != 0:
 		return t.cell.newDeadline(put.ExpiresAt), nil

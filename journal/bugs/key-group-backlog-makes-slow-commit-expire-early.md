@@ -10,4 +10,4 @@
 
 **Cost.** A node can exceed its rate of expiries while both kinds of batch wait, or while a cell with such a backlog has slow commits.
 
-**Tests.** `replica.TestSmallBatchWaitsForNoKeyGroup` and `replica.TestCommitDelayEndsWaitOfLargeBatch`.
+**Tests.** `replica.TestSmallBatchWaitsForNoKeyGroup` and `replica.TestExpiryQueuesOfNodeMeetDocumentedLimits`. [Commit delays no longer need a command](../commit-timing.md).

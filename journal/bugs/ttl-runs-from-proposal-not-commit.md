@@ -13,6 +13,8 @@ it expires anything. Moving all deadlines was rejected: the delays would add up 
 start of the call. No test shows it: a simulated leader that was killed at its acknowledgement left the put unapplied, so its successor measured the delay. It needs followers that have applied the put,
 as when [the delay had waited in a queue](key-group-backlog-makes-slow-commit-expire-early.md).
 
+[A later design](../commit-timing.md) has replaced the delays, and has no such limit.
+
 **Cost.** Deadlines between two close, delayed ones get their delay. A slow cell commits one more command per round trip. The cell state has format 3.
 
 **Test.** `TestTTLRunsFromSlowCommit`, `TestCommitDelaySurvivesRestart`.

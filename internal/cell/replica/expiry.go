@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,8 +62,6 @@ type expiryState struct {
 	roundTime int64
 	// roundStartedAt is the elapsed time of that count.
 	roundStartedAt time.Duration
-	// proposeLargeBatch, unless it is nil, ends the wait of a batch that completes a key group. Only its first call has an effect.
-	proposeLargeBatch func()
 	// hasFailed is set once a command of the round has failed.
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
@@ -125,46 +122,32 @@ func (r *replica) scheduleExpiry() {
 	}
 	_, hasStep := r.findUnknownStep()
 	batchSizes, hasKeys := r.cell.ListDueBatchSizes(clusterTime, maxRoundRecordCount)
-	if len(batchSizes) == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
+	if len(batchSizes) == 0 && !hasStep {
 		return
 	}
 	r.expiry.unscheduledSizes, r.expiry.roundTime, r.expiry.hasKeys = batchSizes, clusterTime, hasKeys
 	r.expiry.roundStartedAt = r.config.Clock.GetElapsed()
-	r.proposeBatchAfter(r.reserveBatch())
+	r.loop.executor.PostAfter(r.reserveBatch(), r.proposeExpiry)
 }
 
 // scheduleBatch proposes the next command of the round at once if its part of the node's rate is due. A timer would
 // limit the round to one command per pass of a busy loop.
 func (r *replica) scheduleBatch() {
-	if delay, isLarge := r.reserveBatch(); delay > 0 {
-		r.proposeBatchAfter(delay, isLarge)
+	if delay := r.reserveBatch(); delay > 0 {
+		r.loop.executor.PostAfter(delay, r.proposeExpiry)
 	} else {
 		r.proposeExpiry()
 	}
 }
 
-// proposeBatchAfter sets proposeLargeBatch for the wait of a large batch, which can take seconds.
-func (r *replica) proposeBatchAfter(delay time.Duration, isLarge bool) {
-	propose := r.proposeExpiry
-	if isLarge {
-		propose = sync.OnceFunc(func() {
-			r.expiry.proposeLargeBatch = nil
-			r.proposeExpiry()
-		})
-		r.expiry.proposeLargeBatch = propose
-	}
-	r.loop.executor.PostAfter(delay, propose)
-}
-
 // reserveBatch reserves a part of the node's rate for the next command of the round, and returns its delay.
-// isLarge is set if it completes a key group.
-func (r *replica) reserveBatch() (delay time.Duration, isLarge bool) {
+func (r *replica) reserveBatch() time.Duration {
 	recordCount := 0
 	if sizes := r.expiry.unscheduledSizes; len(sizes) > 0 {
 		recordCount, r.expiry.unscheduledSizes = sizes[0], sizes[1:]
 	}
 	r.addPendingCommand()
-	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt), recordCount > cell.DeletionBatchSize
+	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt)
 }
 
 func (r *replica) addPendingCommand() {
@@ -175,8 +158,7 @@ func (r *replica) addPendingCommand() {
 // reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones. It may use
 // the rate that the node has left unused since the elapsed time dueAt, up to maxUnusedRateAge ago.
 //
-// A batch that completes a key group takes up to 205 ms of the rate. Smaller ones do not wait for it, because they may end a lock
-// or carry the delays of commits.
+// A batch that completes a key group takes up to 205 ms of the rate. Smaller ones do not wait for it, because they may end a lock.
 func (m *Manager) reserveExpiries(recordCount int, dueAt time.Duration) time.Duration {
 	now := m.config.Clock.GetElapsed()
 	earliest, duration := max(dueAt, now-maxUnusedRateAge), time.Duration(recordCount)*expiryTimePerRecord
@@ -212,7 +194,7 @@ func (r *replica) proposeExpiry() {
 	clusterTime, _ := r.config.Clock.GetClusterTime()
 	if revision := r.cell.GetRevision(); r.writes.lastEntryTime > revision || !r.expiry.timing.hasOwnEntry {
 		// The delay of an unapplied entry is not yet known.
-		clusterTime = min(clusterTime, revision+timingTolerance)
+		clusterTime = min(clusterTime, revision+cell.TimingTolerance)
 	}
 	// Leases come first, so those that have become due during the round would take the commands that were counted for keys.
 	// The last command, and every second one before it, therefore omits them.
@@ -220,29 +202,47 @@ func (r *replica) proposeExpiry() {
 		clusterTime = min(clusterTime, r.expiry.roundTime)
 	}
 	step, hasStep := r.findUnknownStep()
-	timing := &r.expiry.timing
-	// An earlier command of the round may fail, so each one has the delays of all.
-	timing.proposedDelays, timing.commitDelays = timing.proposedDelays.AddDelays(timing.commitDelays...), nil
-	r.proposeLeaseCommand(cutlinev1.OperationExpire, &lease.Arguments{
-		Time: clusterTime, StepStart: step.Start, StepEnd: step.End, CommitDelays: timing.proposedDelays,
-	})
+	var operation *cutlinev1.Operation
+	if hasStep {
+		operation = r.newStepOperation(step)
+	} else {
+		operation = r.newExpireOperation(clusterTime)
+	}
+	r.addPendingCommand()
+	r.acceptWrite(&Attempt{Cell: r.id, Operation: operation, Done: &r.expiry})
 	if len(r.expiry.unscheduledSizes) > 0 && !hasStep {
 		r.scheduleBatch()
 	}
 }
 
-func (r *replica) proposeLeaseCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) {
-	r.addPendingCommand()
-	r.acceptWrite(&Attempt{Cell: r.id, Operation: r.newLeaseOperation(operationType, arguments), Done: &r.expiry})
+// newExpireOperation returns the command for the first records that are due at clusterTime.
+func (r *replica) newExpireOperation(clusterTime int64) *cutlinev1.Operation {
+	selection := r.cell.SelectExpiry(clusterTime)
+	if r.cell.NeedsLegacyExpire() {
+		arguments := lease.Arguments{Time: r.cell.FindLegacyExpiryTime(selection)}
+		return r.newExpiryOperation(cutlinev1.OperationExpire, arguments.Encode())
+	}
+	return r.newExpiryOperation(cell.CommandExpire, selection.Encode())
 }
 
-func (r *replica) newLeaseOperation(operationType cutlinev1.OperationType, arguments *lease.Arguments) *cutlinev1.Operation {
+// newStepOperation returns the command that excludes step from all TTLs.
+func (r *replica) newStepOperation(step clock.Step) *cutlinev1.Operation {
+	arguments := lease.Arguments{StepStart: step.Start, StepEnd: step.End}
+	return r.newExpiryOperation(cutlinev1.OperationExpire, arguments.Encode())
+}
+
+func (r *replica) proposeLeaseCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) {
+	r.addPendingCommand()
+	r.acceptWrite(&Attempt{Cell: r.id, Operation: r.newExpiryOperation(operationType, arguments.Encode()), Done: &r.expiry})
+}
+
+func (r *replica) newExpiryOperation(operationType cutlinev1.OperationType, value []byte) *cutlinev1.Operation {
 	clusterTime, _ := r.config.Clock.GetClusterTime()
 	requestID := binary.LittleEndian.AppendUint64(make([]byte, cutlinev1.RequestIDBytes/2), r.random.Uint64())
 	return &cutlinev1.Operation{
 		Type:      operationType,
 		Key:       r.cell.GetRange().Start,
-		Value:     arguments.Encode(),
+		Value:     value,
 		RequestId: requestID,
 		Deadline:  clusterTime + cutlinev1.MaxTimeout.Microseconds(),
 	}
@@ -257,12 +257,11 @@ func (s *expiryState) finishCommand(hasFailed bool) {
 	if s.pendingCount--; s.pendingCount > 0 {
 		return
 	}
-	if s.hasFailed {
-		s.timing.commitDelays = s.timing.commitDelays.AddDelays(s.timing.proposedDelays...)
-	} else {
+	if !s.hasFailed {
 		s.owner.loop.executor.Post(s.owner.tickExpiry)
 	}
-	s.isBusy, s.hasFailed, s.timing.proposedDelays = false, false, nil
+	s.isBusy = false
+	s.hasFailed = false
 }
 
 // getExpiryDeadline returns the elapsed time at which an idle cell needs its next tickExpiry.

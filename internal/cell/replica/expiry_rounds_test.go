@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -33,7 +34,7 @@ func newExpiryFixture(t *testing.T) *fixture {
 	f.store.Close()
 	f.replica.Close()
 	f.startReplica(checkpoint.Create(f.fs, storePath+"-expiry", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
-	f.manager.featureLevel.Store(uint32(directory.FeatureLevelLeases))
+	f.manager.featureLevel.Store(uint32(directory.SupportedFeatureLevel))
 	return f
 }
 
@@ -44,10 +45,14 @@ func (f *fixture) putExpiringKey(key string, ttl time.Duration) {
 
 // startExpiryRound also makes each later timer late by loopDelay.
 func (f *fixture) startExpiryRound(loopDelay time.Duration) {
+	f.enableExpiry(busyLoop{f, loopDelay})
+	f.replica.scheduleExpiry()
+}
+
+func (f *fixture) enableExpiry(loop executor.Loop) {
 	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
 	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
-	f.replica.loop.executor = busyLoop{f, loopDelay}
-	f.replica.scheduleExpiry()
+	f.replica.loop.executor = loop
 }
 
 func (f *fixture) countDueRecords() (count int) {
@@ -190,24 +195,5 @@ func TestSmallBatchWaitsForNoKeyGroup(t *testing.T) {
 		if delay, expected := f.manager.reserveExpiries(step.recordCount, f.now), time.Duration(step.expectedEarlierCount)*expiryTimePerRecord; delay != expected {
 			t.Errorf("a batch of %d records has the delay %v; expected %v", step.recordCount, delay, expected)
 		}
-	}
-}
-
-func TestCommitDelayEndsWaitOfLargeBatch(t *testing.T) {
-	f := newExpiryFixture(t)
-	f.putDueKeyGroups(1, 2*cell.DeletionBatchSize)
-	f.startExpiryRound(0)
-	timers := f.tasks
-	f.tasks = nil
-	f.replica.expiry.timing.commitDelays = lease.CommitDelays{{FirstDeadline: 1, LastDeadline: 1, Delay: 1}}
-	f.replica.proposeTiming()
-	f.runTasks()
-	if len(f.entries) != 1 || len(f.replica.expiry.timing.proposedDelays) != 1 {
-		t.Fatalf("before its timer, the round has %d entries and the delays %v; expected one of each", len(f.entries), f.replica.expiry.timing.proposedDelays)
-	}
-	f.tasks = timers
-	f.runTasks()
-	if f.applyEntries(); f.replica.expiry.pendingCount != 0 || f.countDueRecords() != 0 {
-		t.Errorf("after its timer, the round has %d pending commands and %d due records; expected none", f.replica.expiry.pendingCount, f.countDueRecords())
 	}
 }

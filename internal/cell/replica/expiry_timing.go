@@ -5,27 +5,26 @@ import (
 
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/model/lease"
-	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 const (
-	// timingTolerance, in microseconds, is the part of cell.ExpiryDelay that no clock offset needs.
-	timingTolerance = 50_000
-	// maxCommitDelay, in microseconds, bounds the delay of an entry that an earlier leader has proposed. A longer
-	// one is an outage, which moves all deadlines.
-	maxCommitDelay = 2_000_000
+	// minReportInterval, in microseconds, separates the reports of commits, unless one was slow.
+	minReportInterval = 100_000
+	// maxEntryInterval, in microseconds, is the longest distance between two entries that is no outage.
+	maxEntryInterval = 2_000_000
 	// maxHiddenStep is the longest step that a cell can take without seeing an outage in its log. A longer step that
 	// the log does not show has only made this node catch up with its peers, as after a suspend.
-	maxHiddenStep = maxCommitDelay + clock.MaxRevisionLead
+	maxHiddenStep = maxEntryInterval + clock.MaxRevisionLead
 )
 
 // expiryTiming holds what a leader knows about time, and its log does not show. The leader proposes it before or
 // with its next expiry. Only Apply and the event loop use it, and never at the same time.
 type expiryTiming struct {
-	// previousLeader has proposed the last applied entry. It is 0 if that is unknown, as after a restart.
+	// previousLeader has proposed the last applied entry, or is in the region of the node that has. It is 0 if that is unknown, as after a restart.
 	previousLeader directory.NodeID
+	// entryTerm is the term of that entry, or 0 if that is unknown, or once previousLeader has been set from it.
+	entryTerm uint64
 	// entryAge is how old that entry was at its apply, by the clock of this node.
 	entryAge int64
 	// firstEntryTime is that of the first entry of the current leadership, or 0.
@@ -35,14 +34,12 @@ type expiryTiming struct {
 	lastProposalTime int64
 	// highestAfterRevision is that of the commands that this replica has proposed.
 	highestAfterRevision int64
-	// lastOutage is the last interval before such an entry that the cell excludes from all TTLs.
-	lastOutage clock.Step
+	// lastReportTime is the time of the last entry to which this replica has added a report of commits.
+	lastReportTime int64
 	// suspendedAt is the time of the first refused renewal since the last accepted one, or 0.
 	suspendedAt int64
 	// suspendedUntil is the time at which every refused holder has sent no renewal for a whole TTL.
 	suspendedUntil int64
-	// commitDelays are not yet proposed, and proposedDelays not yet applied.
-	commitDelays, proposedDelays lease.CommitDelays
 }
 
 // getLastEntryTime returns a lower bound of the time of the last applied entry. Its revision may be ahead of
@@ -55,56 +52,49 @@ func (r *replica) getLastEntryTime() int64 {
 func (r *replica) observeProposedEntry(entryTime int64) {
 	timing := &r.expiry.timing
 	timing.firstEntryTime = cmp.Or(timing.firstEntryTime, entryTime)
-	if outage := r.measurePendingOutage(entryTime); outage > 0 {
-		timing.lastOutage = clock.Step{Start: entryTime - outage, End: entryTime}
-	}
 	timing.lastProposalTime = entryTime
-}
-
-// measurePendingOutage returns a lower bound of how far an entry at entryTime moves the deadlines of the entries that
-// this leader has proposed.
-func (r *replica) measurePendingOutage(entryTime int64) int64 {
-	maxRevision := max(r.expiry.timing.lastProposalTime, r.position.Load()) + clock.MaxRevisionLead
-	return cell.MeasureOutage(maxRevision, entryTime)
 }
 
 // observeAppliedEntry follows each entry, and precedes its position.
 func (r *replica) observeAppliedEntry() {
 	timing := &r.expiry.timing
+	timing.entryTerm = 0
 	switch {
-	case !r.group.IsLeader():
+	case !r.cell.HasExpiries() && !r.group.IsLeader():
 		timing.previousLeader = 0
-		if r.cell.HasExpiries() && r.group.HasAppliedInTerm() {
-			r.recordEntryAge()
+	case !r.group.IsLeader():
+		// Whichever voter of the same region has proposed the entry had the same time.
+		if !r.areVotersInRegionOf(timing.previousLeader) {
+			timing.previousLeader = 0
 		}
+		timing.entryTerm = r.group.GetAppliedTerm()
+		timing.entryAge = r.getApplyTime() - r.getLastEntryTime()
+		r.identifyProposer()
 	case !timing.hasOwnEntry && timing.firstEntryTime != 0 && r.getLastEntryTime() >= timing.firstEntryTime:
 		timing.hasOwnEntry = true
 		r.recordEntryAge()
 	}
 }
 
-// recordCommitDelay must receive each version with a deadline. That was computed at the proposal, and a TTL runs
-// from the commit.
-func (r *replica) recordCommitDelay(version *record.Record) {
-	if !r.group.IsLeader() || !r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply) {
-		return
+// getApplyTime returns the argument of cell.Cell.SetApplyTime.
+func (r *replica) getApplyTime() int64 {
+	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
+		return now
 	}
-	timing, deadline := &r.expiry.timing, version.Expiry.Basis
-	now, _ := r.config.Clock.GetClusterTime()
-	delay := now - version.Revision
-	if timing.firstEntryTime == 0 || version.Revision < timing.firstEntryTime {
-		delay = min(delay, maxCommitDelay)
-	} else {
-		// An outage after the proposal moves this deadline with all others, and must not count twice.
-		delay -= r.measurePendingOutage(now)
-		if version.Revision <= timing.lastOutage.Start {
-			delay -= timing.lastOutage.End - timing.lastOutage.Start
-		}
+	return cell.UnknownTime
+}
+
+// appendCommitReport appends a cell.CommandReportCommits to the start of an entry at entryTime, if one is due. A report
+// needs no entry of its own, because a successor of this leader would make it instead.
+func (r *replica) appendCommitReport(entry []byte, entryTime int64) []byte {
+	timing := &r.expiry.timing
+	hasAny, hasSlow := r.cell.HasUnreportedCommits()
+	if !hasAny || !hasSlow && entryTime < timing.lastReportTime+minReportInterval ||
+		!r.manager.hasFeatureLevel(directory.FeatureLevelExpiryGrace) {
+		return entry
 	}
-	if delay > timingTolerance {
-		added := lease.CommitDelay{FirstDeadline: deadline, LastDeadline: deadline, Delay: delay}
-		timing.commitDelays = timing.commitDelays.AddDelays(added)
-	}
+	timing.lastReportTime = entryTime
+	return cell.AppendCommand(entry, r.cell.NewCommitReport())
 }
 
 // findUnknownStep returns the first step that the cell has not yet excluded from its TTLs.
@@ -117,14 +107,4 @@ func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
 		return step, true
 	}
 	return r.findSuspensionStep()
-}
-
-// proposeTiming does not wait for a tick, because the next leader would not know the timing.
-func (r *replica) proposeTiming() {
-	if len(r.expiry.timing.commitDelays) > 0 && r.leadsExpiries() {
-		r.scheduleExpiry()
-		if propose := r.expiry.proposeLargeBatch; propose != nil {
-			r.loop.executor.Post(propose)
-		}
-	}
 }

@@ -97,7 +97,7 @@ func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error
 
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
-func (*fixture) HasAppliedInTerm() bool      { return true }
+func (*fixture) GetAppliedTerm() uint64      { return 1 }
 func (*fixture) HasUnappliedProposals() bool { return false }
 
 func (f *fixture) ProposeSplit(data []byte) error { return f.Propose(data) }

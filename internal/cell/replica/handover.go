@@ -2,22 +2,49 @@ package replica
 
 import (
 	"math"
+	"slices"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
-	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 // After a restart or a move, a part of the distance between the entries of two leaders may be an offset of their clocks.
 // The first entry of the new leader excludes that part from all TTLs. A later entry could be lost with that leader.
 
-// recordEntryAge follows an entry that the current leader has proposed.
-func (r *replica) recordEntryAge() {
-	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
+// recordEntryAge follows an entry that the current leader has proposed. It has no effect without a cluster time.
+func (r *replica) recordEntryAge() (isRecorded bool) {
+	now, isValid := r.config.Clock.GetClusterTime()
+	if isValid {
 		r.expiry.timing.previousLeader = r.group.GetLeader()
 		r.expiry.timing.entryAge = now - r.getLastEntryTime()
 	}
+	return isValid
+}
+
+// identifyProposer sets previousLeader once this follower has heard from the leader of the last applied entry. A replica
+// that has just started applies that entry before it has a leader or a cluster time.
+func (r *replica) identifyProposer() {
+	timing := &r.expiry.timing
+	if timing.entryTerm == 0 || timing.entryTerm != r.group.GetAppliedTerm() || r.group.GetLeader() == 0 {
+		return
+	}
+	if r.recordEntryAge() {
+		timing.entryTerm = 0
+	}
+}
+
+// areVotersInRegionOf reports whether every node that may lead the cell is in the region of the node with nodeID.
+func (r *replica) areVotersInRegionOf(nodeID directory.NodeID) bool {
+	cluster := r.manager.cluster.Load()
+	if nodeID == 0 || cluster == nil || cluster.GetNode(nodeID) == nil {
+		return false
+	}
+	membership := r.group.GetMembership()
+	return !slices.ContainsFunc(membership.ListVoters(), func(voter directory.ReplicaID) bool {
+		described := cluster.GetNode(voter.GetNode())
+		return described == nil || described.Region != cluster.GetNode(nodeID).Region
+	})
 }
 
 // boundUnmeasuredTime returns how much of gap, the distance between the entries of two leaders, may be an offset
@@ -39,7 +66,7 @@ func (r *replica) boundUnmeasuredTime(gap int64) int64 {
 // They may hold a deadline, and the last of them starts the result of findHandoverStep.
 func (r *replica) awaitsEarlierEntries() bool {
 	return r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() &&
-		r.boundUnmeasuredTime(math.MaxInt64) > timingTolerance && r.group.HasUnappliedProposals()
+		r.boundUnmeasuredTime(math.MaxInt64) > cell.TimingTolerance && r.group.HasUnappliedProposals()
 }
 
 // findHandoverStep returns the time before entryTime, that of the first entry of this leader, which may not have elapsed.
@@ -50,7 +77,7 @@ func (r *replica) findHandoverStep(entryTime int64) (_ clock.Step, isFound bool)
 		start, unmeasured = max(start, entryTime), unmeasured-outage
 	}
 	_, hasDeadline := r.cell.GetNextDeadline()
-	return clock.Step{Start: start, End: start + unmeasured}, hasDeadline && unmeasured > timingTolerance
+	return clock.Step{Start: start, End: start + unmeasured}, hasDeadline && unmeasured > cell.TimingTolerance
 }
 
 // listEntrySteps returns the steps with which an entry at entryTime must start.
@@ -68,7 +95,7 @@ func (r *replica) listEntrySteps(entryTime int64) []clock.Step {
 	// the outage is a step of cluster time, that lead has not elapsed either.
 	previousTime := max(timing.lastProposalTime, r.getLastEntryTime())
 	lead := min(max(r.cell.GetRevision(), timing.highestAfterRevision)-previousTime, clock.MaxRevisionLead)
-	if lead <= timingTolerance || cell.MeasureOutage(previousTime, entryTime) == 0 {
+	if lead <= cell.TimingTolerance || cell.MeasureOutage(previousTime, entryTime) == 0 {
 		return nil
 	}
 	// The first step has no effect if the cell sees the outage, and the second then adds the lead.
@@ -78,8 +105,7 @@ func (r *replica) listEntrySteps(entryTime int64) []clock.Step {
 // appendEntrySteps appends the commands for those steps to the header of an entry at entryTime.
 func (r *replica) appendEntrySteps(entry []byte, entryTime int64) []byte {
 	for _, step := range r.listEntrySteps(entryTime) {
-		arguments := lease.Arguments{StepStart: step.Start, StepEnd: step.End}
-		entry = cell.AppendCommand(entry, r.newLeaseOperation(cutlinev1.OperationExpire, &arguments))
+		entry = cell.AppendCommand(entry, r.newStepOperation(step))
 	}
 	return entry
 }

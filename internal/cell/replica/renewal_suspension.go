@@ -26,7 +26,7 @@ func (r *replica) checkRenewal(leaseKey []byte) *cutlinev1.Error {
 	if refusal != nil {
 		timing.suspendedAt = cmp.Or(timing.suspendedAt, now)
 		// A new leader may not have applied the grant yet.
-		timing.suspendedUntil = max(timing.suspendedUntil, now+max(r.cell.GetLeaseTTL(leaseKey), maxCommitDelay))
+		timing.suspendedUntil = max(timing.suspendedUntil, now+max(r.cell.GetLeaseTTL(leaseKey), maxEntryInterval))
 		return cloneError(refusal)
 	}
 	if now < r.cell.GetSkippedUntil() {
@@ -48,5 +48,5 @@ func (r *replica) findSuspensionStep() (_ clock.Step, isFound bool) {
 		return clock.Step{}, false
 	}
 	// suspendedAt may be that of an earlier suspension, if no renewal has arrived since.
-	return clock.Step{Start: max(suspendedAt, now-maxCommitDelay), End: now + suspensionLead}, true
+	return clock.Step{Start: max(suspendedAt, now-maxEntryInterval), End: now + suspensionLead}, true
 }

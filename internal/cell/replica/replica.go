@@ -41,7 +41,7 @@ type raftGroup interface {
 	Propose(data []byte) error
 	ProposeSplit(data []byte) error
 	CountUncommittedEntries() int
-	HasAppliedInTerm() bool
+	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
 	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
 	ClaimLeadership(confirmer *multiraft.Confirmer, done func(error)) multiraft.LeaderClaim
@@ -216,6 +216,7 @@ func (r *replica) ApplyState(data []byte) error {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
 	} else {
+		r.cell.SetApplyTime(r.getApplyTime())
 		r.lockCell()
 		err = r.cell.Apply(data, r)
 		r.cellMutex.Unlock()
@@ -237,7 +238,6 @@ func (r *replica) FinishApply(data []byte) {
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.recordMirrorLag()
 	r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())
-	r.proposeTiming()
 	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() {
 		r.group.RequestFlush() // The last Flush may have waited for this entry.
 	}
@@ -280,9 +280,6 @@ func (r *replica) publishPosition(data []byte) {
 // HandleVersion implements cell.Observer.
 func (r *replica) HandleVersion(version *record.Record) {
 	r.history.Append(version)
-	if version.Expiry.ExpiresAt != 0 {
-		r.recordCommitDelay(version)
-	}
 	if r.split.prepared != nil {
 		r.split.prepared.HandleVersion(version)
 	}
@@ -311,6 +308,7 @@ func (r *replica) Flush() {
 func (r *replica) Tick() {
 	now := r.config.Clock.GetElapsed()
 	r.tickIdle(now)
+	r.identifyProposer()
 	r.writes.expireProposals(now)
 	// The window does not apply here, so the writes of a cell that commits nothing are refused or time out.
 	r.proposeWrites()

@@ -101,6 +101,9 @@ func IsNodeAdvance(operation *cutlinev1.Operation) bool {
 
 // checkSpace returns an error if the cell lacks the memory or the disk space for operation.
 func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if operation.Type == cell.CommandExpire {
+		return nil
+	}
 	if operation.Type == cutlinev1.OperationRenewLease {
 		return r.checkRenewal(operation.Key)
 	}
@@ -156,6 +159,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
+	entry = r.appendCommitReport(entry, entryTime)
 	recordsRestoredBy := r.manager.hasFeatureLevel(directory.FeatureLevelRestoredClusters)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)

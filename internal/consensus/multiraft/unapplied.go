@@ -6,11 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// HasAppliedInTerm reports whether all later entries of the log are those of the current term. It is safe for
+// GetAppliedTerm returns the current term if all later entries of the log are of that term, and otherwise 0. It is safe for
 // concurrent use.
-func (g *Group) HasAppliedInTerm() bool {
-	status := g.readStatus.Load()
-	return status != nil && status.hasAppliedInTerm
+func (g *Group) GetAppliedTerm() uint64 {
+	if status := g.readStatus.Load(); status != nil && status.hasAppliedInTerm {
+		return status.term
+	}
+	return 0
 }
 
 // HasUnappliedProposals reports whether the log holds an entry that the Machine has yet to apply.

@@ -27,6 +27,7 @@ const maxRevisionLead = 2 * time.Second
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
 //   - A recovered cell commits no write on a single disk.
+//   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.
 type invariants struct {
 	// expectedLead is how far a scenario has deliberately moved cluster time ahead of true time.
@@ -38,6 +39,7 @@ type invariants struct {
 	groups  map[directory.GroupID]*referenceLog
 	// derivedLogs holds the logs, without entries, with which the sources that have donors start.
 	derivedLogs map[derivedReplica]*referenceLog
+	runningTTLs map[string]runningTTL
 	// termLeaders names the node that has led each term.
 	termLeaders map[groupTerm]string
 	// root has applied the entries of the root, and children lists the cells from splits.
@@ -84,6 +86,7 @@ func newInvariants(cluster *Cluster) invariants {
 	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
 	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
 	created.derivedLogs = make(map[derivedReplica]*referenceLog)
+	created.runningTTLs = make(map[string]runningTTL)
 	created.termLeaders = make(map[groupTerm]string)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
@@ -117,7 +120,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if len(data) > 0 {
 			i.hasCompressedEntry = i.hasCompressedEntry || cell.GetFeatureLevel(data) == directory.FeatureLevelCompressedEntries
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
-			i.applyCellEntry(log, data, observer)
+			i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: i.runningTTLs})
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
 	}
