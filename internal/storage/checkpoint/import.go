@@ -10,6 +10,10 @@ import (
 // MaxChunkBytes bounds the chunks that an Import asks for.
 const MaxChunkBytes = 1 << 20
 
+// importSyncBytes is the distance between the offsets at which an incomplete file is synced. It bounds what a power
+// loss takes from a copy, and is a multiple of MaxChunkBytes.
+const importSyncBytes = 4 << 20
+
 // Import receives a copy of another replica's checkpoint, chunk by chunk. The
 // manifest is written last, so Open rejects an incomplete copy. After any error the
 // caller must call Abort, unless that error is ErrPrefixMismatch.
@@ -141,8 +145,14 @@ func (i *Import) WriteChunk(data []byte) error {
 		i.writer = writer
 	}
 	expected := i.remainingFiles[0]
-	if _, err := i.writer.Write(data); err != nil || i.writer.size < expected.Size {
+	if _, err := i.writer.Write(data); err != nil {
 		return err
+	}
+	if i.writer.size < expected.Size {
+		if offset/importSyncBytes < i.writer.size/importSyncBytes {
+			return i.writer.syncPrefix()
+		}
+		return nil
 	}
 	file, err := i.writer.Finish(nil)
 	if err != nil {

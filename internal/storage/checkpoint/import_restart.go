@@ -22,8 +22,9 @@ var ErrPrefixMismatch = errors.New("the resumed file has a wrong checksum")
 type receivedFile struct {
 	size     int64
 	checksum uint64
-	// hasher has the content of a file that may be incomplete, and is otherwise nil.
-	hasher *xxh3.Hasher
+	// hasher has the first prefixBytes of a file that may be incomplete, and is otherwise nil. A copy resumes there.
+	hasher      *xxh3.Hasher
+	prefixBytes int64
 	// target is the file that this one is the start of. It is nil if an earlier process has written it.
 	target *File
 }
@@ -70,9 +71,33 @@ func (i *Import) syncFile(number uint64) (receivedFile, error) {
 	if err != nil {
 		return receivedFile{}, err
 	}
-	hasher := xxh3.New()
-	size, err := io.Copy(hasher, handle)
-	return receivedFile{size: size, checksum: hasher.Sum64(), hasher: hasher}, errors.Join(err, handle.Sync(), handle.Close())
+	file, err := hashReceivedFile(handle)
+	return file, errors.Join(err, handle.Sync(), handle.Close())
+}
+
+// hashReceivedFile reads a file that an earlier process has written. A power loss may have damaged the part after its
+// last sync, so the prefix ends there. That of a file without a sync is its whole content, for the checksum to verify.
+func hashReceivedFile(source io.Reader) (receivedFile, error) {
+	whole := xxh3.New()
+	file := receivedFile{hasher: whole}
+	for {
+		prefix := *whole
+		partBytes, err := io.CopyN(whole, source, importSyncBytes)
+		// Bytes that follow a multiple of importSyncBytes were written after its sync.
+		if partBytes > 0 && file.size > 0 {
+			file.hasher = &prefix
+			file.prefixBytes = file.size
+		} else if file.size == 0 {
+			file.prefixBytes = partBytes
+		}
+		file.size += partBytes
+		if errors.Is(err, io.EOF) {
+			file.checksum = whole.Sum64()
+			return file, nil
+		} else if err != nil {
+			return receivedFile{}, err
+		}
+	}
 }
 
 // Suspend closes the incomplete file. Only Continue or Abort may follow.
@@ -87,7 +112,9 @@ func (i *Import) Suspend() {
 	} else if writer.closeHandle() != nil {
 		i.store.removeFile(writer.number)
 	} else {
-		i.receivedFiles[writer.number] = receivedFile{size: writer.size, hasher: writer.hasher, target: &i.remainingFiles[0]}
+		i.receivedFiles[writer.number] = receivedFile{
+			size: writer.size, hasher: writer.hasher, prefixBytes: writer.size, target: &i.remainingFiles[0],
+		}
 	}
 }
 
@@ -141,8 +168,8 @@ func (i *Import) resumeWriter(number uint64, prefix receivedFile) error {
 		return err
 	}
 	i.writer, i.isResumedFile = &FileWriter{
-		store: i.store, number: number, handle: &appendingFile{File: handle, offset: prefix.size},
-		size: prefix.size, hasher: prefix.hasher, buffer: bufferPool.Get().(*[maxWriteBytes]byte)[:0],
+		store: i.store, number: number, handle: &appendingFile{File: handle, offset: prefix.prefixBytes},
+		size: prefix.prefixBytes, hasher: prefix.hasher, buffer: bufferPool.Get().(*[maxWriteBytes]byte)[:0],
 	}, true
 	return nil
 }

@@ -80,3 +80,32 @@ func TestImportResumesInsideFile(t *testing.T) {
 		requireSuccess(t, imported.Acquire().VerifyFile(version.Manifest.Files[0].Number))
 	}
 }
+
+func TestImportResumesBeforeUnsyncedPartOfFile(t *testing.T) {
+	source := createStore(t, memoryfs.New())
+	requireSuccess(t, commitFile(source, bytes.Repeat([]byte("abc"), importSyncBytes), 0))
+	version, fileSystem := source.Acquire(), memoryfs.New()
+	number := version.Manifest.Files[0].Number
+	first, err := NewImport(fileSystem, storePath, version.Manifest)
+	requireSuccess(t, err)
+	for offset := int64(0); offset < 2*importSyncBytes; offset += MaxChunkBytes {
+		// The second part stands for one that a power loss has damaged during its sync.
+		chunk := make([]byte, MaxChunkBytes)
+		if offset < importSyncBytes {
+			requireSuccess(t, version.ReadFileAt(number, chunk, offset))
+		}
+		requireSuccess(t, first.WriteChunk(chunk))
+	}
+	first.Suspend()
+
+	resumed, err := OpenImport(fileSystem, storePath)
+	requireSuccess(t, err)
+	requireSuccess(t, resumed.Continue(version.Manifest))
+	if _, offset, _, _ := resumed.GetNextChunk(); offset != importSyncBytes {
+		t.Fatalf("the import resumes at offset %d, expected %d", offset, importSyncBytes)
+	}
+	requireSuccess(t, copyChunks(version, resumed, func([]byte) {}))
+	imported, err := resumed.Finish()
+	requireSuccess(t, err)
+	requireSuccess(t, imported.Acquire().VerifyFile(number))
+}

@@ -85,6 +85,17 @@ func (w *FileWriter) startWriteback(endOffset int64) {
 	}
 }
 
+// syncPrefix makes the name of the file and the bytes that Write has accepted durable.
+func (w *FileWriter) syncPrefix() error {
+	if w.flushBuffer(); w.err == nil {
+		w.err = w.handle.Sync()
+	}
+	if w.err == nil {
+		w.err = durable.SyncDirectory(w.store.fs, w.store.path)
+	}
+	return w.err
+}
+
 // Finish makes the file and its name durable. On failure it deletes the file.
 func (w *FileWriter) Finish(description []byte) (File, error) {
 	if w.handle == nil {
