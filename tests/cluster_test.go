@@ -44,6 +44,8 @@ type testCluster struct {
 	initialStatus *cutlinev1.Status
 	// recoveries holds only the results of recoverGroups.
 	recoveries checker.History
+	// recorder is that of the last call of recordAndVerify.
+	recorder *recorder.Recorder
 }
 
 // startCluster starts, by default, one region of three nodes with three cells. If
@@ -266,6 +268,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		SplitCount: c.splitCount, SplitInterval: splitInterval, MoveCount: c.moveCount, MoveInterval: 3 * splitInterval,
 	})
 	requireNoError(c.t, err)
+	c.recorder = run
 	var history *checker.History
 	minimumCounts := recorder.NewMinimumCounts(10)
 	func() {

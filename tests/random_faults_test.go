@@ -42,6 +42,13 @@ func TestRandomFaults(t *testing.T) {
 				injector.sleepRandomly(500*time.Millisecond, 1500*time.Millisecond)
 				injector.injectNextFault()
 			}
+			// recordAndVerify would also count the requests that succeed after the last fault.
+			counts := c.recorder.CountRequests()
+			for name, minimum := range recorder.NewMinimumCounts(10) {
+				if counts[name] < minimum {
+					t.Errorf("the count of %s during the faults is %d; expected at least %d", name, counts[name], minimum)
+				}
+			}
 			c.waitUntilReplicated()
 		})
 		finalPages = append(finalPages, summarizeFinalPages(history)...)

@@ -205,6 +205,21 @@ func TestOnlyAConnectionWithoutProgressTimesOut(t *testing.T) {
 	}
 }
 
+func TestFrameThatArrivesSlowlyIsDelivered(t *testing.T) {
+	f := newLinkFixture(true)
+	frame := buildFrame("message")
+	for size := 1; size < len(frame); size++ {
+		if consumedBytes := f.connection.HandleInput(frame[:size]); consumedBytes != 0 {
+			t.Fatalf("%d of %d bytes of an incomplete frame were consumed", consumedBytes, size)
+		}
+		f.loop.advanceTime(stallTimeout - time.Second)
+	}
+	f.connection.HandleInput(frame)
+	if f.isClosed || len(f.messages) != 1 || string(f.messages[0]) != "message" {
+		t.Fatalf("isClosed is %t, and the messages are %q; expected false and one message", f.isClosed, f.messages)
+	}
+}
+
 func TestSimultaneousDialsConvergeOnOneConnection(t *testing.T) {
 	f := newLinkFixture(true)
 	accepted := f.addStream(Hello{Source: 1, Destination: 2, Channel: firstConsensusChannel})

@@ -101,6 +101,20 @@ func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
 	}
 }
 
+// The former history has no final cut, so the surviving one must check the inclusion of its writes.
+func TestWriteBeforeRecoveryMustReachCutUnlessItIsLost(t *testing.T) {
+	for key, expectedCount := range map[string]int{"lost": 0, "outside": 1} {
+		s := newReferenceStore()
+		keptCut := s.sealCut()
+		s.putKey(key, "value")
+		ranges := []LostRange{{End: "m", LostInterval: LostInterval{After: keptCut.Watermark, Through: s.revision + 100}}}
+		s.history.Recoveries = []*Recovery{{Call: s.advanceClock(), Ranges: ranges}}
+		if report := Verify(&s.history, Options{}); report.Promises[PromiseCutInclusion].ViolationCount != expectedCount {
+			t.Errorf("key %q: expected %d violations of %s:\n%v", key, expectedCount, PromiseCutInclusion, report)
+		}
+	}
+}
+
 // Increments with distinct deltas are not interchangeable, so a search of their subsets would reach the step limit.
 func TestManyLostWritesOfOneKeyAreConclusive(t *testing.T) {
 	for _, keptCount := range []int{0, 5} {

@@ -127,7 +127,7 @@ func checkOverload(t *testing.T, seed uint64, valueBytes int, loadFactor float64
 	if valueBytes >= 256<<10 {
 		// The control cluster runs the same code, and also refuses puts. Without the bound on the initial
 		// capacity, a regression that slows both clusters would pass.
-		checkAtMost(t, "the lost fraction of the initial capacity", 1-overloaded.Goodput/capacity, 0.2)
+		checkAtMost(t, "the lost fraction of the initial capacity", 1-overloaded.Goodput/capacity, 0.1)
 		capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
 	}
 	checkAtMost(t, "the p99 of refusals", overloaded.Refusals.P99, 50*time.Millisecond)

@@ -103,7 +103,7 @@ func (i *injector) forwardReadsPastRemovedVoter(target faultTarget) bool {
 		return false
 	}
 	i.Scheduler.RunFor(200 * time.Millisecond)
-	target.followers[0], target.voters = successor, i.listSortedVoters(target.cell)
+	target.followers[0] = successor
 	i.readThroughDeposedLeader(target, reader)
 	return true
 }

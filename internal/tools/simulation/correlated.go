@@ -16,13 +16,15 @@ import (
 var correlatedFaults = []struct {
 	name   string
 	inject func(i *injector, target faultTarget)
+	// needsStableVoters is set for a fault whose put must succeed on the voters that it leaves connected.
+	needsStableVoters bool
 }{
-	{"power_loss_before_fsync", (*injector).cutPowerBeforeSync},
-	{"resumed_leader", (*injector).resumeDeposedLeader},
-	{"move_behind_stale_replica", (*injector).moveBehindStaleReplica},
-	{"retry_across_split", (*injector).retryAcrossSplit},
-	{"majority_old_copy", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, false) }},
-	{"majority_rollback", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, true) }},
+	{"power_loss_before_fsync", (*injector).cutPowerBeforeSync, false},
+	{"resumed_leader", (*injector).resumeDeposedLeader, true},
+	{"move_behind_stale_replica", (*injector).moveBehindStaleReplica, false},
+	{"retry_across_split", (*injector).retryAcrossSplit, false},
+	{"majority_old_copy", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, false) }, true},
+	{"majority_rollback", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, true) }, true},
 }
 
 const (
@@ -38,8 +40,6 @@ type faultTarget struct {
 	leader      *Node
 	followers   []*Node
 	cell        directory.GroupID
-	// voters is sorted.
-	voters []directory.ReplicaID
 }
 
 func (i *injector) runCorrelatedFaults() {
@@ -48,10 +48,14 @@ func (i *injector) runCorrelatedFaults() {
 	// By then the floor has passed the bases that the overwrites caused.
 	collectedAt := i.Scheduler.GetTime() + i.config.Retention + i.config.Tuning.FlushInterval
 	for _, index := range i.random.Perm(len(correlatedFaults))[:correlatedFaultCount] {
+		fault, resumeBalancers := correlatedFaults[index], func() {}
+		if fault.needsStableVoters {
+			resumeBalancers = i.stallBalancers()
+		}
 		target := i.chooseFaultTarget()
-		fault := correlatedFaults[index]
 		i.Logf("fault %s on cell %d, led by %s", fault.name, target.cell, target.leader.Identity.Name)
 		fault.inject(i, target)
+		resumeBalancers()
 		i.counts[fault.name]++
 		i.Heal()
 	}
@@ -64,9 +68,11 @@ func (i *injector) runCorrelatedFaults() {
 		i.counts["messages_after_removal"]++
 	}
 	i.putAfterFutureRevision()
+	resumeBalancers := i.stallBalancers()
 	if i.forwardReadsToDeposedLeader(i.chooseFaultTarget()) {
 		i.counts["forwarded_reads_on_deposed_leader"]++
 	}
+	resumeBalancers()
 	i.restartUnsyncedCandidate(i.chooseFaultTarget())
 	// The remaining steps send their own requests.
 	i.workload.isRunning = false
@@ -79,13 +85,37 @@ func (i *injector) runCorrelatedFaults() {
 	}
 }
 
+// stallBalancers returns once the cluster is healthy and no balancer can change a membership, until resume is called.
+func (i *injector) stallBalancers() (resume func()) {
+	// moveRequestDelay exceeds the time in which a request that a balancer has sent starts its move.
+	const moveRequestDelay = 500 * time.Millisecond
+	var resumeFunctions []func()
+	resume = func() {
+		for _, resumeBalancer := range resumeFunctions {
+			resumeBalancer()
+		}
+		resumeFunctions = nil
+	}
+	for deadline := i.Scheduler.GetTime() + RecoveryTimeout; i.Scheduler.GetTime() < deadline; resume() {
+		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
+		for _, member := range i.Nodes {
+			resumeFunctions = append(resumeFunctions, stallExecutor(member, "balancer"))
+		}
+		if i.Scheduler.RunFor(moveRequestDelay); i.IsHealthy() {
+			return resume
+		}
+	}
+	i.Failf("the cluster has not stayed healthy for %v without its balancers: %v", moveRequestDelay, i.CheckHealth())
+	return resume
+}
+
 // chooseFaultTarget waits until the cluster is healthy.
 func (i *injector) chooseFaultTarget() faultTarget {
 	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
 	prefix := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells))
 	key := prefix + "correlated"
 	cell := i.FindCell([]byte(key))
-	target := faultTarget{prefix: prefix, key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
+	target := faultTarget{prefix: prefix, key: key, leader: i.FindLeader(cell.ID), cell: cell.ID}
 	target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool {
 		return member == target.leader
 	})
@@ -152,24 +182,11 @@ func (i *injector) overwriteLargeValue(cell directory.Cell) {
 	}
 }
 
-func (c *Cluster) listSortedVoters(group directory.GroupID) []directory.ReplicaID {
-	return slices.Sorted(slices.Values(c.GetMembership(group).ListVoters()))
-}
-
-// putTargetKey repeats a put through gateways until it is acknowledged, or until a balancer has
-// changed the voters so that the nodes which the fault leaves connected to gateways are no majority.
+// putTargetKey repeats a put through gateways until it is acknowledged.
 func (i *injector) putTargetKey(target faultTarget, gateways ...*Node) {
 	client := i.NewClient("correlated", gateways...)
-	isConnected := func(voter directory.ReplicaID) bool {
-		holder := i.findNode(voter.GetNode())
-		process := holder.GetProcess()
-		return process != nil && !process.IsPaused() && !i.Network.IsBlocked(gateways[0].Machine, holder.Machine)
-	}
 	i.retryUntilSuccess("a put of "+target.key, func() (checker.Outcome, string) {
 		record := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(target.key, done) })
-		if !slices.Equal(i.listSortedVoters(target.cell), target.voters) && !i.GetMembership(target.cell).HasQuorum(isConnected) {
-			return checker.OutcomeOK, ""
-		}
 		return record.Outcome, record.Error
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -13,6 +14,8 @@ import (
 // clients declare their key groups first.
 func (c *Cluster) StartTxnLoad() {
 	isDeclared, lastRevisions := map[string]bool{}, map[string]int64{}
+	// lossCounts holds, for each prefix, how often a client has found that a recovery may have lost its declaration.
+	lossCounts := map[string]int{}
 	for regionIndex := range c.config.RegionCount {
 		client := c.NewClient(fmt.Sprintf("txn-%d", regionIndex), c.ListRegionNodes(regionIndex)...)
 		c.workload.runClient(client, func(done func()) {
@@ -20,8 +23,15 @@ func (c *Cluster) StartTxnLoad() {
 			// A recovery of the root may lose the last declarations.
 			rootEpoch := c.GetMembership(directory.RootGroupID).GetEpoch()
 			declaration := fmt.Sprint(cellPrefix, rootEpoch)
-			isStillDeclared := func() bool { return c.GetMembership(directory.RootGroupID).GetEpoch() == rootEpoch }
+			lossCount := lossCounts[cellPrefix]
+			isStillDeclared := func() bool {
+				return c.GetMembership(directory.RootGroupID).GetEpoch() == rootEpoch ||
+					lossCounts[cellPrefix] == lossCount && c.hasKeyGroupRule(cellPrefix)
+			}
 			if !isDeclared[declaration] {
+				if rootEpoch != 0 && !c.hasKeyGroupRule(cellPrefix) {
+					lossCounts[cellPrefix]++
+				}
 				client.SetGroupDepth(cellPrefix, checker.GetTxnGroupDepth(cellPrefix), func(err error) {
 					isDeclared[declaration] = isDeclared[declaration] || err == nil
 					done()
@@ -57,4 +67,11 @@ func (c *Client) SetGroupDepth(prefix string, depth uint32, done func(error)) {
 	Request(chooseElement(c.random, c.nodes), 3*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
 		running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte(prefix), GroupDepth: &depth}, 2*attemptTimeout, respond)
 	}, func(_ *cutlinev1.Rule, err error) { done(err) })
+}
+
+// hasKeyGroupRule reports whether a directory of the current epoch of the root declares the key groups of cellPrefix.
+func (c *Cluster) hasKeyGroupRule(cellPrefix string) bool {
+	newest := c.GetDirectory()
+	return newest.Root.GetEpoch() == c.GetMembership(directory.RootGroupID).GetEpoch() &&
+		slices.ContainsFunc(newest.Rules, func(rule directory.Rule) bool { return string(rule.Prefix) == cellPrefix && rule.GroupDepth > 0 })
 }

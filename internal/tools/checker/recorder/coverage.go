@@ -15,6 +15,13 @@ func NewMinimumCounts(count int) map[string]int {
 	return checker.AddRowsMinimumCounts(checker.AddTxnMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(count), count), count), count)
 }
 
+// CountRequests returns checker.CountRequests of the requests that have ended so far.
+func (r *Recorder) CountRequests() map[string]int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return checker.CountRequests(&r.history)
+}
+
 // WaitForCoverage lets the clients run until the history has minimumCounts, so that a short
 // run on a slow machine is not inconclusive for lack of a rare request. It returns at once if
 // even the puts fall short, because the run then says nothing about the faults. Requests that recoveries
