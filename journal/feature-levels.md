@@ -26,3 +26,5 @@ Root state of a later release must not count as corrupt, because a corrupt check
 4. Give a new field of a transaction or a row a new command type. The commands `TXN` and `WRITE_ROWS` must go on ignoring it.
 
 `WRITE_ROWS` is strict if it has the flag `hasFingerprint`, which every command has from `FeatureLevelStrictApply` on.
+
+Every peer has `directory.MinPeerFeatureLevel`, so step 2 is needed only above it. [The oldest release in a cluster](minimum-release.md) says how that is enforced.

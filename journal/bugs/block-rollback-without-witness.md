@@ -1,4 +1,6 @@
-# A block-level rollback is undetected without a witness (open)
+# A block-level rollback is undetected without a witness
+
+This is a [limit of the promises](../limits-of-the-promises.md).
 
 **Found by** a review of the documented limits at 7bd288b.
 
@@ -18,4 +20,4 @@ run, and cannot tell the other from it. A second review looked for evidence outs
 
 **Cost.** None.
 
-**Tests.** `TestKnownBugBlockRollbackWithoutWitnessLosesWrite`.
+**Tests.** `TestBlockRollbackLosesWriteOnlyWithoutWitness`.

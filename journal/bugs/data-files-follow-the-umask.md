@@ -12,7 +12,7 @@ subdirectories of mode 0700, and backup files had mode 0600.
 **Encryption at rest is a missing feature, not a bug.** Neither the requirements nor any guarantee name it, and the security page has always excluded it. A node must restart
 unattended, so a key beside its data would protect nothing; a useful design needs an external key service, rotation and new formats for the WAL, history and backups. An
 encrypted volume gives that protection today. It stays among the limits of the security page and the known issues, with
-`tests.TestKnownBugDataDirectoriesAndBackupsAreNotEncrypted`.
+`tests.TestDataDirectoriesAndBackupsHoldPlaintext`.
 
 **Cost.** None.
 

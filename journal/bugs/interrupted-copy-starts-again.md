@@ -12,7 +12,10 @@ Replicas write different files, so the receiver waits for the same source: as lo
 
 **Failed attempt.** Keeping only complete files saved nothing in the test, where one merged file was most of the checkpoint.
 
-**Cost.** If the source never returns, the repair starts up to a minute later. A power loss of the receiver can cost the incomplete file. A learner that is silent for 10 s is still removed, with its files.
+**Cost.** If the source never returns, the repair starts up to a minute later. A learner that is silent for 10 s is still removed, with its files.
 
-**Tests.** `TestInterruptedCopyResumes`, `TestOpenImportKeepsOnlyFilesOfManifest` and `TestImportResumesInsideFile`.
+**Power loss.** At first nothing synced the incomplete file, and a power loss of the receiver left no byte in 11 of 40 seeds. The receiver now syncs it every 4 MiB, and resumes at the last such
+offset that further bytes follow. All 40 seeds pass. The cost of those syncs was not measured; the writeback of their data has already been started.
+
+**Tests.** `TestImportResumesBeforeUnsyncedPartOfFile`, `TestInterruptedCopyResumes`, `TestOpenImportKeepsOnlyFilesOfManifest` and `TestImportResumesInsideFile`.
 The first fails for a power loss of the source if the directory or the wait is left out, and for a kill or power loss of the receiver if a start removes the directory.

@@ -1,4 +1,6 @@
-# An isolated node honours a revoked grant (open)
+# An isolated node honours a revoked grant
+
+This is a [limit of the promises](../limits-of-the-promises.md).
 
 **Found by** a review of the documented limits at 7bd288b.
 
@@ -12,7 +14,7 @@ confirmed it. No code was tried.
 
 **Cost.** None.
 
-**Tests.** `TestKnownBugIsolatedNodeHonoursRevokedGrant`.
+**Tests.** `TestCutOffNodeHonoursRevokedGrantUntilItReconnects`.
 
 **Review at a30d092.** `UpdateAccess` asks every node that is not retired, and counts one only once it has saved the directory, so each of them is confirmed or named in `pending_nodes`. A maximum age of
 the rules would close the gap only by stopping every tenant of an isolated region. No code was changed.

@@ -1,4 +1,4 @@
-# The backup command of 33a7810 drops TTLs and leases (open)
+# The backup command of 33a7810 drops TTLs and leases
 
 **Found by.** Independent testing of the bulk commands at 7bd288b.
 
@@ -6,7 +6,7 @@
 
 **Cause.** That program writes only the fields that it knows.
 
-**Why it is open.** Its files hold no trace of the fields, and its requests are ordinary scans. A node could refuse them only by refusing every scan
-of an existing client. The changelog tells operators to upgrade the command.
+**Fix.** Its files hold no trace of the fields, and its scans are ordinary ones. A node therefore [recognizes that client](../minimum-release.md#clients) by its headers, and refuses the
+call that precedes its first row.
 
-**Test.** The script `tests/knownbugs/testdata/first-release-backup-drops-ttls-and-leases`. It builds 33a7810 from the git history, so CI does not run it.
+**Test.** `TestEarlierReleaseClients`, which `make test-upgrade` runs with a build of 33a7810.

@@ -1,4 +1,6 @@
-# A recovery loses the acknowledged writes that no survivor has (open)
+# A recovery loses the acknowledged writes that no survivor has
+
+This is a [limit of the promises](../limits-of-the-promises.md).
 
 **Found by** a review of the documented limits at 7bd288b.
 
@@ -10,4 +12,4 @@
 same disks and messages in both, so no recovery returns the write. A and B could only avoid the first execution by waiting for C or for another region, but cells with a majority must keep accepting writes
 in a partition. The promise of durability covers the loss of a minority, and `recover` changes nothing without `--accept-data-loss`.
 
-**Test.** `TestKnownBugRecoveryLosesReportedInterval`. A majority that still runs is covered in [returning-regions-vouch-for-each-other](returning-regions-vouch-for-each-other.md#what-remains-and-why).
+**Test.** `TestRecoveryLosesOnlyWritesOfReportedInterval`. A majority that still runs is covered in [returning-regions-vouch-for-each-other](returning-regions-vouch-for-each-other.md#what-remains-and-why).

@@ -12,4 +12,7 @@ backup, and names each `admin` grant that has lost the field, through a node of 
 **Cost.** Such a grant permits two splits, as in 7437957, until its tenant deletes it and sets it again. A restore of all keys into another cluster now
 [needs a finished upgrade](restore-succeeds-without-expiring-times.md) or a flag, so by default this concerns the backups of a prefix, of the cluster itself, and of a30d092 or earlier.
 
-**Tests.** `simulation.TestGrantOfTenantIsRestoredAtEachFeatureLevel`, `bulk.TestRestoreReportsAdminGrantWithoutItsMark`.
+**Later.** With [14cca3b as the oldest peer](../minimum-release.md), every root stores the field, and both mechanisms are gone. A backup without authors now marks every `admin` grant of a
+prefix, and not only the nested ones, because the author may have lost its own grant.
+
+**Tests.** `simulation.TestRestoredGrantOfTenantKeepsAnAuthor`, `bulk.TestAdminGrantOfEarlierBackupIsMarked`.

@@ -19,7 +19,7 @@ although they have a majority. The reply has a new trailing field, which only no
 ## What remains, and why
 
 A returning majority of the root or of a cell without mirrors serves if it reaches no survivor, and so do all replicas of a cell that was started again empty.
-`TestKnownBugIsolatedMajorityServesEarlierEpoch` shows it.
+`TestMajorityThatReturnsInIsolationWritesUntilItIsFenced` shows it.
 
 Take voters A and B, which restart and cannot reach C. In one history, C is dead or cut off, and the promise on partitions requires that A and B serve. In another,
 an operator has recovered the group on C while they were stopped. A and B have the same disks and receive the same messages in both, so no rule can serve in the

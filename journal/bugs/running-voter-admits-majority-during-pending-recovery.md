@@ -21,6 +21,6 @@ An exception for cells with a leader was rejected: the replica of a healthy pare
 **Cost.** After an interrupted or failed command, each new or restarted cell replica waits for the root and up to 8 s, even in a healthy cell. A node that answers a survey but
 cannot write its WAL, or stops during the command, makes the command fail. The error names it.
 
-**What remains.** Voters that never stopped, because they were cut off or paused, are still admitted (`TestKnownBugRecoveryOfRunningMajorityLosesItsWrites`). The root has [a pending recovery of its own](lost-root-voters-serve-during-recovery.md).
+**What remains.** Voters that never stopped, because they were cut off or paused, are still admitted (`TestCutOffMajorityWritesUntilItIsFenced`). The root has [a pending recovery of its own](lost-root-voters-serve-during-recovery.md).
 
 **Tests.** `TestRunningVoterAdmitsNoneDuringPendingRecovery`, `TestRecoveryFailsIfSurvivorMissesPendingRecovery` and `TestRecoveryFailsIfVotersStartBeforePendingRecovery`.

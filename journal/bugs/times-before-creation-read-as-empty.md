@@ -22,8 +22,9 @@ A cluster that 33a7810 created has no `created_at`. Once all nodes are upgraded,
 how long the `init` of that release waited for it, or the time of an earlier pin (`TestClusterOfFirstReleaseGetsCreationTime`). The root also refuses new
 pins below it, because a node with an older directory could otherwise create one that no node reads.
 
-The watermark itself was tried first. The simulation then wrote before the first cut, and could not read as of those writes. Times within those
-2 minutes therefore still read as empty (`TestKnownBugCreationTimeOfFirstReleaseIsTooEarly`). Left to try: ask every cell for its first write.
+The watermark itself was tried first. The simulation then wrote before the first cut, and could not read as of those writes, so 14cca3b kept the 2 minutes, which read as empty.
+The next release raises such an estimate to the watermark (`TestEstimatedCreationTimeIsRaisedToFirstWatermark`). A refusal is better than a guess: only a write that preceded the
+end of `init` loses its as-of reads, and stays in cuts and in `history`. Asking every cell for its first write would keep those, but needs all cells and their oldest history.
 
 **Limits.** A whole restore now [expires all earlier times](source-revision-is-valid-on-restored-cluster.md), those 2 minutes included. Without a restore, the empty state is the true one of the cluster.
 

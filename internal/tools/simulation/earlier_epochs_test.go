@@ -161,21 +161,6 @@ func TestRepeatedSplitDiscardsLogOfChild(t *testing.T) {
 	})
 }
 
-// journal/bugs/returning-regions-vouch-for-each-other.md shows that this conflicts with the promise on partitions.
-func TestKnownBugIsolatedMajorityServesEarlierEpoch(t *testing.T) {
-	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
-		survivor, lostNodes, key := s.Nodes[2], s.Nodes[:2], formatKey(s.cell, "lost")
-		startLostNodes := cutPower(lostNodes)
-		s.recoverAllGroups(survivor)
-		s.partitionNodes(survivor)
-		startLostNodes()
-		s.waitForPut(failoverTimeout, key, lostNodes...)
-		s.Heal()
-		s.waitForHealth()
-		s.requireAbsent(key, survivor)
-	})
-}
-
 func TestMirroredCellResumesWithRebuiltMirrorRegion(t *testing.T) {
 	options := recoveryOptions
 	options.RegionCount = 2

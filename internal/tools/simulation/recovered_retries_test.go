@@ -40,16 +40,7 @@ func (s *scenario) recoverFromDeposedLeader(hasCompetingPut bool) (result *cutli
 	return result, read
 }
 
-// The source of a recovery applies its uncommitted entries, among them the first attempt of a put whose retry has failed.
-func TestKnownBugRecoveryAppliesPutWhoseRetryFailedItsCondition(t *testing.T) {
-	runSeeds(t, recoveryOptions, func(s *scenario) {
-		result, read := s.recoverFromDeposedLeader(true)
-		s.require(checker.ClassifyError(result.Error) == checker.OutcomeConditionFailed, "the retry has returned %v", result)
-		s.require(len(read.Rows) == 1 && read.Rows[0].Value == "retried", "the key has %v, so the known bug is fixed", read.Rows)
-	})
-}
-
-// The source has the same log as in the previous test, but the majority has acknowledged the retry.
+// The source has the same log as in TestRecoveryAppliesPutWhoseRetryFailedOnlyInLostInterval, but the majority has acknowledged the retry.
 func TestRecoveryKeepsUncommittedPutWhoseRetrySucceeded(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		result, read := s.recoverFromDeposedLeader(false)

@@ -139,11 +139,12 @@ func TestReturningMajorityIsFenced(t *testing.T) {
 	})
 }
 
-// The operator's assertion is false here, so the history has writes of both epochs and is not checked.
+// The operator's assertion is false here. Only the requests that the earlier epoch may have served are exempt from the checks.
 func TestRunningMajorityIsFencedWhenItReconnects(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		s.MirrorPrefix("r02", "r01")
 		isolated, survivors, key := s.ListRegionNodes(2), s.ListRegionNodes(1), formatKey(s.cell, "contested")
+		partitionedAt := s.GetTimestamp()
 		s.partitionNodes(isolated...)
 		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
 		write := s.waitForPut(failoverTimeout, key, survivors...)
@@ -153,8 +154,29 @@ func TestRunningMajorityIsFencedWhenItReconnects(t *testing.T) {
 		lostWrite := s.waitForPut(failoverTimeout, key, isolated...)
 		s.Heal()
 		s.waitForHealth()
+		fencedAt := s.GetTimestamp()
 		s.requireValue(write, isolated...)
 		s.require(s.hasFencedWrite(isolated[0], s.cell.ID, lostWrite), "the fenced replica lacks its last write")
+		s.StopLoad()
+		s.forgetResultsOfRegion(2, partitionedAt, fencedAt)
+		lostWrite.Outcome = checker.OutcomeUnknown
+		lostWrite.Revision = 0
+		s.Finish(0)
+	})
+}
+
+// forgetResultsOfRegion makes the outcome unknown of each request of the load in a region that overlaps [start, end].
+func (s *scenario) forgetResultsOfRegion(regionIndex int, start, end checker.Timestamp) {
+	for _, operation := range s.History.Operations {
+		if strings.HasPrefix(operation.Client, fmt.Sprintf("writer-%d-", regionIndex)) && operation.Return >= start && operation.Call <= end {
+			operation.Outcome = checker.OutcomeUnknown
+			operation.Revision = 0
+			operation.Counter = 0
+			operation.Rows = nil
+		}
+	}
+	s.History.SnapshotReads = slices.DeleteFunc(s.History.SnapshotReads, func(read *checker.SnapshotRead) bool {
+		return read.Client == fmt.Sprint("reader-", regionIndex) && read.Return >= start && read.Call <= end
 	})
 }
 

@@ -22,7 +22,8 @@ func hasFileWithText(t *testing.T, directory, text string) (isFound bool) {
 	return isFound
 }
 
-func TestKnownBugDataDirectoriesAndBackupsAreNotEncrypted(t *testing.T) {
+// docs/security.md therefore asks for encrypted volumes.
+func TestDataDirectoriesAndBackupsHoldPlaintext(t *testing.T) {
 	t.Parallel()
 	source, secret := startCluster(t, devcluster.Config{UsesTLS: true}), rand.Text()
 	source.runWrite("put", "a/key", secret)

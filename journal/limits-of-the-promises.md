@@ -1,0 +1,66 @@
+# Limits that follow from the promises
+
+## Problem
+
+The known issues of 14cca3b listed five items as bugs that several reviews had failed to fix. A list that mixes them with open bugs never becomes empty, and hides which
+items need work. An item may move to the fault model only with an argument that no design avoids it.
+
+Each argument uses two promises. **Local commit:** a majority of a cell, in one region, acknowledges a write. **Partitions:** that majority keeps accepting writes while it reaches nobody else.
+Each then names two executions in which the deciding nodes have the same disks and messages. The tests are in `internal/tools/simulation/stated_limits_test.go`, and check the bound as well as the limit.
+
+## The lost interval of a forced recovery
+
+Voter C is cut off, and the disks of A and B are then destroyed. In one execution A and B have acknowledged a write meanwhile, and in the other they have not. The survivors are the same in both,
+so no procedure restores the write, or even tells whether it happened. The same holds for the root, with its cuts and its changes of rules, grants and pins.
+
+| Alternative | Why not |
+| --- | --- |
+| Wait for the third voter or a mirror | It refuses writes in a partition, and a mirror adds 70 to 200 ms to each. |
+| Seal only what a mirror has | A cut must have all that its cells have reported, and a cell may have no mirror. A read at a cut in the interval can only fail or differ from an earlier read. It fails. |
+| Offer no recovery | The group stays unavailable for good, and the write is gone all the same. |
+
+The argument holds. It covers only writes that no survivor has: choosing a worse source, or reporting too short an interval, remains a bug.
+Test: `TestRecoveryLosesOnlyWritesOfReportedInterval`.
+
+## A cut-off majority that keeps writing
+
+A and B cannot reach C. In one execution C is dead, and A and B must serve. In the other an operator has recovered the group on C. The same holds if A and B have restarted in between.
+
+| Alternative | Why not |
+| --- | --- |
+| A lease from outside, which `recover` waits out | A and B cannot renew it in a partition, so they would stop in the first execution too. |
+| A restarted majority waits for all replicas | A power loss that kills one machine would then need `recover`, so a tolerated fault would end in a lost interval. Mirrored cells accept a wait for another region, because their operator has planned for a recovery. |
+| `recover` waits until the old majority confirms its fence | Destroyed nodes never confirm. |
+
+The argument holds. Only the operator can know which execution is the real one, so `recover` demands the names of the stopped nodes.
+Tests: `TestCutOffMajorityWritesUntilItIsFenced`, `TestMajorityThatReturnsInIsolationWritesUntilItIsFenced`, and `TestRunningMajorityIsFencedWhenItReconnects`, which checks the history of all other clients.
+
+## A retry inside the lost interval
+
+The first attempt of a conditional put stays uncommitted in the log of a leader that is cut off. The retry reaches the next leader. In one execution it fails its condition, and in the other it is
+acknowledged. That majority is then lost, and the former leader is the source, with the same log in both.
+
+This argument is weaker than the others. It shows that one of the two responses must be contradicted, and not which. Dropping the uncommitted entries would never apply a failed write.
+That was tried, and lost an acknowledged put that the source held, even without a retry: the commit index reaches the disk only with later entries. Keeping data is the safer error.
+The majority cannot avoid the case, because it never saw the first attempt, and would have to wait for every replica before it fails any condition.
+
+Tests: `TestRecoveryAppliesPutWhoseRetryFailedOnlyInLostInterval` and `TestRecoveryKeepsUncommittedPutWhoseRetrySucceeded`. [The first report](bugs/recovery-applies-put-whose-retry-failed.md) has the seeds.
+
+## A block rollback that no witness saw
+
+A and B acknowledge a write while C is down. B is then rolled back to a snapshot from before it, A is down, and C starts. In the other execution the write never happened, B lost power at the time of
+the snapshot, and A is only cut off. B and C must serve in the second. [No evidence outside their disks](bugs/block-rollback-without-witness.md) separates the two.
+
+The argument holds for the machines that Cutline assumes. A monotonic counter in hardware that no snapshot restores would separate them, at one increment for each fsync.
+Test: `TestBlockRollbackLosesWriteOnlyWithoutWitness`.
+
+## A revoked grant on a cut-off node
+
+A region is cut off, and a principal writes to one of its cells. In one execution the root has revoked its grant since the partition began, and in the other it has not. The write must be accepted in the second.
+
+The argument holds for writes. The two promises alone would permit a maximum age of the grants for reads. That would stop all readers of an isolated region, against invariant I8, and
+a revoked writer could still read through conditions and transactions. Test: `TestCutOffNodeHonoursRevokedGrantUntilItReconnects`.
+
+## What did not move
+
+Encryption at rest is a missing feature, and the manual describes volume encryption. All other known issues are bugs.
