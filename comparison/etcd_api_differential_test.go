@@ -1,14 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -19,54 +22,66 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-// revisionFields names the fields of requests and rows that hold a revision.
-var revisionFields = []protoreflect.Name{
-	"revision", "create_revision", "mod_revision", "min_mod_revision", "max_mod_revision", "min_create_revision", "max_create_revision",
-}
+var differentialSeed = flag.Uint64("differential-seed", 1, "the seed of TestEtcdAPIMatchesEtcd")
 
-// translateMessage returns message without headers, and with each revision R replaced by revisions[R].
-func translateMessage[Message proto.Message](message Message, revisions map[int64]int64) Message {
-	translated := proto.CloneOf(message)
-	_ = protorange.Range(translated.ProtoReflect(), func(values protopath.Values) error {
-		if nested, isMessage := values.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
-			nested.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-				if field.Name() == "header" {
-					nested.Clear(field)
-				} else if revisions != nil && slices.Contains(revisionFields, field.Name()) {
-					nested.Set(field, protoreflect.ValueOfInt64(revisions[value.Int()]))
-				}
-				return true
-			})
+// normalizeMessage returns message without the fields in which etcd servers differ from each other: the identities and the
+// term in headers, and the leases of a keys_only range, which etcd omits from 3.7 on.
+func normalizeMessage[Message proto.Message](message Message) Message {
+	normalized := proto.CloneOf(message)
+	_ = protorange.Range(normalized.ProtoReflect(), func(values protopath.Values) error {
+		nested, isMessage := values.Index(-1).Value.Interface().(protoreflect.Message)
+		if !isMessage {
+			return nil
+		}
+		switch typed := nested.Interface().(type) {
+		case *pb.ResponseHeader:
+			typed.ClusterId, typed.MemberId, typed.RaftTerm = 0, 0, 0
+		case *mvccpb.KeyValue:
+			if len(typed.Value) == 0 { // The generator writes no empty value.
+				typed.Lease = 0
+			}
 		}
 		return nil
 	})
-	return translated
+	return normalized
 }
 
-// requestGenerator draws requests in terms of etcd's revisions.
+// requestGenerator draws requests on a few keys.
 type requestGenerator struct {
 	*rand.Rand
-	// prefix is the key group of the next request.
-	prefix       string
-	lastRevision int64
-	// The order of ties is unspecified. It is the key order only for the short ranges of a recent etcd.
-	allowsTies bool
+	// prefix starts the keys of the next request.
+	prefix           string
+	lastRevision     int64
+	allowsCompaction bool
+	// isRecentEtcd is set from 3.6 on. The unspecified order of ties is then the key order for short ranges, and a
+	// transaction reports the error of its first failing operation.
+	isRecentEtcd bool
 }
 
-func (g *requestGenerator) drawKey() []byte   { return fmt.Append([]byte(g.prefix), g.IntN(6)) }
-func (g *requestGenerator) drawValue() []byte { return fmt.Append(nil, g.IntN(4)) }
+func (g *requestGenerator) drawKey() []byte { return fmt.Append([]byte(g.prefix), g.IntN(6)) }
 
-// drawRevision returns 0, or a recent revision. An empty etcd has revision 1.
+// drawValue sometimes exceeds what the result of a write holds.
+func (g *requestGenerator) drawValue() []byte {
+	if g.IntN(16) == 0 {
+		return bytes.Repeat([]byte("large"), 2000)
+	}
+	return fmt.Append(nil, g.IntN(4))
+}
+
+// drawRevision returns 0, or a recent revision, or the next one.
 func (g *requestGenerator) drawRevision(oneIn int) int64 {
 	if g.IntN(oneIn) != 0 || g.lastRevision < 2 {
 		return 0
 	}
-	return max(2, g.lastRevision-g.Int64N(12))
+	return max(1, g.lastRevision+1-g.Int64N(14))
 }
 
 func (g *requestGenerator) drawEnd() []byte {
-	if g.IntN(2) == 0 {
+	switch kind := g.IntN(20); {
+	case kind < 10:
 		return nil
+	case kind < 11:
+		return []byte{0}
 	}
 	return g.drawKey()
 }
@@ -76,7 +91,7 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 		Key: g.drawKey(), RangeEnd: g.drawEnd(), Limit: g.Int64N(4), KeysOnly: g.IntN(4) == 0, CountOnly: g.IntN(8) == 0,
 		MinModRevision: g.drawRevision(8), MaxModRevision: g.drawRevision(8), MinCreateRevision: g.drawRevision(8), MaxCreateRevision: g.drawRevision(8),
 	}
-	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); request.SortOrder != pb.RangeRequest_NONE && g.allowsTies {
+	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); g.isRecentEtcd {
 		request.SortTarget = pb.RangeRequest_SortTarget(g.IntN(5))
 	}
 	return request
@@ -116,8 +131,6 @@ func (g *requestGenerator) drawLeaseRequest() proto.Message {
 	case kind < 7:
 		return &pb.LeaseTimeToLiveRequest{ID: id, Keys: g.IntN(2) == 0}
 	}
-	// The keys of a revoked lease have one revision in each cell, so such a lease stays in one.
-	g.prefix = fmt.Sprintf("g/%d/", 1+id&1)
 	return &pb.PutRequest{Key: g.drawKey(), Value: g.drawValue(), Lease: id, PrevKv: g.IntN(2) == 0}
 }
 
@@ -144,8 +157,6 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 		request.Compare = append(request.Compare, compare)
 	}
 	for _, branch := range []*[]*pb.RequestOp{&request.Success, &request.Failure} {
-		// Of two nested transactions, etcd misses a delete in the second that covers a put in the first.
-		mayNest := depth < 2
 		for range g.IntN(4) {
 			operation := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: g.drawRange()}}
 			switch kind := g.IntN(10); {
@@ -153,8 +164,10 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 				operation.Request = &pb.RequestOp_RequestPut{RequestPut: g.drawPut()}
 			case kind < 5:
 				operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.drawDelete()}
-			case kind < 6 && mayNest:
-				operation.Request, mayNest = &pb.RequestOp_RequestTxn{RequestTxn: g.drawTxn(depth + 1)}, false
+			case kind < 6 && depth < 2:
+				operation.Request = &pb.RequestOp_RequestTxn{RequestTxn: g.drawTxn(depth + 1)}
+			case kind < 7 && g.isRecentEtcd:
+				operation.GetRequestRange().Revision = g.drawRevision(1)
 			}
 			*branch = append(*branch, operation)
 		}
@@ -164,6 +177,9 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 
 func (g *requestGenerator) drawRequest() proto.Message {
 	g.prefix = fmt.Sprintf("g/%d/", 1+g.IntN(2))
+	if g.allowsCompaction && g.IntN(40) == 0 {
+		return &pb.CompactionRequest{Revision: g.drawRevision(1)}
+	}
 	switch kind := g.IntN(14); {
 	case kind >= 10:
 		return g.drawLeaseRequest()
@@ -197,6 +213,8 @@ func sendRequest(t *testing.T, store *clientv3.Client, request proto.Message) (e
 		return keys.DeleteRange(t.Context(), typed)
 	case *pb.TxnRequest:
 		return keys.Txn(t.Context(), typed)
+	case *pb.CompactionRequest:
+		return keys.Compact(t.Context(), typed)
 	default:
 		return sendLeaseRequest(t, pb.NewLeaseClient(store.ActiveConnection()), request)
 	}
@@ -227,7 +245,7 @@ func sendLeaseRequest(t *testing.T, leases pb.LeaseClient, request proto.Message
 	}
 }
 
-// readEvents returns the events of a watch in [first, last], ordered by revision and key.
+// readEvents returns the events of a watch from first on, through last.
 func readEvents(t *testing.T, store *clientv3.Client, first, last int64) (events []*clientv3.Event) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -237,50 +255,47 @@ func readEvents(t *testing.T, store *clientv3.Client, first, last int64) (events
 			break
 		}
 	}
-	slices.SortStableFunc(events, func(left, right *clientv3.Event) int {
-		return cmp.Or(cmp.Compare(left.Kv.ModRevision, right.Kv.ModRevision), slices.Compare(left.Kv.Key, right.Kv.Key))
-	})
 	return events
 }
 
+// compareResponses sends requestCount requests of generator to both stores.
+func compareResponses(t *testing.T, generator *requestGenerator, reference, subject *clientv3.Client, requestCount int) {
+	for index := range requestCount {
+		request := generator.drawRequest()
+		expected, expectedErr := sendRequest(t, reference, request)
+		actual, err := sendRequest(t, subject, request)
+		if fmt.Sprint(err) != fmt.Sprint(expectedErr) {
+			t.Fatalf("request %d, %T %.2000s, ended with %v; expected %v", index, request, fmt.Sprint(request), err, expectedErr)
+		}
+		generator.lastRevision = max(generator.lastRevision, expected.GetHeader().GetRevision())
+		if err == nil && !proto.Equal(normalizeMessage(actual), normalizeMessage(expected)) {
+			t.Fatalf("request %d, %T %v, returned\n%v\nexpected\n%v", index, request, request, actual, expected)
+		}
+	}
+}
+
+// Responses, errors, events and all their revisions must be equal.
 func TestEtcdAPIMatchesEtcd(t *testing.T) {
 	binary := findProgram(t, "ETCD", "etcd")
 	c := startCluster(t, devcluster.Config{})
 	addresses := startEtcd(t, binary, 1)
 	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
 
-	generator := requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), lastRevision: 1}
-	generator.allowsTies = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
-	revisions := map[int64]int64{}
+	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(*differentialSeed, 1)), lastRevision: 1}
+	generator.isRecentEtcd = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
 	for _, store := range []*clientv3.Client{reference, subject} {
 		requireValue(sendRequest(t, store, &pb.LeaseGrantRequest{ID: permanentLease, TTL: leaseSeconds}))
 	}
-	for index := range 4200 {
-		request := generator.drawRequest()
-		expected, expectedErr := sendRequest(t, reference, request)
-		actual, err := sendRequest(t, subject, translateMessage(request, revisions))
-		if fmt.Sprint(err) != fmt.Sprint(expectedErr) {
-			t.Fatalf("request %d, %T %v, ended with %v; expected %v", index, request, request, err, expectedErr)
-		}
-		if revision := expected.GetHeader().GetRevision(); revision > generator.lastRevision {
-			generator.lastRevision, revisions[revision] = revision, actual.GetHeader().Revision
-			if _, isRevocation := request.(*pb.LeaseRevokeRequest); isRevocation {
-				// The leader of the lease may have deleted the keys just before the call did.
-				deletion := readEvents(t, subject, revisions[revision-1]+1, 0)[0]
-				revisions[revision] = min(revisions[revision], deletion.Kv.ModRevision)
-			}
-		}
-		if err == nil && !proto.Equal(translateMessage(actual, nil), translateMessage(expected, revisions)) {
-			t.Fatalf("request %d, %T %v, returned\n%v\nexpected\n%v", index, request, request, actual, translateMessage(expected, revisions))
-		}
-	}
-	expected, actual := readEvents(t, reference, 2, generator.lastRevision), readEvents(t, subject, revisions[2], revisions[generator.lastRevision])
+	compareResponses(t, generator, reference, subject, 4200)
+	expected, actual := readEvents(t, reference, 1, generator.lastRevision), readEvents(t, subject, 1, generator.lastRevision)
 	if len(actual) != len(expected) || len(expected) < 500 {
 		t.Fatalf("the watch has %d events; expected %d, and at least 500", len(actual), len(expected))
 	}
 	for index, event := range expected {
-		if translated := translateMessage(event, revisions); !proto.Equal(actual[index], translated) {
-			t.Fatalf("event %d is %v; expected %v", index, actual[index], translated)
+		if !proto.Equal(actual[index], event) {
+			t.Fatalf("event %d is %v; expected %v", index, actual[index], event)
 		}
 	}
+	generator.allowsCompaction = true
+	compareResponses(t, generator, reference, subject, 2000)
 }

@@ -15,28 +15,30 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-func TestEtcdLeaseExpiresAsOneEvent(t *testing.T) {
+func TestEtcdLeaseExpiresAtOneRevision(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	session := requireValue(concurrency.NewSession(c.etcd, concurrency.WithTTL(10)))
-	put := requireValue(c.etcd.Put(c.ctx, "k/7", "", clientv3.WithLease(session.Lease())))
+	requireValue(c.etcd.Put(c.ctx, "k/7", "", clientv3.WithLease(session.Lease())))
+	put := requireValue(c.etcd.Put(c.ctx, "a", "", clientv3.WithLease(session.Lease())))
 	session.Orphan()
 	// The watch covers the records of leases, and must not show them.
 	response := <-c.etcd.Watch(c.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(put.Header.Revision+1))
 	requireNoError(t, response.Err())
-	if events := response.Events; len(events) != 1 || events[0].Type != clientv3.EventTypeDelete ||
-		string(events[0].Kv.Key) != "k/7" {
-		t.Fatalf("the events are %v; expected the deletion of k/7", events)
+	if events := response.Events; len(events) != 2 || events[0].Type != clientv3.EventTypeDelete || string(events[1].Kv.Key) != "k/7" ||
+		events[0].Kv.ModRevision != put.Header.Revision+1 || events[1].Kv.ModRevision != put.Header.Revision+1 {
+		t.Fatalf("the events are %v; expected the deletions of a and k/7 at revision %d", events, put.Header.Revision+1)
 	}
 	if ttl := requireValue(c.etcd.TimeToLive(c.ctx, session.Lease())).TTL; ttl != -1 {
 		t.Fatalf("the TTL of the expired lease is %d; expected -1", ttl)
 	}
 }
 
-// Each session splits the cell at its own key while it holds the lock, so the queue comes to span one cell
-// for each session. The counter is read and written without a condition.
+// Each session splits the cell of the namespace while it holds the lock.
+// The counter is read and written without a condition.
 func TestEtcdMutexExcludesThroughSplits(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	const sessionCount, roundCount = 5, 10
@@ -52,7 +54,7 @@ func TestEtcdMutexExcludesThroughSplits(t *testing.T) {
 	})
 	defer diagnosis.Stop()
 	var group errgroup.Group
-	for range sessionCount {
+	for sessionIndex := range sessionCount {
 		session := requireValue(concurrency.NewSession(c.etcd))
 		mutex := concurrency.NewMutex(session, "/locks/a")
 		group.Go(func() (err error) {
@@ -65,7 +67,7 @@ func TestEtcdMutexExcludesThroughSplits(t *testing.T) {
 			for round := 0; round < roundCount && err == nil; round++ {
 				err = mutex.Lock(c.ctx)
 				if round == 1 {
-					err = errors.Join(err, getError(c.native.SplitCell(c.ctx, mutex.Key())))
+					err = errors.Join(err, getError(c.native.SplitCell(c.ctx, fmt.Sprint(keyspace.NamespaceRoot, "a", sessionIndex))))
 				}
 				if err == nil {
 					err = errors.Join(incrementCounter(), mutex.Unlock(c.ctx))

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -37,8 +36,8 @@ func getCreatedHeader(ctx context.Context, store *clientv3.Client, key string, s
 	return (<-store.Watch(ctx, key, clientv3.WithRev(start), clientv3.WithCreatedNotify())).Header
 }
 
-// The key "z" is in another cell than the keys of the calls, and is written through another node.
-func TestEtcdAPIHeadersAreOrderedWithWritesToOtherCells(t *testing.T) {
+// The key "z" is written through other nodes than that of the calls.
+func TestEtcdAPIHeadersAreOrderedWithWritesThroughOtherNodes(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	ctx := c.ctx
 	stores := c.connectToEachNode()
@@ -52,8 +51,7 @@ func TestEtcdAPIHeadersAreOrderedWithWritesToOtherCells(t *testing.T) {
 	}
 	for name, sendCall := range map[string]func() *pb.ResponseHeader{
 		"get":                   func() *pb.ResponseHeader { return getHeader("a") },
-		"range in one cell":     func() *pb.ResponseHeader { return getHeader("a", clientv3.WithPrefix()) },
-		"range in two cells":    func() *pb.ResponseHeader { return getHeader("g/", clientv3.WithPrefix()) },
+		"range":                 func() *pb.ResponseHeader { return getHeader("a", clientv3.WithPrefix()) },
 		"get at a revision":     func() *pb.ResponseHeader { return getHeader("a", clientv3.WithRev(oldRevision)) },
 		"read-only transaction": func() *pb.ResponseHeader { return getTxnHeader(clientv3.OpGet("a")) },
 		"empty transaction":     func() *pb.ResponseHeader { return getTxnHeader() },
@@ -64,8 +62,8 @@ func TestEtcdAPIHeadersAreOrderedWithWritesToOtherCells(t *testing.T) {
 		for range 20 {
 			before := requireValue(stores[0].Put(ctx, "z", "")).Header.Revision
 			revision := sendCall().GetRevision()
-			after := requireValue(c.native.Put(ctx, "z", nil))
-			if revision < before || revision >= after {
+			after := requireValue(stores[2].Put(ctx, "z", "")).Header.Revision
+			if revision != before || after != before+1 {
 				t.Errorf("%s has revision %d between writes at %d and %d", name, revision, before, after)
 				break
 			}
@@ -77,29 +75,27 @@ func TestEtcdAPIHeadersAreOrderedWithWritesToOtherCells(t *testing.T) {
 	}
 }
 
-// Each case tries to move the cell of "a" a second ahead of the cell of "z".
-func TestEtcdAPIFutureRevisionsHideNoWrite(t *testing.T) {
+func TestEtcdAPIWatchWaitsForFutureStart(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	ctx := c.ctx
-	stores := c.connectToEachNode()
-	for name, useRevision := range map[string]func(future int64){
-		"get":        func(future int64) { requireValue(stores[0].Get(ctx, "a", clientv3.WithRev(future))) },
-		"watch":      func(future int64) { stores[0].Watch(ctx, "a", clientv3.WithRev(future)) },
-		"native put": func(future int64) { requireValue(c.native.Put(ctx, "a", nil, client.AfterRevision(future))) },
-	} {
-		useRevision(requireValue(c.native.Put(ctx, "z", nil)) + time.Second.Microseconds())
-		revision := requireValue(stores[0].Get(ctx, "a")).Header.Revision
-		requireValue(stores[1].Put(ctx, "z", "first"))
-		// This write is above revision in any case, so that a missed event fails without a timeout.
-		requireValue(c.native.Put(ctx, "z", []byte("second"), client.AfterRevision(revision)))
-		response := <-stores[2].Watch(ctx, "z", clientv3.WithRev(revision+1))
-		if len(response.Events) == 0 || string(response.Events[0].Kv.Value) != "first" {
-			t.Errorf("after a future %s, the watch after revision %d starts with %v", name, revision, response.Events)
+	start := requireValue(c.etcd.Put(c.ctx, "a", "")).Header.Revision + 3
+	events := c.etcd.Watch(c.ctx, "a", clientv3.WithRev(start))
+	requireNoError(t, c.etcd.RequestProgress(c.ctx))
+	for range 3 {
+		requireValue(c.etcd.Put(c.ctx, "a", ""))
+	}
+	// A progress below the revision before the start would make the client resume too early.
+	for response := range events {
+		if len(response.Events) == 1 && response.Events[0].Kv.ModRevision == start {
+			return
+		}
+		if !response.IsProgressNotify() || response.Header.Revision != start-1 {
+			t.Fatalf("the watch from revision %d has the response %+v", start, response)
 		}
 	}
+	t.Fatal("the watch has ended without an event")
 }
 
-// Clients get and put keys of several cells through all nodes, while cells split and nodes are
+// Clients get and put keys through all nodes, while their cell splits and nodes are
 // killed. No header may be below one that was returned before its call, and a put must be above it.
 func TestEtcdAPIHeadersNeverDecreaseDuringFaults(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
@@ -145,7 +141,7 @@ func TestEtcdAPIHeadersNeverDecreaseDuringFaults(t *testing.T) {
 	}
 	for index, node := range c.ListNodes() {
 		waitForProgress()
-		requireNoError(t, getError(c.native.SplitCell(c.ctx, fmt.Sprint("k/", 1+3*index))))
+		requireNoError(t, getError(c.native.SplitCell(c.ctx, fmt.Sprint(keyspace.NamespaceRoot, "a", index))))
 		requireNoError(t, c.KillNode(node.Name))
 		waitForProgress()
 		requireNoError(t, c.RestartNode(node.Name))
@@ -157,9 +153,9 @@ func TestEtcdAPIHeadersNeverDecreaseDuringFaults(t *testing.T) {
 func (c *testCluster) putRows(prefix string, rowCount, valueBytes int) {
 	var writers errgroup.Group
 	writers.SetLimit(max(1, min(256, (4<<20)/valueBytes)))
-	value := []byte(strings.Repeat("v", valueBytes))
+	value := strings.Repeat("v", valueBytes)
 	for index := range rowCount {
-		writers.Go(func() error { return getError(c.native.Put(c.ctx, fmt.Sprint(prefix, index), value)) })
+		writers.Go(func() error { return getError(c.etcd.Put(c.ctx, fmt.Sprint(prefix, index), value)) })
 	}
 	requireNoError(c.t, writers.Wait())
 }
@@ -168,7 +164,7 @@ func (c *testCluster) putRows(prefix string, rowCount, valueBytes int) {
 // therefore loses events if and only if a delivered response ends within a revision.
 func TestEtcdAPIWatchDeliversLargeRevisionAtomically(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	const rowCount = cutlinev1.MaxTxnRows
+	const rowCount = 25_000
 	prefix := "g/1/" + strings.Repeat("k", 500)
 	c.putRows(prefix, rowCount, 100)
 	// All watches share one stream, so their responses must not interleave within a revision.

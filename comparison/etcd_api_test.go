@@ -26,6 +26,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -49,7 +51,7 @@ var buildCutline = sync.OnceValues(func() ([]byte, error) {
 	return exec.Command("go", "build", "-C", "..", "-o", binaryDirectory, "./cmd/cutline").CombinedOutput()
 })
 
-// testCluster has three nodes. Each "g/X/" is a key group, and "g/2/" and "k/5" start cells.
+// testCluster has three nodes in each region. etcd is a client of its default namespace.
 type testCluster struct {
 	*devcluster.Cluster
 	t         *testing.T
@@ -96,12 +98,21 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 	c.native, err = client.New(client.Config{Endpoints: c.ListEndpoints(), TLS: c.GetAdminFiles()})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = c.native.Close() })
-	requireNoError(t, getError(c.native.SetRule(ctx, "g/", client.RuleSettings{GroupDepth: new(uint32(2))})))
-	for _, key := range []string{"g/2/", "k/5"} {
-		requireNoError(t, getError(c.native.SplitCell(ctx, key)))
-	}
 	c.etcd = connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints()...)
 	return c
+}
+
+// getPrefix returns the native prefix of the default namespace.
+func (c *testCluster) getPrefix() string {
+	return string(requireValue(c.native.GetNamespace(c.ctx, "default")).Prefix)
+}
+
+// splitAroundNamespace gives the default namespace a new cell, and then splits off the keys after it.
+func (c *testCluster) splitAroundNamespace() {
+	keys := keyspace.NewPrefixRange([]byte(c.getPrefix()))
+	for _, key := range [][]byte{keys.Start, keys.End} {
+		requireValue(c.native.SplitCell(c.ctx, string(key)))
+	}
 }
 
 func connectEtcdClient(t *testing.T, files certificates.Files, endpoints ...string) *clientv3.Client {
@@ -132,57 +143,58 @@ func TestEtcdAPIFailsExplicitly(t *testing.T) {
 		{getError(store.Put(ctx, "g/1/a", "", clientv3.WithLease(7))), rpctypes.ErrLeaseNotFound},
 		{getError(store.Grant(ctx, 1<<40)), rpctypes.ErrLeaseTTLTooLarge},
 		{getError(store.Put(ctx, "", "")), rpctypes.ErrEmptyKey},
-		{getError(store.Put(ctx, "g/1/a", strings.Repeat("v", cutlinev1.MaxValueBytes+1))), rpctypes.ErrRequestTooLarge},
-		{getError(store.Get(ctx, "g/1/a", clientv3.WithRev(revision+time.Hour.Microseconds()))), rpctypes.ErrFutureRev},
-		{getError(store.Compact(ctx, revision+time.Hour.Microseconds())), rpctypes.ErrFutureRev},
+		{getError(store.Put(ctx, "g/1/a", strings.Repeat("v", namespace.MaxRequestBytes))), rpctypes.ErrRequestTooLarge},
+		{getError(store.Put(ctx, strings.Repeat("k", namespace.MaxKeyBytes+1), "")), rpctypes.ErrRequestTooLarge},
+		{getError(store.Get(ctx, "g/1/a", clientv3.WithRev(revision+2))), rpctypes.ErrFutureRev},
+		{getError(store.Compact(ctx, revision+2)), rpctypes.ErrFutureRev},
 	} {
 		if !errors.Is(test.err, test.expected) {
 			t.Errorf("the error is %v; expected %v", test.err, test.expected)
 		}
 	}
-	for index, test := range []struct {
-		err             error
-		expectedCode    codes.Code
-		expectedMessage string
-	}{
-		// The keys of the first two are in one cell, which does not matter.
-		{runTxn(clientv3.OpPut("g/1/a", ""), clientv3.OpPut("g/0/a", "")), codes.InvalidArgument, "spans key groups"},
-		{runTxn(clientv3.OpPut("a", ""), clientv3.OpPut("b", "")), codes.InvalidArgument, "--group-depth"},
-		{getError(store.Delete(ctx, "g/", clientv3.WithPrefix())), codes.InvalidArgument, "spans key groups"},
-		{getError(store.Delete(ctx, "g/1/", clientv3.WithFromKey())), codes.InvalidArgument, "spans key groups"},
-		{runTxn(clientv3.OpGet("g/1/a", clientv3.WithRev(revision)), clientv3.OpPut("g/1/a", "")), codes.Unimplemented, "past revision"},
-		{getError(store.MemberRemove(ctx, 1)), codes.Unimplemented, "MemberRemove"},
-	} {
-		if status.Code(test.err) != test.expectedCode || !strings.Contains(test.err.Error(), test.expectedMessage) {
-			t.Errorf("error %d is %v; expected %v with %q", index, test.err, test.expectedCode, test.expectedMessage)
-		}
+	if err := getError(store.MemberRemove(ctx, 1)); status.Code(err) != codes.Unimplemented {
+		t.Errorf("MemberRemove ended with %v; expected UNIMPLEMENTED", err)
+	}
+	if _, err := c.native.SplitCell(ctx, c.getPrefix()+"keys/g"); err == nil {
+		t.Error("a split inside the namespace has succeeded")
 	}
 	if row := requireValue(store.Get(ctx, "g/1/a")).Kvs[0]; row.ModRevision != revision {
 		t.Errorf("a failed request changed the row to %v", row)
 	}
-	requireNoError(t, getError(store.Compact(ctx, requireValue(store.Put(ctx, "g/1/a", "new")).Header.Revision)))
-	if row := requireValue(store.Get(ctx, "g/1/a", clientv3.WithRev(revision))).Kvs[0]; string(row.Value) != "kept" {
-		t.Errorf("the row at revision %d is %v after Compact", revision, row)
+}
+
+func TestEtcdAPIReportsCompactedHistory(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	running := c.etcd.Watch(c.ctx, "a")
+	revision := requireValue(c.etcd.Put(c.ctx, "a", "1")).Header.Revision
+	floor := requireValue(c.etcd.Put(c.ctx, "a", "2")).Header.Revision
+	requireValue(c.etcd.Compact(c.ctx, floor))
+	if err := getError(c.etcd.Get(c.ctx, "a", clientv3.WithRev(revision))); !errors.Is(err, rpctypes.ErrCompacted) {
+		t.Errorf("the read below the floor ended with %v", err)
+	}
+	response := <-c.etcd.Watch(c.ctx, "a", clientv3.WithRev(revision))
+	if !errors.Is(response.Err(), rpctypes.ErrCompacted) || response.CompactRevision != floor {
+		t.Errorf("the watch ended with %v at compact revision %d; expected %d", response.Err(), response.CompactRevision, floor)
+	}
+	for name, events := range map[string]clientv3.WatchChan{"running": running, "new": c.etcd.Watch(c.ctx, "a", clientv3.WithRev(floor))} {
+		for last := int64(0); last != floor; last = response.Events[len(response.Events)-1].Kv.ModRevision {
+			if response = <-events; len(response.Events) == 0 {
+				t.Fatalf("the %s watch ended with %v before revision %d", name, response.Err(), floor)
+			}
+		}
 	}
 }
 
-func TestEtcdAPIReportsExpiredHistory(t *testing.T) {
-	config := devcluster.Config{}
-	config.Plan.Retention = time.Second
-	c := startCluster(t, config)
-	revision := requireValue(c.etcd.Put(c.ctx, "a", "1")).Header.Revision
-	requireNoError(t, waitUntil(c.ctx, func() bool {
-		return errors.Is(getError(c.etcd.Get(c.ctx, "a", clientv3.WithRev(revision))), rpctypes.ErrCompacted)
-	}))
-	var response clientv3.WatchResponse
-	requireNoError(t, waitUntil(c.ctx, func() bool {
-		ctx, cancel := context.WithCancel(c.ctx)
-		defer cancel()
-		response = <-c.etcd.Watch(ctx, "a", clientv3.WithRev(revision))
-		return len(response.Events) == 0 // Each node learns of the expiry by itself.
-	}))
-	if !errors.Is(response.Err(), rpctypes.ErrCompacted) || response.CompactRevision <= revision {
-		t.Errorf("the watch ended with %v at compact revision %d", response.Err(), response.CompactRevision)
+// Native reads and cuts have the current values, and a native deletion of all keys leaves them.
+func TestNativeAPIReadsNamespace(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	requireValue(c.etcd.Put(c.ctx, "/config/mode", "active"))
+	requireValue(c.native.Put(c.ctx, "~later", nil))
+	if deletedCount := requireValue(c.native.DeleteRange(c.ctx, client.Prefix(""), nil)); deletedCount != 1 {
+		t.Errorf("the deletion of all keys has deleted %d; expected 1", deletedCount)
+	}
+	if row := requireValue(c.native.Get(c.ctx, c.getPrefix()+namespace.KeySection+"/config/mode")); string(row.Value) != "active" {
+		t.Errorf("the native row is %+v; expected the value active", row)
 	}
 }
 
@@ -233,8 +245,8 @@ func TestEtcdAPIReadsLargeRanges(t *testing.T) {
 	}
 }
 
-// Writers move units between accounts in three cells' groups while nodes are killed and cells
-// split. Each Range over all cells must equal the replay of a Watch through its header revision.
+// Writers move units between accounts while nodes are killed and the cell
+// splits. Each Range must equal the replay of a Watch through its header revision.
 func TestEtcdAPIRangesMatchWatchDuringFaults(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	start := requireValue(c.etcd.Get(c.ctx, "g/", clientv3.WithPrefix())).Header.Revision
@@ -290,7 +302,7 @@ func TestEtcdAPIRangesMatchWatchDuringFaults(t *testing.T) {
 		}))
 	}
 	waitForProgress()
-	requireNoError(t, getError(c.native.SplitCell(c.ctx, "g/3/")))
+	c.splitAroundNamespace()
 	for _, node := range c.ListNodes() {
 		requireNoError(t, c.KillNode(node.Name))
 		waitForProgress()
@@ -359,26 +371,48 @@ func TestEtcdAPIAppliesGrants(t *testing.T) {
 	c := startCluster(t, devcluster.Config{UsesTLS: true})
 	identity, authority := certificates.Identity{Role: certificates.RoleClient, Name: "service"}, devcluster.GetAuthority(c.directory)
 	requireNoError(t, getError(authority.Issue(identity, nil, time.Hour)))
-	requireNoError(t, getError(c.native.SetGrant(c.ctx, identity.Name, "g/1/own/", cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)))
-	requireNoError(t, getError(c.native.SetGrant(c.ctx, identity.Name, "k/", cutlinev1.AccessLevel_ACCESS_LEVEL_READ)))
 	ctx, store := c.ctx, connectEtcdClient(t, authority.GetFiles(identity), c.ListEndpoints()...)
-	revision := requireValue(store.Put(ctx, "g/1/own/a", "1")).Header.Revision
-	requireNoError(t, getError(store.Get(ctx, "k/", clientv3.WithPrefix())))
-	ownPut := clientv3.OpPut("g/1/own/a", "2")
-	watchResponse := <-store.Watch(ctx, "g/1/", clientv3.WithPrefix())
-	for index, err := range []error{
-		getError(store.Put(ctx, "k/1", "")),
-		getError(store.Get(ctx, "g/1/secret")),
-		getError(store.Get(ctx, "g/1/", clientv3.WithPrefix())),
-		getError(store.Get(ctx, "g/", clientv3.WithPrefix(), clientv3.WithCountOnly())),
-		getError(store.Get(ctx, "g/1/secret", clientv3.WithRev(revision))),
-		getError(store.Delete(ctx, "g/1/", clientv3.WithPrefix())),
-		getError(store.Txn(ctx).If(clientv3.Compare(clientv3.Version("g/1/secret"), "=", 0)).Then(ownPut).Commit()),
-		getError(store.Txn(ctx).Then(ownPut).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet("g/1/secret")}, nil)).Commit()),
-		watchResponse.Err(),
+	lease := requireValue(c.etcd.Grant(ctx, 600)).ID
+	listReadErrors := func() []error {
+		watcher := clientv3.NewWatcher(store)
+		defer func() { _ = watcher.Close() }()
+		created := <-watcher.Watch(ctx, "a", clientv3.WithCreatedNotify())
+		return []error{
+			getError(store.Get(ctx, "a")), getError(store.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithCountOnly())),
+			getError(store.Txn(ctx).If(clientv3.Compare(clientv3.Version("a"), "=", 0)).Commit()),
+			getError(store.TimeToLive(ctx, lease)), getError(store.Leases(ctx)), created.Err(),
+		}
+	}
+	listWriteErrors := func() []error {
+		return []error{
+			getError(store.Put(ctx, "a", "")), getError(store.Delete(ctx, "a")),
+			getError(store.Txn(ctx).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete("a")}, nil)).Commit()),
+			getError(store.Grant(ctx, 600)), getError(store.KeepAliveOnce(ctx, lease)), getError(store.Revoke(ctx, lease)),
+			getError(store.Compact(ctx, 1)),
+		}
+	}
+	// A grant on other keys, or on a part of the namespace, permits nothing in it.
+	const read, write = cutlinev1.AccessLevel_ACCESS_LEVEL_READ, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE
+	for _, test := range []struct {
+		prefix                      string
+		level                       cutlinev1.AccessLevel
+		expectedRead, expectedWrite error
+	}{
+		{"a", write, rpctypes.ErrPermissionDenied, rpctypes.ErrPermissionDenied},
+		{c.getPrefix() + namespace.KeySection, write, rpctypes.ErrPermissionDenied, rpctypes.ErrPermissionDenied},
+		{c.getPrefix(), read, nil, rpctypes.ErrPermissionDenied},
+		{c.getPrefix(), write, nil, nil},
 	} {
-		if !errors.Is(err, rpctypes.ErrPermissionDenied) {
-			t.Errorf("request %d ended with %v; expected a denial", index, err)
+		requireValue(c.native.SetGrant(ctx, identity.Name, test.prefix, test.level))
+		for index, err := range listReadErrors() {
+			if !errors.Is(err, test.expectedRead) {
+				t.Errorf("with %v on %q, read %d ended with %v; expected %v", test.level, test.prefix, index, err, test.expectedRead)
+			}
+		}
+		for index, err := range listWriteErrors() {
+			if !errors.Is(err, test.expectedWrite) {
+				t.Errorf("with %v on %q, write %d ended with %v; expected %v", test.level, test.prefix, index, err, test.expectedWrite)
+			}
 		}
 	}
 	if members := requireValue(store.MemberList(ctx)).Members; len(members) != 3 || !strings.HasPrefix(members[0].ClientURLs[0], "https://") {
@@ -423,8 +457,7 @@ func TestEtcdctl(t *testing.T) {
 		{"put g/1/a 2 --prev-kv", "", "OK\ng/1/a\n1\n"},
 		{"get g --from-key --order DESCEND --limit 1", "", "k/7\nseven\n"},
 		{"txn", "value(\"g/1/a\") = \"2\"\n\nput g/1/b 3\nget g/1/a\n\ndel g/1/a\n\n", "SUCCESS\n\nOK\n\ng/1/a\n2\n"},
-		{"del g/1/ --prefix", "", "2\n"},
-		{"del g/ --prefix", "", "spans key groups"},
+		{"del g/ --prefix", "", "2\n"},
 		{fmt.Sprint("compaction ", start), "", "compacted revision"},
 		{"member list", "", "started, " + c.ListNodes()[2].Name},
 		{"endpoint status --cluster --write-out table", "", "3.7.0"},
@@ -434,8 +467,7 @@ func TestEtcdctl(t *testing.T) {
 		command := c.newEtcdctlCommand(test.arguments)
 		command.Stdin = strings.NewReader(test.input)
 		output, err := command.CombinedOutput()
-		expectsFailure := test.expected == "spans key groups" || test.expected == "Unimplemented"
-		if !strings.Contains(string(output), test.expected) || (err != nil) != expectsFailure {
+		if !strings.Contains(string(output), test.expected) || err != nil {
 			t.Errorf("etcdctl %s ended with %v and printed %q; expected %q", test.arguments, err, output, test.expected)
 		}
 	}

@@ -200,9 +200,7 @@ func (s *apiServer) createAndList(writerIndex int, listCount *atomic.Int64, expe
 func TestKubernetesRunsThroughNodeKill(t *testing.T) {
 	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
 	c := startCluster(t, devcluster.Config{})
-	for _, key := range []string{"configmaps/default/w3", "configmaps/default/w6", "events/", "services/"} {
-		requireNoError(t, getError(c.native.SplitCell(c.ctx, "/registry/"+key)))
-	}
+	c.splitAroundNamespace()
 	server := startAPIServer(t, binary, "5s", c.ListEndpoints())
 	server.waitUntil("the Endpoints exist", func() error {
 		return getError(server.sendRequest(namespacePath+"endpoints/kubernetes", ""))

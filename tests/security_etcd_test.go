@@ -7,51 +7,56 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestEtcdAPINeedsGrants(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{UsesTLS: true})
-	service := c.newPrincipal("service", c.ListEndpoints(), "dns/", "write", "r00/", "read")
+	prefixes := map[string]string{}
+	for _, name := range []string{"default", "readable", "foreign"} {
+		if name != "default" {
+			c.runCommand("namespace", "create", name).requireExitCode(t, 0)
+		}
+		found, err := c.client.GetNamespace(t.Context(), name)
+		requireNoError(t, err)
+		prefixes[name] = string(found.Prefix)
+	}
+	service := c.newPrincipal("service", c.ListEndpoints(), prefixes["default"], "write", prefixes["readable"], "read")
 	channel, err := grpc.NewClient(c.ListEndpoints()[0], grpc.WithTransportCredentials(credentials.NewTLS(loadClientConfig(t, service.files))), grpc.WithNoProxy())
 	requireNoError(t, err)
 	defer func() { requireNoError(t, channel.Close()) }()
 	store, ctx := etcdpb.NewKVClient(channel), newContext(t, waitTimeout)
-	watches, err := etcdpb.NewWatchClient(channel).Watch(ctx)
+	watch := startEtcdWatch(ctx, t, channel, "dns/a", 0)
+	put := &etcdpb.PutRequest{Key: []byte("dns/a")}
+	_, err = store.Put(ctx, put)
 	requireNoError(t, err)
-	// receiveWatch reports whether the next event or cancellation is a cancellation.
-	receiveWatch := func() bool {
-		for {
-			response, err := watches.Recv()
-			if requireNoError(t, err); response.Canceled || len(response.Events) > 0 {
-				return len(response.Events) == 0
-			}
-		}
-	}
-	written, err := store.Put(ctx, &etcdpb.PutRequest{Key: []byte("dns/a")})
+	_, err = watch.Recv()
 	requireNoError(t, err)
-	requireEqual(t, "the principal", getField[string](t, c.runCommand("history", "dns/a").parseObject(t), "principal"), "service")
-	for _, end := range []string{"dns1", "dns0"} {
-		requireNoError(t, watches.Send(&etcdpb.WatchRequest{RequestUnion: &etcdpb.WatchRequest_CreateRequest{
-			CreateRequest: &etcdpb.WatchCreateRequest{Key: []byte("dns/"), RangeEnd: []byte(end), StartRevision: written.Header.Revision},
-		}}))
-		requireEqual(t, "whether the watch until "+end+" is canceled", receiveWatch(), end == "dns1")
-	}
+	written := c.runCommand("history", prefixes["default"]+"keys/dns/a").parseObject(t)
+	requireEqual(t, "the principal", getField[string](t, written, "principal"), "service")
 
-	for _, revision := range []int64{0, written.Header.Revision} {
-		for end, expected := range map[string]codes.Code{"r000": codes.OK, "r001": codes.PermissionDenied, "\x00": codes.PermissionDenied} {
-			_, err := store.Range(ctx, &etcdpb.RangeRequest{Key: []byte("r00/"), RangeEnd: []byte(end), Revision: revision, CountOnly: revision == 0})
-			requireEqual(t, "the code of a range until "+end, status.Code(err), expected)
-		}
+	for name, expected := range map[string]codes.Code{"readable": codes.OK, "foreign": codes.PermissionDenied} {
+		selecting := metadata.AppendToOutgoingContext(ctx, cutlinev1.NamespaceHeader, name)
+		_, err := store.Range(selecting, &etcdpb.RangeRequest{Key: put.Key})
+		requireEqual(t, "the code of a range in "+name, status.Code(err), expected)
+		_, err = store.DeleteRange(selecting, &etcdpb.DeleteRangeRequest{Key: put.Key})
+		requireEqual(t, "the code of a delete in "+name, status.Code(err), codes.PermissionDenied)
 	}
-	_, err = store.DeleteRange(ctx, &etcdpb.DeleteRangeRequest{Key: []byte("r00/a")})
-	requireEqual(t, "the code of a delete", status.Code(err), codes.PermissionDenied)
-
-	c.changeAccess("grant", "delete", "service", "dns/")
-	_, err = c.client.Put(ctx, "dns/b", nil)
+	// The operations of the etcd API carry the quota, so a client must not build them itself.
+	forged := (&namespace.Request{Kind: namespace.KindDestroy}).BuildOperation(&namespace.Target{Prefix: []byte(prefixes["default"])})
+	batch, err := cutlinev1.NewStoreClient(channel).Batch(ctx, &cutlinev1.BatchRequest{Operations: []*cutlinev1.Operation{forged}})
 	requireNoError(t, err)
-	requireEqual(t, "whether the watch is canceled after the revocation", receiveWatch(), true)
+	requireEqual(t, "the code of a forged operation", batch.Results[0].Error.GetCode(), cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+
+	c.changeAccess("grant", "delete", "service", prefixes["default"])
+	_, err = etcdpb.NewKVClient(c.dialAsAdministrator()).Put(ctx, put)
+	requireNoError(t, err)
+	_, err = watch.Recv()
+	requireEqual(t, "the code of the watch after the revocation", status.Code(err), codes.PermissionDenied)
 }

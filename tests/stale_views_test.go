@@ -18,6 +18,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -65,16 +66,8 @@ func TestTimesBeforeClusterCreationAreExpired(t *testing.T) {
 	requireNoError(t, err)
 	_, err = versions.Recv()
 	requireEqual(t, "the code of History", cutlinev1.FindError(err).GetCode(), cutlinev1.ErrorCode_ERROR_CODE_EXPIRED)
-	_, err = etcdpb.NewKVClient(channel).Range(ctx, &etcdpb.RangeRequest{Key: []byte("key"), Revision: revision})
-	requireEqual(t, "the error of Range", rpctypes.Error(err), rpctypes.ErrCompacted)
-	response, err := startEtcdWatch(ctx, t, channel, "key", revision).Recv()
-	requireNoError(t, err)
-	requireEqual(t, "whether the watch is compacted", response.Canceled && response.CompactRevision > revision, true)
 
 	// A watch from the first write names no time, and stays valid.
-	response, err = startEtcdWatch(ctx, t, channel, "key", 1).Recv()
-	requireNoError(t, err)
-	requireEqual(t, "the event count from revision 1", len(response.Events), 1)
 	watch := c.startStream(c.listClientArguments(), "watch", "", "--from-revision", "0")
 	requireEqual(t, "the change count from revision 0", len(selectChanges(watch.readThroughRevision(writeRevision))), 1)
 	c.runCommand("get", "key", "--as-of", fmt.Sprint(writeRevision-1)).requireExitCode(t, 3)
@@ -131,7 +124,12 @@ func TestFeedsOfIsolatedNodeEnd(t *testing.T) {
 	ctx := newContext(t, waitTimeout)
 	channel := c.openNodeChannel("r02")
 	leaderContext := metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
-	localWatch := startEtcdWatch(leaderContext, t, channel, "r02/key", 0)
+	c.runCommand("namespace", "create", "local", "--region", "r02").requireExitCode(t, 0)
+	c.runCommand("rule", "set", keyspace.NamespaceRoot+"r02/", "--region", "r02", "--wait", "--timeout", waitTimeout.String()).requireExitCode(t, 0)
+	localContext := metadata.AppendToOutgoingContext(leaderContext, cutlinev1.NamespaceHeader, "local")
+	_, err := etcdpb.NewKVClient(channel).Put(localContext, &etcdpb.PutRequest{Key: []byte("other")})
+	requireNoError(t, err)
+	localWatch := startEtcdWatch(localContext, t, channel, "r02/key", 0)
 	leaderWatch := startEtcdWatch(leaderContext, t, channel, "r00/key", 0)
 	plainWatch := startEtcdWatch(ctx, t, channel, "r00/key", 0)
 	feeds := cutlinev1.NewFeedClient(channel)
@@ -182,7 +180,8 @@ func TestFeedsOfIsolatedNodeEnd(t *testing.T) {
 	requireEqual(t, "the error of the watch that requires a leader", rpctypes.Error(err), rpctypes.ErrNoLeader)
 	_, err = plainWatch.Recv()
 	requireEqual(t, "the code of the plain etcd watch", status.Code(err), codes.Unavailable)
-	requireEqual(t, "whether the error names the stall", strings.Contains(err.Error(), "no progress"), true)
+	_, err = etcdpb.NewKVClient(channel).Put(localContext, &etcdpb.PutRequest{Key: []byte("r02/key")})
+	requireNoError(t, err)
 	response, err := localWatch.Recv()
 	requireNoError(t, err)
 	requireEqual(t, "the event count of the local watch", len(response.Events), 1)

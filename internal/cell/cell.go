@@ -258,6 +258,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN {
 		return c.applyTxn(write, entryTime, observer)
 	}
+	if write.operationType.IsNamespaceOperation() {
+		return c.applyNamespaceWrite(write, observer)
+	}
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
 		return c.storeResult(write, c.deleteRange(write, observer))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -122,7 +123,7 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE:
 		buffer = codec.AppendBytes(buffer, operation.End)
 	default:
-		if operation.Type.HasLeaseArguments() {
+		if operation.Type.HasLeaseArguments() || operation.Type.IsNamespaceOperation() {
 			buffer = codec.AppendBytes(buffer, operation.Value)
 		}
 	}
@@ -165,6 +166,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.hasKeyedFences() }) {
 		return directory.FeatureLevelKeyedFences
+	}
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.operationType.IsNamespaceOperation() }) {
+		return directory.FeatureLevelNamespaces
 	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.revisionSlot >= directory.RevisionClassCount }) {
 		return directory.FeatureLevelExtendedState
@@ -293,6 +297,9 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 		decoded.value = reader.ReadBytes()
 		checkExpiryCommand(reader, decoded)
 		return nil
+	case cutlinev1.OperationGrowNamespace, cutlinev1.OperationShrinkNamespace, cutlinev1.OperationRenewNamespaceLeases:
+		decoded.value = reader.ReadBytes()
+		return namespace.CheckKind(decoded.value)
 	case CommandSetKeyGroups:
 		decoded.value = reader.ReadBytes()
 		checkKeyGroups(reader, decoded.value)

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
@@ -55,6 +56,13 @@ func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result 
 	result := &cutlinev1.Result{NextKey: c.findNextCellKey(requested)}
 	batch := deletionBatch{groups: c.keyGroups}
 	for row := range c.scanRows(requested.Intersect(c.keys), write.seesReservedRows()) {
+		if prefix := keyspace.FindNamespacePrefix(row.Key); prefix != nil {
+			// Only the etcd API writes a namespace, so the deletion continues after it.
+			if result.NextKey = keyspace.NewPrefixRange(prefix).End; !requested.EndsAfter(result.NextKey) {
+				result.NextKey = nil
+			}
+			break
+		}
 		if !batch.addKey(row.Key) {
 			result.NextKey = bytes.Clone(row.Key)
 			break
@@ -167,6 +175,8 @@ func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
 		if stored, isLease := c.findLease(key); isLease {
 			stored.IsExpired = true
 			c.endLease(&stored, observer)
+		} else if namespace.IsLeaseKey(key) {
+			c.expireNamespaceLease(key, observer)
 		} else {
 			c.deleteKey(key, 0, true, observer)
 		}

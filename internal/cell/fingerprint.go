@@ -56,7 +56,8 @@ func (c *command) computeFingerprint() fingerprint {
 	}
 	switch c.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE,
-		cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
+		cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS,
+		cutlinev1.OperationGrowNamespace, cutlinev1.OperationShrinkNamespace, cutlinev1.OperationRenewNamespaceLeases:
 		digest = xxh3.HashSeed(c.value, digest)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		digest = hashInteger(c.delta, digest)

@@ -49,6 +49,8 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
 		return c.readTxn(operation, buffer)
+	case cutlinev1.OperationReadNamespace:
+		return c.readNamespace(operation, buffer)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
 		return c.describeCell(buffer)
 	case cutlinev1.OperationReadLeases, cutlinev1.OperationReadLeaseKeys:

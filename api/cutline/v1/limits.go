@@ -35,7 +35,7 @@ func GetTimeout(milliseconds uint32) time.Duration {
 // IsWrite reports whether operations of this type go through the log of a cell.
 func (t OperationType) IsWrite() bool {
 	const reads uint64 = 1<<OperationType_OPERATION_TYPE_READ_TXN | 1<<OperationType_OPERATION_TYPE_DESCRIBE_CELL |
-		1<<OperationReadLeases | 1<<OperationReadLeaseKeys
+		1<<OperationReadLeases | 1<<OperationReadLeaseKeys | 1<<OperationReadNamespace
 	return t >= OperationType_OPERATION_TYPE_PUT && reads>>t&1 == 0
 }
 
@@ -88,6 +88,8 @@ func (o *Operation) Validate() *Error {
 	case OperationType_OPERATION_TYPE_DELETE_RANGE, OperationGrantLease, OperationRenewLease, OperationAttachToLease,
 		OperationEndLease, OperationRemoveLease, OperationReleaseKeys, OperationReadLeases, OperationReadLeaseKeys:
 		return o.validateRangeOperation()
+	case OperationReadNamespace, OperationGrowNamespace, OperationShrinkNamespace, OperationRenewNamespaceLeases:
+		return o.validateNamespaceOperation()
 	default:
 		return newInvalid("operation type %d is not supported", o.GetType())
 	}
@@ -109,7 +111,7 @@ func (o *Operation) validateWrite() *Error {
 	switch {
 	case len(o.unknownFields) > 0:
 		return newUnknownFieldError(o.unknownFields, "Operation")
-	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && !o.Type.IsRowWrite():
+	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && !o.Type.IsRowWrite() && !o.Type.IsNamespaceOperation():
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:
 		return newInvalid("if_revision is %d; it must not be negative", o.GetIfRevision())

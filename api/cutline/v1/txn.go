@@ -91,7 +91,8 @@ func (o *Operation) CanGrow() bool {
 	case OperationType_OPERATION_TYPE_TXN:
 		request, _ := o.DecodeTxn()
 		return request.canGrow()
-	case OperationType_OPERATION_TYPE_DELETE, OperationType_OPERATION_TYPE_DELETE_RANGE:
+	case OperationType_OPERATION_TYPE_DELETE, OperationType_OPERATION_TYPE_DELETE_RANGE, OperationShrinkNamespace,
+		OperationRenewNamespaceLeases:
 		return false
 	default:
 		// A full node that refused renewals would end the leases of healthy holders.

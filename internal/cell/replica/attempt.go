@@ -84,7 +84,7 @@ const (
 // getLimitFactor gives renewals a reserve above the limits of the queue and of the flush backlog. TTLs run while a
 // cell is overloaded, so the writes of others would otherwise end the leases of connected holders.
 func getLimitFactor(operation *cutlinev1.Operation) int {
-	if operation.Type == cutlinev1.OperationRenewLease {
+	if operation.Type.IsRenewal() {
 		return 2
 	}
 	return 1

@@ -47,7 +47,7 @@ type PageRequest struct {
 }
 
 // IsSingleKey reports whether the range can hold only one row.
-func (r *PageRequest) IsSingleKey() bool { return isSingleKey(r.Range) }
+func (r *PageRequest) IsSingleKey() bool { return r.Range.IsSingleKey() }
 
 // GetPageBytes returns the size at which the page of request ends.
 func (m *Manager) GetPageBytes(request *PageRequest) int {
@@ -96,7 +96,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		return
 	}
 	cost := int64(rangePageCost)
-	if isSingleKey(request.Range) {
+	if request.Range.IsSingleKey() {
 		cost = 1
 	}
 	if m.pageCost.Add(cost) > maxPageCost {
@@ -141,8 +141,6 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		})
 	})
 }
-
-func isSingleKey(keys keyspace.Range) bool { return keys.Equal(keyspace.NewKeyRange(keys.Start)) }
 
 func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
 	if !request.Range.IsEmpty() && !owned.Contains(request.Range.Start) {
@@ -200,7 +198,7 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 	}
 	page := &Page{}
 	var rows *cell.RowBuffer
-	if request.DigestOnly || isSingleKey(request.Range) {
+	if request.DigestOnly || request.Range.IsSingleKey() {
 		rows = new(cell.RowBuffer)
 	} else {
 		rows = rowBufferPool.Get().(*cell.RowBuffer)

@@ -107,7 +107,7 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		operation.Key = read.Key
 	}
 	result := target.cell.Read(operation, target.config.PageBytes, &r.results)
-	if operation.Type.IsTxn() {
+	if isPaced(operation) {
 		r.txns.taskCost += r.results.GetTxnCost() + requestByteCost*int64(len(operation.Value))
 	}
 	queue.resultBytes += len(result.Row.GetValue())

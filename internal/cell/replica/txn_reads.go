@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
 
 // A read-only transaction may visit 10,000 rows, under the lock of its cell and on an executor that
 // serves other requests too. A Reader therefore evaluates only so many in one task, and the others
@@ -31,9 +35,14 @@ type deferredTxn struct {
 	expiresAt time.Duration
 }
 
+// isPaced reports whether operation is a read that counts against maxTxnCostPerTask.
+func isPaced(operation *cutlinev1.Operation) bool {
+	return operation.Type.IsTxn() || operation.Type == cutlinev1.OperationReadNamespace
+}
+
 // deferTxn reports whether read is a transaction that it has left to a later task.
 func (r *Reader) deferTxn(read *confirmedRead) bool {
-	if r.txns.taskCost < maxTxnCostPerTask || !read.Operation.Type.IsTxn() {
+	if r.txns.taskCost < maxTxnCostPerTask || !isPaced(read.Operation) {
 		return false
 	}
 	// The round that holds the attempt is reused.

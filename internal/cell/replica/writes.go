@@ -84,6 +84,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
+	if operation.Type.IsNamespaceOperation() && !r.manager.hasFeatureLevel(directory.FeatureLevelNamespaces) {
+		return newUnavailableError("cell %d writes etcd namespaces only once all nodes have been upgraded", r.id)
+	}
 	if err := r.checkSpace(operation); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type == cell.CommandExpire {
 		return nil
 	}
-	if operation.Type == cutlinev1.OperationRenewLease {
+	if operation.Type.IsRenewal() {
 		return r.checkRenewal(operation.Key)
 	}
 	err := r.checkGrowth()

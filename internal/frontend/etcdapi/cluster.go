@@ -1,27 +1,44 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // apiVersion is the version of etcd whose API is served. Clients select features by it.
 const apiVersion = "3.7.0"
 
-// describeMemberWithHeader also returns the header of a response that covers no key.
-func (s *Service) describeMemberWithHeader(ctx context.Context) (Member, *pb.ResponseHeader, error) {
-	self, err := s.describeMember()
+// listMembers returns the nodes of the namespace's region, from this node's copy of the directory.
+func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
+	self, err := c.service.backend.DescribeMember()
 	if err != nil {
-		return Member{}, nil, err
+		return nil, self, convertError(err)
 	}
-	revision, err := s.awaitMemberRevision(ctx)
-	return self, s.newHeader(revision), err
+	region := self.Directory.GetHomeRegion(c.selected)
+	for index := range self.Directory.Nodes {
+		if node := &self.Directory.Nodes[index]; !node.Retired && node.Region == region {
+			members = append(members, node)
+		}
+	}
+	if len(members) == 0 {
+		// The cell has been recovered elsewhere.
+		members = append(members, self.Directory.GetNode(self.ID))
+	}
+	return members, self, nil
 }
 
-// MemberList lists the nodes in this node's copy of the directory.
+// MemberList lists the nodes of the namespace's region.
 func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	self, header, err := s.describeMemberWithHeader(ctx)
+	started, err := s.startCall(ctx, readLevel)
+	if err != nil {
+		return nil, err
+	}
+	members, self, err := started.listMembers()
 	if err != nil {
 		return nil, err
 	}
@@ -29,28 +46,33 @@ func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.
 	if self.UsesTLS {
 		scheme = "https://"
 	}
-	response := &pb.MemberListResponse{Header: header}
-	for _, node := range self.Directory.Nodes {
-		if !node.Retired {
-			response.Members = append(response.Members, &pb.Member{
-				ID: uint64(node.ID), Name: node.Name, PeerURLs: []string{scheme + node.PeerAddress}, ClientURLs: []string{scheme + node.ClientAddress},
-			})
-		}
+	response := &pb.MemberListResponse{Header: started.newHeader(0)}
+	// A client that synchronizes its endpoints with the addresses of the nodes would leave the namespace of its host name.
+	authority := s.backend.FindNamespaceAuthority(ctx)
+	for _, node := range members {
+		response.Members = append(response.Members, &pb.Member{
+			ID: uint64(node.ID), Name: node.Name, PeerURLs: []string{scheme + node.PeerAddress},
+			ClientURLs: []string{scheme + cmp.Or(authority, node.ClientAddress)},
+		})
 	}
 	return response, nil
 }
 
-// Status names the preferred leader of the root as the leader, so that all nodes agree on one.
+// Status names the first member as the leader, so that all nodes agree on one.
 func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	self, header, err := s.describeMemberWithHeader(ctx)
+	started, described, err := s.executeOnce(ctx, readLevel, &namespace.Request{Kind: namespace.KindDescribe})
+	if err != nil {
+		return nil, err
+	}
+	members, _, err := started.listMembers()
 	if err != nil {
 		return nil, err
 	}
 	// etcdctl divides by the size.
-	size := max(s.backend.GetMemoryBytes(), 1)
+	size := max(described.LiveBytes+described.HistoryBytes, 1)
 	return &pb.StatusResponse{
-		Header: header, Version: apiVersion, Leader: uint64(self.Directory.Root.Voters[0].GetNode()),
-		DbSize: size, DbSizeInUse: size, RaftTerm: raftTerm,
+		Header: started.newHeader(described.Revision), Version: apiVersion, Leader: uint64(members[0].ID), RaftTerm: raftTerm,
+		DbSize: size, DbSizeInUse: size, DbSizeQuota: started.target.QuotaBytes,
 	}, nil
 }
 
@@ -59,26 +81,13 @@ func (s *Service) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.Alar
 	if request.Action != pb.AlarmRequest_GET {
 		return nil, newUnsupportedError("alarms cannot be changed; the action is %v", request.Action)
 	}
-	// The pongs that complete the bounds also state which peers are full.
-	if _, err := s.awaitTimeBounds(ctx, false); err != nil {
-		return nil, err
-	}
-	_, header, err := s.describeMemberWithHeader(ctx)
+	started, described, err := s.executeOnce(ctx, readLevel, &namespace.Request{Kind: namespace.KindDescribe})
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.AlarmResponse{Header: header}
+	response := &pb.AlarmResponse{Header: started.newHeader(described.Revision)}
 	for _, node := range s.backend.ListFullNodes() {
 		response.Alarms = append(response.Alarms, &pb.AlarmMember{MemberID: uint64(node), Alarm: pb.AlarmType_NOSPACE})
 	}
 	return response, nil
-}
-
-// Compact deletes nothing: only retention and pins decide what history is kept.
-func (s *Service) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	revision, err := s.awaitHeaderRevision(ctx, request.Revision)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.CompactionResponse{Header: s.newHeader(revision)}, nil
 }

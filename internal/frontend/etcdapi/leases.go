@@ -1,116 +1,180 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
 const (
-	millisecondsPerSecond = 1000
 	// minLeaseSeconds is the TTL to which etcd, with its default timing, raises shorter ones.
 	minLeaseSeconds = 2
+	// renewalTimeout bounds the first attempt of a renewal, and so the time until a client leaves a node that
+	// cannot reach the cell. One that is merely slow gets a second attempt with the default timeout.
+	renewalTimeout = time.Second
+	// maxRequestBatch bounds the requests of one stream that share one request to the cell.
+	maxRequestBatch = 1024
 )
 
-// newCurrentHeader returns the header of a lease call that changes no key.
-func (s *Service) newCurrentHeader(ctx context.Context) (*pb.ResponseHeader, error) {
-	revision, err := s.awaitMemberRevision(ctx)
-	if err != nil {
-		return nil, rpctypes.ErrGRPCTimeout // The call may have had an effect, which this does not deny.
-	}
-	return s.newHeader(revision), nil
-}
-
-// LeaseGrant grants a lease in the region of this node, unless the request has an ID.
+// LeaseGrant chooses a random ID, unless request has one.
 func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	seconds := max(request.TTL, minLeaseSeconds)
-	if seconds > int64(cutlinev1.MaxTTL/time.Second) {
+	granted := namespace.Lease{ID: cmp.Or(request.ID, 1+rand.Int64N(math.MaxInt64)), TTL: max(request.TTL, minLeaseSeconds)}
+	if granted.TTL > namespace.MaxLeaseSeconds {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
-	if err := s.checkGrantLeader(ctx, request.ID); err != nil {
+	started, response, err := s.executeOnce(ctx, writeLevel, &namespace.Request{Kind: namespace.KindGrantLease, Leases: []namespace.Lease{granted}})
+	if err != nil {
 		return nil, err
 	}
-	converted := &cutlinev1.GrantLeaseRequest{Id: request.ID, TtlMs: uint64(seconds) * millisecondsPerSecond}
-	granted, err := s.leases.GrantLease(ctx, converted)
-	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
-		return nil, rpctypes.ErrGRPCLeaseExist
-	} else if err != nil {
-		return nil, convertError(err)
-	}
-	header, err := s.newCurrentHeader(ctx)
-	return &pb.LeaseGrantResponse{Header: header, ID: granted.Id, TTL: seconds}, err
+	return &pb.LeaseGrantResponse{Header: started.newHeader(response.Revision), ID: granted.ID, TTL: granted.TTL}, nil
 }
 
-func (s *Service) checkGrantLeader(ctx context.Context, id int64) error {
-	if id == 0 {
-		return s.checkRegionalLeader(ctx)
-	}
-	return s.checkLeader(ctx, lease.BuildKey(id))
-}
-
-// LeaseRevoke returns a header that covers the deletion of every key.
+// LeaseRevoke deletes a lease and its keys at one revision.
 func (s *Service) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	if err := s.checkLeader(ctx, lease.BuildKey(request.ID)); err != nil {
-		return nil, err
-	}
-	current, err := s.getCurrentRevision(ctx)
+	revocation := &namespace.Request{Kind: namespace.KindRevokeLease, Leases: []namespace.Lease{{ID: request.ID}}}
+	started, response, err := s.executeOnce(ctx, writeLevel, revocation)
 	if err != nil {
 		return nil, err
 	}
-	options := &cutlinev1.WriteOptions{AfterRevision: current}
-	revoked, err := s.leases.RevokeLease(ctx, &cutlinev1.RevokeLeaseRequest{Id: request.ID, Options: options})
-	if err != nil {
-		return nil, convertError(err)
-	}
-	if s.waitUntilPassed(ctx, revoked.Revision) != nil {
-		return nil, rpctypes.ErrGRPCTimeout
-	}
-	return &pb.LeaseRevokeResponse{Header: s.newHeader(revoked.Revision)}, nil
+	return &pb.LeaseRevokeResponse{Header: started.newHeader(response.Revision)}, nil
 }
 
 // LeaseTimeToLive reports a TTL of -1 for a lease that has ended, as etcd does.
-func (s *Service) LeaseTimeToLive(
-	ctx context.Context, request *pb.LeaseTimeToLiveRequest,
-) (*pb.LeaseTimeToLiveResponse, error) {
-	if err := s.checkLeader(ctx, lease.BuildKey(request.ID)); err != nil {
+func (s *Service) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	read := &namespace.Request{Kind: namespace.KindReadLease, Leases: []namespace.Lease{{ID: request.ID}}}
+	if request.Keys {
+		read.Scan.RowLimit = namespace.NoRowLimit
+	}
+	var keys [][]byte
+	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) { keys = append(keys, page.Keys...) })
+	if err != nil {
 		return nil, err
 	}
-	response := &pb.LeaseTimeToLiveResponse{ID: request.ID, TTL: -1}
-	found, err := s.leases.GetLease(ctx, &cutlinev1.GetLeaseRequest{Id: request.ID, WithKeys: request.Keys})
-	if err == nil {
-		response.TTL = int64(found.RemainingMs / millisecondsPerSecond)
-		response.GrantedTTL = int64(found.TtlMs / millisecondsPerSecond)
-		response.Keys = found.Keys
-	} else if !cutlinev1.FindError(err).IsLeaseNotFound() {
+	response := &pb.LeaseTimeToLiveResponse{Header: started.newHeader(last.Revision), ID: request.ID, TTL: -1}
+	found := last.Leases[0]
+	if found.TTL == 0 {
+		return response, nil
+	}
+	member, err := s.backend.DescribeMember()
+	if err != nil {
 		return nil, convertError(err)
 	}
-	response.Header, err = s.newCurrentHeader(ctx)
-	return response, err
+	remainingSeconds := (found.Deadline - member.ClusterTime) / time.Second.Microseconds()
+	response.TTL = min(max(remainingSeconds, 0), found.TTL)
+	response.GrantedTTL = found.TTL
+	response.Keys = keys
+	return response, nil
 }
 
-// LeaseLeases lists the leases of all regions that the caller may renew.
+// LeaseLeases lists the leases by their deadlines, as etcd does.
 func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	if err := s.checkRegionalLeader(ctx); err != nil {
+	var leases []namespace.Lease
+	read := &namespace.Request{Kind: namespace.KindListLeases}
+	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) { leases = append(leases, page.Leases...) })
+	if err != nil {
 		return nil, err
 	}
-	var listed []*pb.LeaseStatus
-	for request := new(cutlinev1.ListLeasesRequest); ; {
-		page, err := s.leases.ListLeases(ctx, request)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		for _, found := range page.Leases {
-			listed = append(listed, &pb.LeaseStatus{ID: found.Id})
-		}
-		if len(page.NextPageToken) == 0 {
-			header, err := s.newCurrentHeader(ctx)
-			return &pb.LeaseLeasesResponse{Header: header, Leases: listed}, err
-		}
-		request.PageToken = page.NextPageToken
+	slices.SortStableFunc(leases, func(left, right namespace.Lease) int { return cmp.Compare(left.Deadline, right.Deadline) })
+	response := &pb.LeaseLeasesResponse{Header: started.newHeader(last.Revision)}
+	for _, lease := range leases {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
 	}
+	return response, nil
+}
+
+// readLeasePages passes each page of read to handlePage, and returns the last.
+func (s *Service) readLeasePages(
+	ctx context.Context, read *namespace.Request, handlePage func(*namespace.Response),
+) (*call, *namespace.Response, error) {
+	started, page, err := s.executeOnce(ctx, readLevel, read)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer started.releaseHeldBytes()
+	for handlePage(page); len(page.NextKey) > 0; handlePage(page) {
+		if err := started.setHeldBytes(started.heldBytes + namespace.PageBytes); err != nil {
+			return nil, nil, err
+		}
+		read.Scan.Keys.Start = page.NextKey
+		if page, err = started.continueRequest(read); err != nil {
+			return nil, nil, err
+		}
+	}
+	return started, page, nil
+}
+
+// LeaseKeepAlive answers each request once its lease is renewed or has ended. A response cannot carry a failure, so a
+// failure ends the stream, and the client repeats its renewals on another node.
+func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	return convertStreamError(stream.Context(), s.serveKeepAliveStream(stream))
+}
+
+func (s *Service) serveKeepAliveStream(stream pb.Lease_LeaseKeepAliveServer) (err error) {
+	ctx := stream.Context()
+	var started *call
+	requests := startReceiver(ctx, stream.Recv)
+	for {
+		select {
+		case <-s.stopping.Done():
+			return errStopping
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		case first := <-requests:
+			batch, receiveErr := drainRequests(first, requests)
+			if started == nil && len(batch) > 0 {
+				started, err = s.startStream(ctx, writeLevel)
+			}
+			if err == nil && len(batch) > 0 {
+				err = started.renewLeases(batch, stream.Send)
+			}
+			if err != nil || errors.Is(receiveErr, io.EOF) {
+				return err
+			}
+			if receiveErr != nil {
+				return receiveErr
+			}
+		}
+	}
+}
+
+func (c *call) renewLeases(requests []*pb.LeaseKeepAliveRequest, send func(*pb.LeaseKeepAliveResponse) error) error {
+	if err := c.checkAccess(writeLevel); err != nil {
+		return err
+	}
+	renewal := &namespace.Request{Kind: namespace.KindRenewLeases}
+	for _, request := range requests {
+		renewal.Leases = append(renewal.Leases, namespace.Lease{ID: request.ID})
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, renewalTimeout)
+	defer cancel()
+	response, _, err := c.sendRequest(ctx, renewal)
+	// clientv3 gives up the leases of a client that requires a leader after ErrNoLeader, so an election must not cause it.
+	isElection := errors.Is(err, rpctypes.ErrGRPCNoLeader) && c.service.backend.MayReachLeader(c.target.Prefix)
+	if isElection {
+		return newResumableError(err)
+	}
+	if errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		response, _, err = c.sendRequest(c.ctx, renewal)
+	}
+	if err != nil {
+		return err
+	}
+	header := c.newHeader(response.Revision)
+	for _, renewed := range response.Leases {
+		if err := send(&pb.LeaseKeepAliveResponse{Header: header, ID: renewed.ID, TTL: renewed.TTL}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

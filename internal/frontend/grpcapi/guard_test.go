@@ -51,6 +51,13 @@ func (pinBackend) ListPinSchedules(_ time.Duration, done func(*cutlinev1.ListPin
 	done(&cutlinev1.ListPinSchedulesResponse{Schedules: []*cutlinev1.PinSchedule{{}}}, nil)
 }
 
+// defaultNamespaceBackend has only the default namespace.
+type defaultNamespaceBackend struct{ NamespaceBackend }
+
+func (defaultNamespaceBackend) GetDirectory() *directory.Directory {
+	return &directory.Directory{Namespaces: []directory.Namespace{{Name: directory.DefaultNamespaceName, ID: 1, State: directory.NamespaceOpen}}}
+}
+
 func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkSuccess(t, err)
@@ -60,7 +67,9 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 	startTime := time.Now()
 	f.Server = NewGuardedServer(backend, 4, access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
-	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t)})
+	f.setBackend(&storeBackend{
+		keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t), namespaces: defaultNamespaceBackend{},
+	})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
 	t.Cleanup(func() {
@@ -125,10 +134,9 @@ var foreignRequests = map[string]proto.Message{
 // anyGrantMethods succeed with any grant, and return only what that grant covers.
 var anyGrantMethods = []string{
 	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ListNamespaces", "ServerReflectionInfo", "Feed/Watch",
-	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm", "GetSettings", "GetRestore",
+	"GetSettings", "GetRestore",
 	// The cell of a lease checks its owner; see TestLeasesApplyGrants.
 	"GrantLease", "RenewLeases", "RevokeLease", "GetLease", "ListLeases",
-	"LeaseGrant", "LeaseKeepAlive", "LeaseRevoke", "LeaseTimeToLive", "LeaseLeases",
 }
 
 // callMethod returns the first error of a call, which may be that of an operation.

@@ -11,8 +11,6 @@ import (
 type storeService struct {
 	cutlinev1.UnimplementedStoreServer
 	server *Server
-	// hasInteractiveScans is set for the etcd API, whose ordinary reads use scans.
-	hasInteractiveScans bool
 }
 
 func (s *storeService) Get(ctx context.Context, request *cutlinev1.GetRequest) (*cutlinev1.GetResponse, error) {

@@ -22,8 +22,6 @@ const minContinuationTimeout = 5 * time.Second
 type leaseService struct {
 	cutlinev1.UnimplementedLeasesServer
 	server *Server
-	// seesEndedLeases is set for the etcd API, in which a lease exists until its keys are deleted.
-	seesEndedLeases bool
 }
 
 // leaseMethod is a method of leases.Service.
@@ -34,7 +32,6 @@ func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 	return leases.Caller{
 		Principal:       rights.GetPrincipalID(),
 		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
-		SeesEndedLeases: s.seesEndedLeases,
 		IsFirstAttempt:  len(metadata.ValueFromIncomingContext(ctx, cutlinev1.FirstAttemptHeader)) > 0,
 		LeaseRegion:     cmp.Or(metadata.ValueFromIncomingContext(ctx, cutlinev1.LeaseRegionHeader)...),
 	}

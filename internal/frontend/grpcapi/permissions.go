@@ -47,11 +47,6 @@ var permissions = map[string]permission{
 	cutlinev1.Leases_RevokeLease_FullMethodName: anyWriteGrant.markEffect(),
 	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
 	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
-	etcdpb.Lease_LeaseGrant_FullMethodName:      anyWriteGrant.markEffect(),
-	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant.markRenewal(),
-	etcdpb.Lease_LeaseRevoke_FullMethodName:     anyWriteGrant.markEffect(),
-	etcdpb.Lease_LeaseTimeToLive_FullMethodName: anyGrant,
-	etcdpb.Lease_LeaseLeases_FullMethodName:     anyGrant,
 
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange).markFeed(),
 	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey).markFeed(),
@@ -88,17 +83,22 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
-	// etcdBackend checks the keys of each request.
-	etcdpb.KV_Range_FullMethodName:           perEtcdOperation,
-	etcdpb.KV_RangeStream_FullMethodName:     perEtcdOperation,
-	etcdpb.KV_Put_FullMethodName:             perEtcdOperation,
-	etcdpb.KV_DeleteRange_FullMethodName:     perEtcdOperation,
-	etcdpb.KV_Txn_FullMethodName:             perEtcdOperation,
-	etcdpb.KV_Compact_FullMethodName:         anyGrant,
-	etcdpb.Watch_Watch_FullMethodName:        anyGrant,
-	etcdpb.Cluster_MemberList_FullMethodName: anyGrant,
-	etcdpb.Maintenance_Status_FullMethodName: anyGrant,
-	etcdpb.Maintenance_Alarm_FullMethodName:  anyGrant,
+	// Package etcdapi checks the grant on the namespace of each call.
+	etcdpb.Lease_LeaseGrant_FullMethodName:      perEtcdOperation,
+	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant.markRenewal(),
+	etcdpb.Lease_LeaseRevoke_FullMethodName:     perEtcdOperation,
+	etcdpb.Lease_LeaseTimeToLive_FullMethodName: perEtcdRead,
+	etcdpb.Lease_LeaseLeases_FullMethodName:     perEtcdRead,
+	etcdpb.KV_Range_FullMethodName:              perEtcdOperation,
+	etcdpb.KV_RangeStream_FullMethodName:        perEtcdOperation,
+	etcdpb.KV_Put_FullMethodName:                perEtcdOperation,
+	etcdpb.KV_DeleteRange_FullMethodName:        perEtcdOperation,
+	etcdpb.KV_Txn_FullMethodName:                perEtcdOperation,
+	etcdpb.KV_Compact_FullMethodName:            perEtcdOperation,
+	etcdpb.Watch_Watch_FullMethodName:           anyGrant,
+	etcdpb.Cluster_MemberList_FullMethodName:    perEtcdRead,
+	etcdpb.Maintenance_Status_FullMethodName:    perEtcdRead,
+	etcdpb.Maintenance_Alarm_FullMethodName:     perEtcdRead,
 
 	healthv1.Health_Check_FullMethodName: {check: allowCertificate, isUnmetered: true},
 	healthv1.Health_List_FullMethodName:  {check: allowCertificate, isUnmetered: true},
@@ -140,7 +140,8 @@ var (
 	// perOperation suits a method whose handler only passes operations to the keyBackend of
 	// awaitRead or awaitChange, which checks each of them.
 	perOperation = permission{check: allowCertificate, countsOperations: true, hasEffect: true}
-	// etcdBackend charges the results of the operations of perEtcdOperation.
+	// Package etcdapi charges the calls of perEtcdOperation and perEtcdRead, and their sizes.
+	perEtcdRead      = permission{check: allowCertificate, countsOperations: true, chargesResponses: true}
 	perEtcdOperation = permission{check: allowCertificate, countsOperations: true, hasEffect: true, chargesResponses: true}
 
 	anyGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}

@@ -48,8 +48,12 @@ func TestRateLimitChargesEverySize(t *testing.T) {
 		}
 	}
 	for name, runCall := range map[string]func(context.Context) error{
-		"unary request":     runUnary(cutlinev1.Leases_ListLeases_FullMethodName, &cutlinev1.ListLeasesRequest{PageToken: large}, nil),
-		"etcd response":     runUnary(etcdpb.Lease_LeaseTimeToLive_FullMethodName, nil, &etcdpb.LeaseTimeToLiveResponse{Keys: [][]byte{large}}),
+		"unary request": runUnary(cutlinev1.Leases_ListLeases_FullMethodName, &cutlinev1.ListLeasesRequest{PageToken: large}, nil),
+		"etcd response": func(ctx context.Context) error {
+			etcdBackend{f.Server}.ChargeBytes(ctx, len(large))
+			return nil
+		},
+		"unary response":    runUnary(cutlinev1.Leases_GetLease_FullMethodName, nil, &cutlinev1.Lease{Keys: [][]byte{large}}),
 		"streamed request":  runEtcdWatch(grpc.ServerStream.RecvMsg, &etcdpb.WatchCreateRequest{Key: large}),
 		"streamed response": runEtcdWatch(grpc.ServerStream.SendMsg, &etcdpb.WatchResponse{CancelReason: string(large)}),
 		"end of an operation": func(ctx context.Context) error {

@@ -47,9 +47,6 @@ func (s *storeService) readPages(
 	if err != nil {
 		return err
 	}
-	if opened, isScan := scan.(*gateway.Scan); isScan && s.hasInteractiveScans {
-		opened.MarkInteractive()
-	}
 	if opened, isScan := scan.(*gateway.Scan); isScan && request.CurrentDeadlines {
 		opened.UseCurrentDeadlines()
 	}

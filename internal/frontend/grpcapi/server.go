@@ -109,7 +109,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterNamespacesServer(registrar, &namespaceService{server: s})
 	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
-	etcdapi.Register(registrar, &etcdBackend{storeService{server: s, hasInteractiveScans: true}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())
+	etcdapi.Register(s.stopping, registrar, etcdBackend{s})
 	healthv1.RegisterHealthServer(registrar, s.health)
 	registerReflection(s.grpcServer)
 	return s

@@ -64,4 +64,9 @@ func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty()
 // Includes reports whether r has every key of other, which is not empty.
 func (r Range) Includes(other Range) bool { return r.Intersect(other).Equal(other) }
 
+// IsSingleKey reports whether r is a result of NewKeyRange.
+func (r Range) IsSingleKey() bool {
+	return len(r.End) == len(r.Start)+1 && r.End[len(r.Start)] == 0 && bytes.HasPrefix(r.End, r.Start)
+}
+
 func (r Range) String() string { return fmt.Sprintf("[%q, %q)", r.Start, r.End) }

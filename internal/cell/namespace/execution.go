@@ -1,0 +1,115 @@
+package namespace
+
+// Read evaluates the operation with the key prefix and the value encoded. It returns the encoded Response, and the
+// number of rows that it has visited.
+func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCount int) {
+	request, target, isValid := decodeRequest(prefix, encoded)
+	if !isValid {
+		return (&Response{Status: StatusMalformed}).encode(0), 0
+	}
+	v := &view{layout: layout{prefix: prefix}, rows: rows}
+	v.budget = budget{maxVisitedCount: maxVisitedRows, maxBytes: PageBytes, mayExceed: true}
+	v.loadState(target.CreatedAt)
+	response := Response{Status: v.checkPhase()}
+	if response.Status == StatusOK {
+		response.Status = v.executeRead(&request, &response)
+	}
+	return v.encodeResponse(&response), v.visitedCount
+}
+
+func (v *view) executeRead(request *Request, response *Response) Status {
+	scan := &request.Scan
+	isSnapshotRead := request.Kind == KindScan || request.Kind == KindReadEvents
+	if isSnapshotRead && scan.Snapshot.Revision <= v.state.purgedRevision {
+		return StatusCompacted
+	}
+	switch request.Kind {
+	case KindTxn:
+		return v.readTxn(request.Txn, response)
+	case KindDescribe:
+		response.LiveBytes, response.HistoryBytes = v.state.getLiveBytes(), v.state.historyBytes
+	case KindScan:
+		response.Results = []OperationResult{{Page: v.scanPage(*scan)}}
+	case KindReadEvents:
+		v.readEvents(scan, response)
+	case KindReadLease:
+		id := request.Leases[0].ID
+		response.Leases = []Lease{v.findLease(id)}
+		if scan.RowLimit > 0 {
+			response.Keys, response.NextKey = v.listAttachedKeys(id, scan.Keys.Start, PageBytes)
+		}
+	case KindListLeases:
+		v.listLeases(scan.Keys.Start, response)
+	default:
+		return StatusMalformed
+	}
+	return StatusOK
+}
+
+func (v *view) encodeResponse(response *Response) []byte {
+	if response.Status != StatusOK {
+		*response = Response{Status: response.Status}
+	}
+	response.Revision, response.Floor = v.state.revision, v.state.floor
+	return response.encode(v.usedBytes)
+}
+
+// Apply executes the write with the key prefix and the value encoded, and returns the encoded Response.
+func Apply(store Store, prefix, encoded []byte) []byte {
+	request, target, isValid := decodeRequest(prefix, encoded)
+	if !isValid {
+		return (&Response{Status: StatusMalformed}).encode(0)
+	}
+	e := newEditor(store, &target)
+	e.budget = budget{maxVisitedCount: maxWriteVisitedRows, maxBytes: writePageBytes}
+	var response Response
+	response.Status = e.executeWrite(&request, &response)
+	e.saveState()
+	return e.encodeResponse(&response)
+}
+
+// executeWrite handles the kinds that change the phase, and passes the others to executeOpenWrite.
+func (e *editor) executeWrite(request *Request, response *Response) Status {
+	isLoadable := !e.isStored || e.state.phase == phaseLoading
+	switch {
+	case request.Kind == KindDestroy:
+		response.HasMore = e.destroyRows()
+		return StatusOK
+	case request.Kind == KindLoad && isLoadable:
+		return e.loadRows(request)
+	case request.Kind == KindFinishLoad && isLoadable, e.state.phase == phaseDiscontinued:
+		e.reopen()
+	}
+	if status := e.checkPhase(); status != StatusOK {
+		return status
+	}
+	initialHistoryBytes := e.state.historyBytes
+	status := e.executeOpenWrite(request, response)
+	if request.Kind == KindCompact || request.Kind == KindPurge {
+		response.HasMore = e.purgeEvents(maxPurgeBytes)
+	} else if addedBytes := e.state.historyBytes - initialHistoryBytes; addedBytes > 0 {
+		e.purgeEvents(2*addedBytes + minPurgeBytes)
+	}
+	return status
+}
+
+func (e *editor) executeOpenWrite(request *Request, response *Response) Status {
+	switch request.Kind {
+	case KindTxn:
+		return e.writeTxn(request.Txn, response)
+	case KindGrantLease:
+		return e.grantLease(request.Leases[0])
+	case KindRevokeLease:
+		return e.revokeLease(request.Leases[0].ID)
+	case KindRenewLeases:
+		response.Leases = e.renewLeases(request.Leases)
+	case KindCompact:
+		return e.compactHistory(request.Revision)
+	case KindLoad:
+		return StatusOpen
+	case KindPurge, KindFinishLoad:
+	default:
+		return StatusMalformed
+	}
+	return StatusOK
+}

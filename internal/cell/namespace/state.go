@@ -1,0 +1,220 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// phase is the part of its life that a namespace is in. Rows store these values.
+type phase uint8
+
+const (
+	// phaseOpen serves all requests.
+	phaseOpen phase = iota
+	// phaseLoading accepts rows with their revisions, until KindFinishLoad.
+	phaseLoading
+	// phaseDestroyed is final. Its state row stays, so that a late request cannot start an empty namespace.
+	phaseDestroyed
+	// phaseDiscontinued follows a recovery or a restore, until the next write reopens the namespace. It is derived from
+	// the state row, and never stored.
+	phaseDiscontinued
+)
+
+// noFloor is the floor before the first compaction, which etcd permits at revision 0.
+const noFloor = -1
+
+// state is the value of the state row.
+type state struct {
+	phase    phase
+	revision int64
+	// floor is the oldest revision that a new read or watch may name.
+	floor int64
+	// purgedRevision is the newest revision with a purged event. Reads that have already started need only a snapshot above it.
+	purgedRevision int64
+	// keyBytes and historyBytes approximate the memory of the current and of the earlier versions.
+	keyBytes, historyBytes int64
+	leaseCount             int64
+}
+
+func (s *state) listFields() [6]*int64 {
+	return [...]*int64{&s.revision, &s.floor, &s.purgedRevision, &s.keyBytes, &s.historyBytes, &s.leaseCount}
+}
+
+// getLiveBytes returns the size that counts against the quota.
+func (s *state) getLiveBytes() int64 { return s.keyBytes + s.leaseCount*leaseBytes }
+
+// view reads one namespace.
+type view struct {
+	layout
+	budget
+	rows  Rows
+	state state
+	// isStored is unset until the first write.
+	isStored bool
+	// found is scratch space.
+	found record.Record
+}
+
+// loadState reads the state row. createdAt is that of Target.
+func (v *view) loadState(createdAt int64) {
+	v.state = state{revision: 1, floor: noFloor}
+	v.isStored = v.rows.FindRow(v.buildKey(stateSection, nil), &v.found)
+	if !v.isStored {
+		// The namespace may have had writes in its source cluster, or in a lost interval.
+		if createdAt <= v.rows.GetLostThrough() {
+			v.state.phase = phaseDiscontinued
+		}
+		return
+	}
+	reader := codec.NewReader(v.found.Value)
+	v.state.phase = phase(reader.ReadUint())
+	for _, field := range v.state.listFields() {
+		*field = reader.ReadInt()
+	}
+	isRestored := v.found.SourceRevision != 0
+	if v.state.phase == phaseOpen && (isRestored || v.rows.IsBeforeLoss(v.found.Revision)) {
+		v.state.phase = phaseDiscontinued
+	}
+}
+
+// checkPhase returns the status of an ordinary request.
+func (v *view) checkPhase() Status {
+	switch v.state.phase {
+	case phaseLoading:
+		return StatusLoading
+	case phaseDestroyed:
+		return StatusDestroyed
+	case phaseDiscontinued:
+		return StatusDiscontinued
+	default:
+		return StatusOK
+	}
+}
+
+// getCurrentSnapshot returns the snapshot that has every change so far.
+func (v *view) getCurrentSnapshot() Position { return Position{Revision: v.state.revision + 1} }
+
+// editor changes one namespace.
+type editor struct {
+	view
+	store      Store
+	quotaBytes int64
+	// changeCount is the number of keys that the next revision has changed so far.
+	changeCount uint32
+	// savedState is the value of the state row, if isStored.
+	savedState state
+	value      []byte
+}
+
+func newEditor(store Store, target *Target) *editor {
+	created := &editor{view: view{layout: layout{prefix: target.Prefix}, rows: store}, store: store, quotaBytes: target.QuotaBytes}
+	created.loadState(target.CreatedAt)
+	created.savedState = created.state
+	return created
+}
+
+// saveState writes the state row, if the state has changed. No row may change afterwards in the same revision of the cell.
+func (e *editor) saveState() {
+	if e.state == e.savedState {
+		return
+	}
+	e.value = codec.AppendUint(e.value[:0], uint64(e.state.phase))
+	for _, field := range e.state.listFields() {
+		e.value = codec.AppendInt(e.value, *field)
+	}
+	e.store.PutRow(e.buildKey(stateSection, nil), e.value, 0)
+	e.savedState = e.state
+	e.isStored = true
+}
+
+// reopen continues the namespace from the revision of the cell, and compacts all earlier revisions. It also ends each
+// lease that has keys but no row: a restore skips expired rows, and an expiry deletes no key while rows still arrive.
+func (e *editor) reopen() {
+	e.state.phase = phaseOpen
+	e.state.revision = e.store.GetRevision()
+	e.state.floor = e.state.revision
+	e.state.purgedRevision = e.state.revision - 1
+	e.state.leaseCount = 0
+	for range e.rows.ScanRows(e.buildRange(leaseSection, keyspace.Range{})) {
+		e.state.leaseCount++
+	}
+	e.finishCellRevision()
+	var attachment record.Record
+	for start := []byte{}; e.findFirstRow(e.buildRange(attachmentSection, keyspace.Range{Start: start}), &attachment); {
+		id := binary.BigEndian.Uint64(e.getSuffix(attachmentSection, &attachment))
+		if !e.hasLease(int64(id)) {
+			e.deleteAttachedKeys(int64(id))
+			e.finishCellRevision()
+		}
+		if id == math.MaxUint64 {
+			return
+		}
+		start = binary.BigEndian.AppendUint64(nil, id+1)
+	}
+}
+
+// finishCellRevision lets the following changes write the same rows again.
+func (e *editor) finishCellRevision() {
+	e.saveState()
+	e.store.AdvanceRevision()
+}
+
+// loadRows stores the keys and the leases of a KindLoad. A key or a lease that exists is kept.
+func (e *editor) loadRows(request *Request) Status {
+	for _, row := range request.Rows {
+		isOrdered := 0 < row.CreateRevision && row.CreateRevision <= row.ModRevision && row.ModRevision < e.store.GetRevision()
+		if !isOrdered || row.Version <= 0 || len(row.Key) == 0 {
+			return StatusMalformed
+		}
+		if len(row.Key) > MaxKeyBytes || len(row.Value) > MaxRequestBytes {
+			return StatusTooLarge
+		}
+	}
+	addedBytes := int64(len(request.Leases)) * leaseBytes
+	for _, row := range request.Rows {
+		addedBytes += e.measureVersion(row.Key, &version{value: row.Value, lease: row.Lease})
+	}
+	if e.exceedsQuota(addedBytes) {
+		return StatusNoSpace
+	}
+	e.state.phase = phaseLoading
+	for _, lease := range request.Leases {
+		if !e.hasLease(lease.ID) {
+			e.writeLease(lease.ID, lease.TTL, max(lease.Deadline-e.store.GetRevision(), 1))
+			e.state.leaseCount++
+		}
+	}
+	for _, row := range request.Rows {
+		if current := e.findCurrentVersion(row.Key); !current.exists() {
+			e.storeVersion(row.Key, &current, &version{
+				position: Position{Revision: row.ModRevision}, createRevision: row.CreateRevision,
+				writeCount: row.Version, lease: row.Lease, value: row.Value,
+			})
+		}
+	}
+	return StatusOK
+}
+
+// destroyRows deletes some rows, and reports whether more remain.
+func (e *editor) destroyRows() (hasMore bool) {
+	e.state = state{phase: phaseDestroyed}
+	stateKey := BuildStateKey(e.prefix)
+	var keys [][]byte
+	for row := range e.rows.ScanRows(keyspace.NewPrefixRange(e.prefix)) {
+		if hasMore = len(keys) == maxPurgeCount; hasMore {
+			break
+		}
+		if !bytes.Equal(row.Key, stateKey) {
+			keys = append(keys, bytes.Clone(row.Key))
+		}
+	}
+	for _, key := range keys {
+		e.store.DeleteRow(key)
+	}
+	return hasMore
+}

@@ -1,0 +1,243 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// OperationResult is that of a range, a put or a delete of a transaction.
+type OperationResult struct {
+	// Revision is the current one after the operation.
+	Revision     int64
+	DeletedCount int64
+	// Page starts the rows of a range, or the previous rows of a write that asks for them.
+	Page Page
+}
+
+// planTxn evaluates all comparisons on the state before the transaction, as etcd does. It appends their outcomes to
+// response.Outcomes, and the operations that they select to operations.
+func (v *view) planTxn(request *pb.TxnRequest, response *Response, operations []*pb.RequestOp) []*pb.RequestOp {
+	isMet := !slices.ContainsFunc(request.GetCompare(), func(comparison *pb.Compare) bool { return !v.evaluateComparison(comparison) })
+	response.Outcomes = append(response.Outcomes, isMet)
+	for _, operation := range SelectBranch(request, isMet) {
+		if nested := operation.GetRequestTxn(); nested != nil {
+			operations = v.planTxn(nested, response, operations)
+		} else {
+			operations = append(operations, operation)
+		}
+	}
+	return operations
+}
+
+// SelectBranch returns the operations of request that run if its comparisons have the outcome isMet.
+func SelectBranch(request *pb.TxnRequest, isMet bool) []*pb.RequestOp {
+	if isMet {
+		return request.GetSuccess()
+	}
+	return request.GetFailure()
+}
+
+// evaluateComparison reports whether comparison holds for every key of its range.
+func (v *view) evaluateComparison(comparison *pb.Compare) bool {
+	hasKeys := false
+	for key, current := range v.scanCurrentVersions(ConvertRange(comparison.Key, comparison.RangeEnd)) {
+		v.visitedCount++
+		if !current.exists() {
+			continue
+		}
+		hasKeys = true
+		if comparison.Target == pb.Compare_VALUE {
+			v.loadValue(key, &current)
+		}
+		if !compareVersion(comparison, &current) {
+			return false
+		}
+	}
+	return hasKeys || comparison.Target != pb.Compare_VALUE && compareVersion(comparison, &version{})
+}
+
+func compareVersion(comparison *pb.Compare, stored *version) bool {
+	var order int
+	switch comparison.Target {
+	case pb.Compare_VALUE:
+		order = bytes.Compare(stored.value, comparison.GetValue())
+	case pb.Compare_CREATE:
+		order = cmp.Compare(stored.createRevision, comparison.GetCreateRevision())
+	case pb.Compare_MOD:
+		order = cmp.Compare(stored.position.Revision, comparison.GetModRevision())
+	case pb.Compare_VERSION:
+		order = cmp.Compare(stored.writeCount, comparison.GetVersion())
+	case pb.Compare_LEASE:
+		order = cmp.Compare(stored.lease, comparison.GetLease())
+	}
+	switch comparison.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+// checkRevision returns the status of a read at revision, which is the current one if it is not positive.
+func (v *view) checkRevision(revision int64) Status {
+	switch {
+	case revision > v.state.revision:
+		return StatusFutureRevision
+	case revision > 0 && revision < v.state.floor:
+		return StatusCompacted
+	}
+	return StatusOK
+}
+
+// readTxn evaluates a transaction that has only ranges.
+func (v *view) readTxn(request *pb.TxnRequest, response *Response) Status {
+	for _, operation := range v.planTxn(request, response, nil) {
+		read := operation.GetRequestRange()
+		if read == nil {
+			return StatusMalformed
+		}
+		if status := v.checkRevision(read.Revision); status != StatusOK {
+			return status
+		}
+		page := v.scanPage(newRangeScan(read, v.getCurrentSnapshot()))
+		response.Results = append(response.Results, OperationResult{Revision: v.state.revision, Page: page})
+	}
+	return StatusOK
+}
+
+// writeTxn executes all selected operations of request at one revision, or none.
+func (e *editor) writeTxn(request *pb.TxnRequest, response *Response) Status {
+	operations := e.planTxn(request, response, nil)
+	if status := e.checkOperations(operations); status != StatusOK {
+		return status
+	}
+	executeOperations := func() {
+		for _, operation := range operations {
+			response.Results = append(response.Results, e.executeOperation(operation))
+		}
+	}
+	if mayChangeKeyTwice(operations) {
+		e.store.CoalesceWrites(executeOperations)
+	} else {
+		executeOperations()
+	}
+	e.finishRevision()
+	return StatusOK
+}
+
+func (e *editor) checkOperations(operations []*pb.RequestOp) Status {
+	var addedBytes int64
+	for _, operation := range operations {
+		status := e.checkRevision(operation.GetRequestRange().GetRevision())
+		if put := operation.GetRequestPut(); put != nil {
+			status = e.checkPut(put, &addedBytes)
+		}
+		if status != StatusOK {
+			return status
+		}
+	}
+	if e.exceedsQuota(addedBytes) {
+		return StatusNoSpace
+	}
+	return StatusOK
+}
+
+// checkPut adds the growth that put causes to addedBytes.
+func (e *editor) checkPut(put *pb.PutRequest, addedBytes *int64) Status {
+	if len(put.Key) > MaxKeyBytes || len(put.Value) > MaxRequestBytes {
+		return StatusTooLarge
+	}
+	if put.Lease != 0 && !e.hasLease(put.Lease) {
+		return StatusLeaseNotFound
+	}
+	current := e.findCurrentVersion(put.Key)
+	if current.exists() {
+		e.loadValue(put.Key, &current)
+		*addedBytes -= e.measureVersion(put.Key, &current)
+	} else if put.IgnoreValue || put.IgnoreLease {
+		return StatusKeyNotFound
+	}
+	next := resolvePut(put, &current)
+	*addedBytes += e.measureVersion(put.Key, &next)
+	return StatusOK
+}
+
+// resolvePut returns the value and the lease that put gives a key. The value may alias that of current.
+func resolvePut(put *pb.PutRequest, current *version) version {
+	next := version{value: put.Value, lease: put.Lease}
+	if put.IgnoreValue {
+		next.value = current.value
+	}
+	if put.IgnoreLease {
+		next.lease = current.lease
+	}
+	return next
+}
+
+// mayChangeKeyTwice reports whether another operation writes the key of a put. etcd refuses most such transactions, but
+// accepts a put beside a delete without an end, or before the delete of a later nested transaction.
+func mayChangeKeyTwice(operations []*pb.RequestOp) bool {
+	for index, operation := range operations {
+		put := operation.GetRequestPut()
+		if put == nil {
+			continue
+		}
+		for otherIndex, other := range operations {
+			if otherIndex != index && writesKey(other, put.Key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func writesKey(operation *pb.RequestOp, key []byte) bool {
+	if deletion := operation.GetRequestDeleteRange(); deletion != nil {
+		return ConvertRange(deletion.Key, deletion.RangeEnd).Contains(key)
+	}
+	return operation.GetRequestPut() != nil && bytes.Equal(operation.GetRequestPut().Key, key)
+}
+
+func (e *editor) executeOperation(operation *pb.RequestOp) (result OperationResult) {
+	switch kind := operation.Request.(type) {
+	case *pb.RequestOp_RequestRange:
+		result.Page = e.scanPage(newRangeScan(kind.RequestRange, e.getNextPosition()))
+	case *pb.RequestOp_RequestPut:
+		put := kind.RequestPut
+		if put.PrevKv {
+			result.Page = e.scanPreviousRows(put.Key, nil)
+		}
+		e.executePut(put)
+	case *pb.RequestOp_RequestDeleteRange:
+		deletion := kind.RequestDeleteRange
+		if deletion.PrevKv {
+			result.Page = e.scanPreviousRows(deletion.Key, deletion.RangeEnd)
+		}
+		result.DeletedCount = e.deleteRange(ConvertRange(deletion.Key, deletion.RangeEnd))
+	}
+	result.Revision = e.state.revision + int64(min(e.changeCount, 1))
+	return result
+}
+
+func (e *editor) scanPreviousRows(key, rangeEnd []byte) Page {
+	return e.scanPage(Scan{Keys: ConvertRange(key, rangeEnd), Snapshot: e.getNextPosition(), RowLimit: NoRowLimit, WithValues: true})
+}
+
+func (e *editor) executePut(put *pb.PutRequest) {
+	var current version
+	if put.IgnoreValue || put.IgnoreLease {
+		current = e.findCurrentVersion(put.Key)
+		e.loadValue(put.Key, &current)
+		current.value = bytes.Clone(current.value)
+	}
+	next := resolvePut(put, &current)
+	e.putKey(put.Key, next.value, next.lease)
+}

@@ -1,0 +1,148 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// Position identifies a change of one key: its revision, and its index among the changes of that revision. As a
+// snapshot, it stands for the state before that change.
+type Position struct {
+	Revision int64
+	Index    uint32
+}
+
+const positionBytes = 12
+
+func (p Position) isBefore(other Position) bool {
+	return p.Revision < other.Revision || p.Revision == other.Revision && p.Index < other.Index
+}
+
+// appendKey appends an encoding that sorts as the positions do.
+func (p Position) appendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(p.Revision)), p.Index)
+}
+
+func parsePositionKey(encoded []byte) Position {
+	return Position{Revision: int64(binary.BigEndian.Uint64(encoded)), Index: binary.BigEndian.Uint32(encoded[8:])}
+}
+
+func (p Position) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendInt(buffer, p.Revision), uint64(p.Index))
+}
+
+func readPosition(reader *codec.Reader) Position {
+	return Position{Revision: reader.ReadInt(), Index: uint32(reader.ReadUint())}
+}
+
+// version is one state of a key. Its zero value is that of a key that has never existed.
+type version struct {
+	position       Position
+	createRevision int64
+	// writeCount is etcd's version. It is 0 for a deletion.
+	writeCount int64
+	lease      int64
+	value      []byte
+	// isReplaced is set for a version from the history, which holds its value. A current one needs loadValue.
+	isReplaced bool
+}
+
+func (v *version) exists() bool { return v.writeCount > 0 }
+
+func (v *version) appendMetadata(buffer []byte) []byte {
+	buffer = codec.AppendInt(v.position.appendTo(buffer), v.createRevision)
+	return codec.AppendInt(codec.AppendInt(buffer, v.writeCount), v.lease)
+}
+
+func readMetadata(reader *codec.Reader) version {
+	return version{
+		position: readPosition(reader), createRevision: reader.ReadInt(), writeCount: reader.ReadInt(), lease: reader.ReadInt(),
+	}
+}
+
+// appendKeyValue appends the input of readKeyValue.
+func (v *version) appendKeyValue(buffer, key []byte) []byte {
+	return codec.AppendBytes(v.appendMetadata(codec.AppendBytes(buffer, key)), v.value)
+}
+
+// readKeyValue sets row, which then aliases the input of reader.
+func readKeyValue(reader *codec.Reader, row *mvccpb.KeyValue) {
+	row.Key = reader.ReadBytes()
+	decoded := readMetadata(reader)
+	row.ModRevision = decoded.position.Revision
+	row.CreateRevision = decoded.createRevision
+	row.Version = decoded.writeCount
+	row.Lease = decoded.lease
+	row.Value = reader.ReadBytes()
+}
+
+// findCurrentVersion returns the current version of key without its value.
+func (v *view) findCurrentVersion(key []byte) version {
+	if !v.rows.FindRow(v.buildKey(metadataSection, key), &v.found) {
+		return version{}
+	}
+	return readMetadata(codec.NewReader(v.found.Value))
+}
+
+// loadValue completes selected, which exists. The value aliases the cell.
+func (v *view) loadValue(key []byte, selected *version) {
+	if !selected.isReplaced && v.rows.FindRow(v.buildKey(KeySection, key), &v.found) {
+		selected.value = v.found.Value
+	}
+}
+
+// selectVersion returns the version of key in snapshot, given its current one.
+func (v *view) selectVersion(key []byte, current version, snapshot Position) version {
+	if current.position.isBefore(snapshot) {
+		return current
+	}
+	// The first version that was replaced after the snapshot is in the snapshot, unless the key was created in between.
+	start := bytes.Clone(v.buildHistoryKey(key, snapshot))
+	end := keyspace.NewPrefixRange(start[:len(start)-positionBytes]).End
+	var first record.Record
+	if !v.findFirstRow(keyspace.Range{Start: start, End: end}, &first) {
+		return version{}
+	}
+	reader := codec.NewReader(first.Value)
+	replaced := readMetadata(reader)
+	if !replaced.position.isBefore(snapshot) {
+		return version{}
+	}
+	replaced.value = reader.ReadRest()
+	replaced.isReplaced = true
+	return replaced
+}
+
+func (v *view) findFirstRow(keys keyspace.Range, found *record.Record) bool {
+	for row := range v.rows.ScanRows(keys) {
+		*found = *row
+		return true
+	}
+	return false
+}
+
+// scanCurrentVersions yields the keys of a range with their current versions, deletions included. The keys alias
+// the cell or keys.
+func (v *view) scanCurrentVersions(keys keyspace.Range) iter.Seq2[[]byte, version] {
+	return func(yield func([]byte, version) bool) {
+		if keys.IsSingleKey() {
+			yield(keys.Start, v.findCurrentVersion(keys.Start))
+			return
+		}
+		if keys.IsEmpty() {
+			return
+		}
+		for row := range v.rows.ScanRows(v.buildRange(metadataSection, keys)) {
+			if !yield(v.getSuffix(metadataSection, row), readMetadata(codec.NewReader(row.Value))) {
+				return
+			}
+		}
+	}
+}

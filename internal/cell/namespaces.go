@@ -1,0 +1,116 @@
+package cell
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// namespaceRows implements namespace.Rows.
+type namespaceRows struct{ cell *Cell }
+
+func (r namespaceRows) FindRow(key []byte, found *record.Record) bool {
+	return r.cell.table.Find(key, found).Exists()
+}
+
+func (r namespaceRows) ScanRows(keys keyspace.Range) iter.Seq[*record.Record] {
+	return r.cell.table.Scan(keys)
+}
+
+func (r namespaceRows) GetDeadline(row *record.Record) int64 {
+	return r.cell.getCurrentDeadline(&row.Expiry)
+}
+
+func (r namespaceRows) GetLostThrough() int64 {
+	if len(r.cell.lostIntervals) == 0 {
+		return 0
+	}
+	return r.cell.lostIntervals[len(r.cell.lostIntervals)-1].Through
+}
+
+func (r namespaceRows) IsBeforeLoss(revision int64) bool {
+	_, isFound := directory.FindNextLostInterval(r.cell.lostIntervals, revision)
+	return isFound
+}
+
+// namespaceStore implements namespace.Store for one command.
+type namespaceStore struct {
+	namespaceRows
+	observer  Observer
+	principal uint32
+	// isExpiry marks the tombstones as expired.
+	isExpiry bool
+}
+
+func (s *namespaceStore) GetRevision() int64 { return s.cell.revision }
+
+func (s *namespaceStore) AdvanceRevision() { s.cell.revision++ }
+
+func (s *namespaceStore) PutRow(key, value []byte, ttl int64) {
+	c := s.cell
+	var current record.Record
+	entry := c.table.Find(key, &current)
+	c.startVersion(key, &current, s.principal)
+	c.version.Value = value
+	if ttl != 0 {
+		c.expiry.markUsed(c.revision)
+		c.timing.ttlRevision = c.revision
+		c.version.Expiry = c.newDeadline(c.revision + ttl)
+	}
+	c.commitVersion(entry, &current, s.observer)
+}
+
+func (s *namespaceStore) DeleteRow(key []byte) {
+	var current record.Record
+	if s.FindRow(key, &current) {
+		s.cell.deleteKey(key, s.principal, s.isExpiry, s.observer)
+	}
+}
+
+func (s *namespaceStore) CoalesceWrites(write func()) {
+	coalesced := &lastVersions{Observer: s.observer, byKey: map[string]record.Record{}}
+	s.observer = coalesced
+	write()
+	s.observer = coalesced.Observer
+	for _, key := range slices.Sorted(maps.Keys(coalesced.byKey)) {
+		s.observer.HandleVersion(new(coalesced.byKey[key]))
+	}
+}
+
+// lastVersions holds back versions, because the history has at most one of a key for each revision.
+type lastVersions struct {
+	Observer
+	byKey map[string]record.Record
+}
+
+func (l *lastVersions) HandleVersion(version *record.Record) {
+	copied := *version
+	copied.Key = bytes.Clone(version.Key)
+	copied.Value = bytes.Clone(version.Value)
+	l.byKey[string(copied.Key)] = copied
+}
+
+// applyNamespaceWrite executes a write of an etcd namespace, and stores its response for retries.
+func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
+	store := &namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, principal: write.principal}
+	response := namespace.Apply(store, write.key, write.value)
+	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnExecuted}, response)
+}
+
+// expireNamespaceLease ends the lease whose row has key.
+func (c *Cell) expireNamespaceLease(key []byte, observer Observer) {
+	namespace.ExpireLease(&namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, isExpiry: true}, key)
+}
+
+func (c *Cell) readNamespace(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
+	response, visitedCount := namespace.Read(namespaceRows{c}, operation.Key, operation.Value)
+	buffer.txnCost = int64(visitedCount*rowCost + len(response))
+	return buffer.buildTxnResult(c.revision, response)
+}

@@ -1,0 +1,182 @@
+package etcdapi
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const (
+	readLevel  = cutlinev1.AccessLevel_ACCESS_LEVEL_READ
+	writeLevel = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE
+
+	// The delays between the attempts of an overloaded request double between these bounds, for about 5 s in all.
+	minOverloadDelay = 5 * time.Millisecond
+	maxOverloadDelay = 3 * time.Second
+
+	// raftTerm is in every header. Each cell has a term of its own.
+	raftTerm = 1
+	// maxHeldBytes bounds Service.heldBytes.
+	maxHeldBytes = 2 * maxResponseBytes
+	// maxResponseBytes bounds the rows or the events of one response.
+	maxResponseBytes = 256 << 20
+)
+
+// call is a gRPC call in its namespace. It belongs to one goroutine.
+type call struct {
+	service  *Service
+	ctx      context.Context
+	selected *directory.Namespace
+	target   namespace.Target
+	memberID directory.NodeID
+	// heldBytes is the share of this call in Service.heldBytes.
+	heldBytes int64
+}
+
+// startCall is startStream for a call that the guard has not charged to the rate limit.
+func (s *Service) startCall(ctx context.Context, level cutlinev1.AccessLevel) (*call, error) {
+	if err := s.backend.AdmitCall(ctx); err != nil {
+		return nil, convertError(err)
+	}
+	return s.startStream(ctx, level)
+}
+
+// startStream selects the namespace of ctx, in which its caller must have level.
+func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) (*call, error) {
+	member, err := s.backend.DescribeMember()
+	if err != nil {
+		return nil, convertError(err)
+	}
+	selected, err := s.backend.SelectNamespace(ctx)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	started := &call{
+		service: s, ctx: ctx, selected: selected, memberID: member.ID,
+		target: namespace.Target{Prefix: selected.GetPrefix(), QuotaBytes: selected.QuotaBytes, CreatedAt: selected.CreatedAt},
+	}
+	if err := started.checkAccess(level); err != nil {
+		return nil, err
+	}
+	// As in etcd, only the start of a call requires the leader.
+	if requiresLeader(ctx) && !s.backend.MayReachLeader(started.target.Prefix) {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	return started, nil
+}
+
+// requiresLeader reports whether the caller of ctx has asked for ErrNoLeader instead of waiting for an unreachable cell.
+func requiresLeader(ctx context.Context) bool {
+	values := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
+	return slices.Contains(values, rpctypes.MetadataHasLeader)
+}
+
+// detachCall returns a call in the namespace of c for work of the node itself, which lasts until ctx ends.
+func (c *call) detachCall(ctx context.Context) *call {
+	return &call{service: c.service, ctx: ctx, selected: c.selected, target: c.target}
+}
+
+func (c *call) checkAccess(level cutlinev1.AccessLevel) error {
+	return convertError(c.service.backend.CheckAccess(c.ctx, c.target.Prefix, level))
+}
+
+// newHeader gives each namespace a cluster ID of its own, as separate etcd clusters have.
+func (c *call) newHeader(revision int64) *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: c.selected.ID, MemberId: uint64(c.memberID), Revision: revision, RaftTerm: raftTerm}
+}
+
+// sendRequest executes request within the time of ctx, and checks no rights. If only the status of the response is an
+// error, it also returns the response. sizeBytes covers both.
+func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *namespace.Response, sizeBytes int, _ error) {
+	operation := request.BuildOperation(&c.target)
+	result, err := c.executeWithBackoff(ctx, operation)
+	if err != nil {
+		return nil, 0, convertError(err)
+	}
+	response, err := namespace.DecodeResponse(result)
+	if err != nil {
+		return nil, 0, err
+	}
+	if response.Status == namespace.StatusDiscontinued && request.Kind != namespace.KindPurge {
+		if _, _, err := c.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge}); err != nil {
+			return nil, 0, rpctypes.ErrGRPCNoLeader
+		}
+		return c.sendRequest(ctx, request)
+	}
+	return response, len(operation.Value) + len(result.Row.GetValue()), convertStatus(response.Status)
+}
+
+// executeWithBackoff repeats a request that a brief overload has refused, such as the flush after a large deletion. etcd
+// queues such requests, so its clients treat a refusal as a failure.
+func (c *call) executeWithBackoff(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	for delay := minOverloadDelay; ; delay *= 2 {
+		result, err := c.service.backend.Execute(ctx, operation)
+		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || delay > maxOverloadDelay {
+			return result, err
+		}
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < 2*delay {
+			return nil, err
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay)):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// executeRequest is sendRequest for the caller of a unary call. A request can wait for its cell until after the revocation
+// of a grant, so the response needs the grant again.
+func (c *call) executeRequest(request *namespace.Request) (*namespace.Response, error) {
+	response, sizeBytes, err := c.sendRequest(c.ctx, request)
+	if response == nil {
+		return nil, err
+	}
+	c.service.backend.ChargeBytes(c.ctx, sizeBytes)
+	c.service.announceRevision(c.selected.ID, response.Revision)
+	if denial := c.checkAccess(readLevel); denial != nil && request.GetOperationType().IsWrite() {
+		return nil, rpctypes.ErrGRPCTimeout // A denial would state that the write had no effect.
+	} else if denial != nil {
+		return nil, denial
+	}
+	return response, err
+}
+
+// continueRequest is executeRequest for a further page of an admitted call.
+func (c *call) continueRequest(request *namespace.Request) (*namespace.Response, error) {
+	c.service.backend.WaitForLimit(c.ctx)
+	return c.executeRequest(request)
+}
+
+// executeOnce serves a call that needs one request.
+func (s *Service) executeOnce(
+	ctx context.Context, level cutlinev1.AccessLevel, request *namespace.Request,
+) (*call, *namespace.Response, error) {
+	started, err := s.startCall(ctx, level)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, err := started.executeRequest(request)
+	return started, response, err
+}
+
+// setHeldBytes fails if the calls of the node hold too much. A call that uses it must finally set 0.
+func (c *call) setHeldBytes(byteCount int64) error {
+	addedBytes := byteCount - c.heldBytes
+	c.heldBytes = byteCount
+	if addedBytes != 0 && c.service.heldBytes.Add(addedBytes) > maxHeldBytes && addedBytes > 0 {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return nil
+}
+
+func (c *call) releaseHeldBytes() { _ = c.setHeldBytes(0) }
