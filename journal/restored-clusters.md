@@ -16,6 +16,9 @@ a node in time: one that misses the completion only keeps refusing. One root ent
 The first valid time is the watermark and not the time of the entry. An idle cell can be a second behind, and a watch from the revision of its first read would be expired.
 Root replicas serve no cut while their own state is restoring, because an open node may ask one that lags.
 
+**Cost.** The restore sends its rows over the gRPC stream, because plain frames have no header for the attempt, and then waits for the watermark, which an idle cell holds back for up to 1 s.
+One million rows of 162 bytes into three nodes, all on three cores of a busy machine, alternately: 3.95, 4.39 and 4.13 s with 14cca3b, and 5.59, 5.11 and 4.46 s with this design. The two causes were not measured separately.
+
 ## Replaced attempts
 
 A restore stores a row if its key is absent. A late write of an interrupted attempt would therefore undo a client's delete.

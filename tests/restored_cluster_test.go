@@ -161,6 +161,8 @@ func requireSnapshotsRefused(t *testing.T, source, target *testCluster, director
 	firstCut, err := store.GetCut(ctx, &cutlinev1.GetCutRequest{Selector: new(cutlinev1.GetCutRequest_CompleteThrough)})
 	requireNoError(t, err)
 	requireEqual(t, "whether the first cut is above that of the source", firstCut.Number > sourceCut, true)
+	requireEqual(t, "whether the first cut is above any that the source can have", firstCut.Number > uint64(revision), true)
+	requireEqual(t, "the oldest cut of the status", target.getStatus().Retention.GetOldestCut(), firstCut.Number)
 	target.runCommand("get", "vm/1", "--cut", fmt.Sprint(firstCut.Number)).requireExitCode(t, 0)
 	target.runCommand("get", "vm/1", "--as-of", fmt.Sprint(firstCut.Watermark)).requireExitCode(t, 0)
 	target.runCommand("get", "vm/1", "--cut", fmt.Sprint(firstCut.Number-1)).requireExitCode(t, 7)

@@ -21,6 +21,11 @@ func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, 
 		status.Observer = updated.GetNode(g.self).Name
 		status.Restoring = updated.IsRestoring()
 		g.addUsage(status, current, answers)
+		if restore := updated.Restore; restore != nil && status.Retention != nil && status.Retention.OldestCut < restore.FirstCut {
+			// The root still holds the cuts before the restore, but serves none of them.
+			status.Retention.OldestCut = restore.FirstCut
+			status.Retention.OldestSealedAt = restore.CompletedAt
+		}
 		observation := health.Observation{
 			Status:    status,
 			Reports:   collectReports(updated, answers),
