@@ -20,6 +20,11 @@ a range delete that starts in the parent would be skipped, and a later increment
 A removed or fenced replica now stays while a cell inside its range has no majority. A node that returns after the recovery of the parent would otherwise move the keys away before anyone could use them.
 A stale replica that only needs a copy does not wait in that way, because the majority of its own cell may depend on it. It already waits for the children that it would have had.
 
+## What failed
+
+The first checkpoint had a lost interval only for those entries, which the loss entry extended. The new replica answered a watch in between, with an interval that `recover` never reported.
+`TestDisastersWithStaleMirrors` found that within 60 seeds. The checkpoint now has the whole interval.
+
 ## Limits
 
 A replica that is already in `fenced/` is no donor. That happens only if the child still had a majority when the replica was fenced.

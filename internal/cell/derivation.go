@@ -2,7 +2,6 @@ package cell
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -11,9 +10,12 @@ import (
 // DeriveState returns the first state of the recovered cell with keys, which has split off from c after the last entry
 // that c has applied. It first applies uncommitted to c, so c must be a private copy. The caller must release the state.
 //
-// The entries are applied to all keys of c, because a command can depend on keys outside keys. Their revisions form a
-// lost interval, which the loss entry of the recovery extends.
-func (c *Cell) DeriveState(keys keyspace.Range, uncommitted [][]byte, observer Observer) (*State, error) {
+// The entries are applied to all keys of c, because a command can depend on keys outside keys. Their revisions begin
+// the lost interval. The state already has the end of that interval, lostThrough, because a replica answers reads of
+// history before it has applied the loss entry.
+func (c *Cell) DeriveState(
+	keys keyspace.Range, uncommitted [][]byte, lostThrough int64, observer Observer,
+) (*State, error) {
 	committedRevision := c.revision
 	for _, entry := range uncommitted {
 		if !IsSplitEntry(entry) {
@@ -31,9 +33,6 @@ func (c *Cell) DeriveState(keys keyspace.Range, uncommitted [][]byte, observer O
 			break
 		}
 	}
-	if c.revision > committedRevision {
-		lost := directory.LostInterval{After: committedRevision, Through: c.revision}
-		c.lostIntervals = append(slices.Clip(c.lostIntervals), lost)
-	}
+	c.addLostInterval(directory.LostInterval{After: committedRevision, Through: max(c.revision, lostThrough)})
 	return c.captureChildState(keys), nil
 }

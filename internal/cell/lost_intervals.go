@@ -28,16 +28,22 @@ func (c *Cell) applyLossEntry(data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("loss entry of %d bytes: %w", len(data), err)
 	}
+	c.addLostInterval(lost)
+	return nil
+}
+
+// addLostInterval ignores an empty interval. Only a cell from DeriveState is still inside its last interval, which
+// lost then extends.
+func (c *Cell) addLostInterval(lost directory.LostInterval) {
 	if lost.Through <= lost.After {
-		return nil
+		return
 	}
 	earlier := c.lostIntervals
-	// Only DeriveState leaves a cell at the end of an interval.
-	if last := len(earlier) - 1; last >= 0 && earlier[last].Through == c.revision {
-		earlier, lost.After = earlier[:last], earlier[last].After
+	if last := len(earlier) - 1; last >= 0 && earlier[last].Through >= lost.After {
+		lost = directory.LostInterval{After: earlier[last].After, Through: max(lost.Through, earlier[last].Through)}
+		earlier = earlier[:last]
 	}
 	c.lostIntervals = append(slices.Clip(earlier), lost)
-	return nil
 }
 
 // ListLostIntervals returns the revisions at which the history of the cell may differ from what an earlier

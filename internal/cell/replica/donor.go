@@ -56,7 +56,8 @@ func (m *Manager) writeDerivedCheckpoint(
 		return err
 	}
 	versions.SetRange(request.Keys)
-	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, historyAppender{versions, request.Keys})
+	appender := historyAppender{versions: versions, keys: request.Keys}
+	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, appender)
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,11 @@ type Donor interface {
 
 // Derivation describes the first checkpoint of a source.
 type Derivation struct {
-	Keys     keyspace.Range
-	Path     string
-	Metadata checkpoint.Metadata
+	Keys keyspace.Range
+	// LostThrough is directory.Recovery.LostThrough.
+	LostThrough int64
+	Path        string
+	Metadata    checkpoint.Metadata
 	// DonorIndex is the applied index of the donor, and Uncommitted holds the proposals after it.
 	DonorIndex  uint64
 	Uncommitted [][]byte
@@ -42,9 +44,10 @@ func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membershi
 	})
 }
 
-// DeriveSource is CreateEmptySource for a source that gets keys from g. It fails until g has applied its log.
-func (g *Group) DeriveSource(id directory.GroupID, first directory.Membership, keys keyspace.Range, done func(error)) {
-	g.host.createSource(id, first, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
+// DeriveSource is CreateEmptySource for the source of cell, which gets its keys from g. It fails until g has applied
+// its log.
+func (g *Group) DeriveSource(cell *directory.Cell, done func(error)) {
+	g.host.createSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
 		g.loop.executor.Post(func() {
 			isDrained := !g.isDeleted.Load() && g.drainBacklog()
 			donor, isLoaded := g.machine.(Donor)
@@ -53,10 +56,11 @@ func (g *Group) DeriveSource(id directory.GroupID, first directory.Membership, k
 				return
 			}
 			request := Derivation{
-				Keys: keys, Path: path, Metadata: metadata, DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(),
+				Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
+				DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(),
 			}
 			if observe := g.host.config.ObserveDerivation; observe != nil {
-				observe(id, g, request)
+				observe(cell.ID, g, request)
 			}
 			donor.DeriveCheckpoint(request, onWritten)
 		})
