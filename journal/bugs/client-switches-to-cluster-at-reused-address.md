@@ -25,3 +25,5 @@ was rejected, because each process would connect to every listed node. The wrong
 
 **Tests.** `client.TestNewClientRefusesEndpointsOfTwoClusters`, `client.TestNewClientUsesOnlyEndpointThatAnswers`,
 `TestClientIgnoresClusterAtReusedAddresses` and `TestNodeJoinsOnlyUnambiguousCluster`.
+
+**Later.** [Bound identities](../bound-identities.md) replaced this design after 14cca3b, and its expected-failure tests became ordinary ones.

@@ -38,3 +38,5 @@ admits the name again would accept both from then on, unless it names one certif
 **Cost.** After such a decommission, a correct clock issues a valid certificate only once it has passed the recorded time.
 
 **Test.** `state.TestDecommissionRevokesCertificateFromClockAhead`, `tests.TestDecommissionRevokesRenewalFromClockAhead`.
+
+**Later.** [Bound identities](../bound-identities.md) replaced this design after 14cca3b, and its expected-failure tests became ordinary ones.

@@ -20,3 +20,5 @@ refusing both would stop the grants of all such clients whenever one region is d
 
 **Tests.** `TestGrantRetryInOtherRegionReturnsFirstLease`, `TestGrantRetryThatNamesItsRegionGrantsNoSecondLease`, `TestGrantRetryNamesRegionOfFirstUncertainAttempt`.
 `TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease` shows the limit.
+
+**Later.** [Bound identities](../bound-identities.md) replaced this design after 14cca3b, and its expected-failure tests became ordinary ones.

@@ -26,3 +26,5 @@ was recovered earlier enables `FeatureLevelCheckedState`, because the directory 
 `TestKnownBugRetryUnderLostPrincipalIDAppliesTwice` shows the second effect in the simulation, with the access layer applied to the directory of each node.
 
 **Tests.** `tests.TestRetryUnderNewPrincipalIDHasNoSecondEffect`, `access.TestNewPrincipalIDRefusesDeadlinesFromBeforeRootRecovery`.
+
+**Later.** [Bound identities](../bound-identities.md) replaced this design after 14cca3b, and its expected-failure tests became ordinary ones.

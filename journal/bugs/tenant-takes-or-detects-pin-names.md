@@ -27,3 +27,5 @@ name has such names only for pins, as in 7437957.
 
 **Tests.** `state.TestKnownBugTenantTakesPinNameOfAnotherTenant`, `state.TestUpgradeKeepsPinNamesOfTenants`, `tests.TestTenantSharesPinsAndSchedulesByPlainName`,
 `tests.TestPinWithoutReadableKeyAppearsAbsent`.
+
+**Later.** [Bound identities](../bound-identities.md) replaced this design after 14cca3b, and its expected-failure tests became ordinary ones.

@@ -44,16 +44,6 @@ func (s *scenario) newGrantRequest(requestNumber int) *cutlinev1.GrantLeaseReque
 	}}
 }
 
-// sendGrantAs sends request with the headers of caller.
-func sendGrantAs(store *leaseStore, caller leases.Caller, request *cutlinev1.GrantLeaseRequest) (*cutlinev1.Lease, error) {
-	return callLeaseService(store, func(
-		service *leases.Service, _ leases.Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration,
-		done func(*cutlinev1.Lease, error),
-	) {
-		service.GrantLease(caller, request, timeout, done)
-	}, request)
-}
-
 // grantInBothRegions returns the leases of two attempts of the request with requestNumber.
 func (s *scenario) grantInBothRegions(requestNumber int) (ids [2]int64) {
 	request := s.newGrantRequest(requestNumber)

@@ -24,6 +24,8 @@ const (
 type leaseStore struct {
 	*Client
 	isPausing bool
+	// repeatsGrants makes half of the grants have a second attempt.
+	repeatsGrants bool
 	// pausingService is set by pauseRandomSteps.
 	pausingService *leases.Service
 	// checkingService runs checkLeaseOfPut, and passes its last step to receiveCheckedTxn.
@@ -45,6 +47,7 @@ func (c *Cluster) StartLeaseLoad() {
 	for index := range leaseClientsPerRegion * c.config.RegionCount {
 		store := c.newLeaseStore(c.ListRegionNodes(index % c.config.RegionCount)...)
 		store.isPausing = true
+		store.repeatsGrants = true
 		c.workload.runClient(store.Client, func(done func()) { store.startTrace((*checker.LeaseWorkload).RunTrace, done) })
 	}
 	for index := range contendedClientCount {
@@ -111,10 +114,42 @@ func callLeaseService[Message, Response any](
 	return response, err
 }
 
+// sendGrantAs sends request with the headers of caller.
+func sendGrantAs(store *leaseStore, caller leases.Caller, request *cutlinev1.GrantLeaseRequest) (*cutlinev1.Lease, error) {
+	return callLeaseService(store, func(
+		service *leases.Service, _ leases.Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration,
+		done func(*cutlinev1.Lease, error),
+	) {
+		service.GrantLease(caller, request, timeout, done)
+	}, request)
+}
+
 func (s *leaseStore) GrantLease(ttl time.Duration) (int64, error) {
 	request := &cutlinev1.GrantLeaseRequest{TtlMs: uint64(ttl.Milliseconds())}
+	if s.repeatsGrants && s.random.IntN(2) == 0 {
+		return s.grantTwice(request)
+	}
 	granted, err := callLeaseService(s, (*leases.Service).GrantLease, request)
 	return granted.GetId(), err
+}
+
+// grantTwice repeats request through a node of any region, and requires that the attempts grant one lease (I9).
+func (s *leaseStore) grantTwice(request *cutlinev1.GrantLeaseRequest) (int64, error) {
+	identified := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT}
+	s.prepareOperation(identified)
+	request.Options = &cutlinev1.WriteOptions{RequestId: identified.RequestId, Deadline: identified.Deadline}
+	caller := leases.Caller{LeaseRegion: s.nodes[0].Identity.Region}
+	first, firstErr := sendGrantAs(s, caller, request)
+	elsewhere := &leaseStore{Client: new(*s.Client), await: s.await}
+	elsewhere.nodes = s.cluster.Nodes
+	second, secondErr := sendGrantAs(elsewhere, caller, request)
+	if firstErr != nil {
+		return second.GetId(), secondErr
+	}
+	if secondErr == nil && second.Id != first.Id {
+		s.cluster.Failf("two attempts of one grant have returned the leases %x and %x", first.Id, second.Id)
+	}
+	return first.Id, nil
 }
 
 func (s *leaseStore) RenewLease(id int64) error {

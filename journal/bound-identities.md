@@ -1,0 +1,64 @@
+# Identities that do not depend on a guess
+
+**Problem.** Six known issues had one cause: a request or a certificate did not say who or what it belonged to, and the receiver guessed from an address, a number, its own
+region or a clock. Each had an expected-failure test. Each design below replaces its guess.
+
+## The cluster of a client or a joining node
+
+| Option | Result |
+| --- | --- |
+| Compare two endpoints for 300 ms (14cca3b) | Deleted. It fails if the other cluster answers first twice, or alone. |
+| `certs ca` chooses the cluster ID | Rejected. A second `init` or a restore with that authority would create two clusters with one ID. |
+| `init` claims the authority in `ca.crt` | Rejected. The copies on other machines do not change, and the certificates of the nodes precede `init`. |
+| A setting, else the certificate, else its authority, else a refusal | Chosen. Existing certificates keep working. |
+
+An authority that signs for two clusters identifies neither, and no party can detect that. `certs --cluster-id` covers this case, and the node enforces it for clients without
+the Go library. `status` is exempt, because it names its cluster and is the way to learn the ID. A founding node is identified by its disk ID in the initial directory, so
+`join` can stay in the settings during `init`. A joining node still asks its endpoint first: another cluster may run 7bd288b, which ignores the header.
+
+## Retries of a principal
+
+A request ID was hashed with the principal's number, which a recovery of the root can lose. The name cannot be lost, but every node must switch at the same request.
+
+| Option | Result |
+| --- | --- |
+| Switch at the feature level | Rejected. Two attempts on either side of the change have different hashes. |
+| Switch at a deadline that the root records | Rejected. A node that is cut off does not learn it. |
+| The record of each new principal says that it is scoped by name | Chosen. A node that knows the principal knows its scope. |
+
+Earlier principals keep the number for good. That is safe unless the source of a recovery precedes the end of the upgrade. The refusal for 65 s after a recovery therefore remains only
+below `FeatureLevelBoundIdentities`. With the hash of the number, `TestRetryUnderLostPrincipalIDAppliesOnce` counts the increment twice.
+
+## The region of a grant
+
+A node cannot tell a first attempt from a retry, so the lease ID must be a function of the request alone.
+
+| Option | Result |
+| --- | --- |
+| Search the other regions (14cca3b) | Deleted. A partition hides the first lease. |
+| A grant without a region goes to a fixed one | Rejected. The API of 14cca3b let a client name the region only in its retries, which would then grant a second lease without any fault. |
+| The same, and ignore the header | Rejected. All leases of released Go clients would depend on one region. |
+| Reject a grant that has a request ID and no region | Chosen. It needs no feature level, because 14cca3b honours the header. |
+
+The Go client of 14cca3b names the region only after an unknown outcome, so its first attempt gets that code and has no effect.
+
+## Pin names
+
+[Two earlier designs](bugs/tenant-takes-or-detects-pin-names.md) failed: a mandatory prefix broke released programs, and a lookup of the caller's own name first gave readers another snapshot.
+The chosen rule makes a name unique for each key instead of each principal. A reader to which a tenant passes a name finds the only pin that has it on those keys, and a conflict
+shows only a pin that the creator may read. The stored name stays unique (`~PRINCIPAL//NAME`), so retention, recovery and the stored format are unchanged. Administrators of all keys
+delete only by that name: a repeated `pin delete NAME` must not reach the pin of a tenant.
+
+Listing the partly readable pins was tried and undone, because it changes what released programs list. `verify` asks for the one pin by name instead.
+
+## Certificates of a decommissioned node
+
+The root cannot tell an unused certificate from a clock ahead from one that was issued after the decommission. Only a value that is unknown before the decommission can.
+
+| Option | Result |
+| --- | --- |
+| Revoke through the highest generation seen | Rejected. An unused certificate can have a higher one. |
+| A minimum generation that the operator enters | Rejected. A value that is too high survives the next decommission. |
+| Accept exactly one incarnation, which the decommission chooses | Chosen. It replaces the issue time in the same field, so 14cca3b accepts the certificate and no message changes. |
+
+The cost is one flag when a name is used again.
