@@ -118,3 +118,35 @@ func TestHolderKeepsFenceWhileItAcquiresTasksConcurrently(t *testing.T) {
 		}
 	}
 }
+
+// Each reacquisition invalidates the lease checks of all other workers.
+func TestWorkersOfOneLeaseReacquireTheirLocksConcurrently(t *testing.T) {
+	t.Parallel()
+	const workerCount, roundCount = 32, 20
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	granted, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	runRound := func(lock string) error {
+		revision, err := c.client.Put(ctx, lock, nil, client.IfAbsent(), client.WithLease(granted.ID))
+		if err == nil {
+			token := client.FencingToken{Lease: granted.ID, Revision: revision, Key: lock}
+			_, err = c.client.Put(ctx, "data/"+lock, nil, client.WithFence(token))
+		}
+		if err == nil {
+			_, err = c.client.Delete(ctx, lock)
+		}
+		return err
+	}
+	var workers sync.WaitGroup
+	for index := range workerCount {
+		workers.Go(func() {
+			for round := range roundCount {
+				if err := runRound(fmt.Sprint("lock/", index)); err != nil {
+					t.Errorf("round %d of worker %d has the error %v", round, index, err)
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+}

@@ -20,7 +20,7 @@ func TestLeaseCommandsOf14cca3bReplayUnchanged(t *testing.T) {
 				}
 			}
 			failure := h.result.GetError()
-			_, _ = fmt.Fprintln(digest, h.result.GetCounter(), h.result.GetRow().GetValue(), int(failure.GetCode()), failure.GetMessage())
+			_, _ = fmt.Fprintf(digest, "%d %d %d %s\n", h.result.GetCounter(), h.result.GetRow().GetValue(), int(failure.GetCode()), failure.GetMessage())
 			digest.Write(h.cell.CaptureState().Encode())
 		}
 	}

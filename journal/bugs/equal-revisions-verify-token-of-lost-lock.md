@@ -24,3 +24,5 @@ fenced writes in a region that is cut off. `TestKnownBugNodeWithoutRecentSplitAc
 
 **Tests.** `TestLockAtSameRevisionVerifiesNoTokenOfLostLock`, `TestTokenOfClasslessRevisionNeedsKeyAcrossCells` and `TestMayShareRevisionCoversAllFormerOwnersOfTwoKeys`. The tests of locks from 7bd288b now send the key.
 `TestTokenOfClasslessRevisionNeedsNoKeyWithinOneCell` covers such a token without a key, for a lease whose keys lie in one cell.
+
+**Later.** [One fencing mechanism](../keyed-fences.md) has replaced this fix and its tests, and has ended the rest.

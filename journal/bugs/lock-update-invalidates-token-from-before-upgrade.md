@@ -12,3 +12,5 @@
 the token would give that lock two valid fences, so it is refused. The token with its revision is valid.
 
 **Tests.** `TestUpdateAfterUpgradeKeepsTokenWithoutRevisionValid`. `TestKnownBugUpdateBeforeUpgradeInvalidatesTokenWithoutRevision` shows the rest.
+
+**Later.** [One fencing mechanism](../keyed-fences.md) has replaced this fix and its tests, and has ended the rest.

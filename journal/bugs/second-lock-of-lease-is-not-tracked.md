@@ -26,3 +26,5 @@ several keys before the upgrade, nothing stored says so, and its first key verif
 
 **Tests.** `TestNextHolderOfSecondLockFencesFormerHolder`, `TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart`, `TestTokenWithoutRevisionIsValidUntilSecondAcquisition`,
 `TestFirstAcquisitionAfterUnconditionalKeyIsLock`, `TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken`. `TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked` shows the rest.
+
+**Later.** [One fencing mechanism](../keyed-fences.md) has replaced this fix and its tests, and has ended the rest.

@@ -89,8 +89,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "take_lock_with_open_fence", path: "internal/leasing/fences.go",
-		original:    "if id == 0 || current.state == fenceClosed || hasKey(cell, id, key) {",
-		replacement: "if true {",
+		original:    "id == 0 || current.state == fenceClosed ||",
+		replacement: "true ||",
 	},
 	{
 		name: "accept_token_of_earlier_tenure", path: "internal/leasing/fences.go",
