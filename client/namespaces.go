@@ -17,6 +17,8 @@ type NamespaceSettings struct {
 	QuotaBytes int64
 	// AdoptedPrefix gives a name to the existing rows with this Namespace.Prefix, which have none. It excludes Region.
 	AdoptedPrefix string
+	// SourcePrefix, unless it is nil, creates a loading namespace, which bulk.ConvertPrefix fills and opens.
+	SourcePrefix *string
 }
 
 // CreateNamespace creates a namespace, or returns ErrConditionFailed if name is in use. After ErrOutcomeUnknown,
@@ -25,18 +27,50 @@ func (c *Client) CreateNamespace(ctx context.Context, name string, settings Name
 	request := &cutlinev1.CreateNamespaceRequest{
 		Name: name, Region: settings.Region, QuotaBytes: settings.QuotaBytes, AdoptedPrefix: []byte(settings.AdoptedPrefix),
 	}
+	if settings.SourcePrefix != nil {
+		request.SourcePrefix = append([]byte{}, *settings.SourcePrefix...)
+	}
 	if failure := request.Validate(); failure != nil {
 		return nil, ConvertError(failure)
 	}
 	return callChange[Namespace](ctx, c, cutlinev1.Namespaces_CreateNamespace_FullMethodName, request)
 }
 
-// ListNamespaces returns the namespaces that the caller may read, by name.
+// LoadNamespace sends one part of a conversion, for package bulk.
+func (c *Client) LoadNamespace(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) error {
+	_, err := callChange[cutlinev1.LoadNamespaceResponse](ctx, c, cutlinev1.Namespaces_LoadNamespace_FullMethodName, request)
+	return err
+}
+
+// DeleteNamespace closes the namespace with name, destroys its keys, and removes it and its grants. It returns
+// ErrNotFound if there is none. After ErrOutcomeUnknown the namespace may be closed, and repeating the call completes it.
+func (c *Client) DeleteNamespace(ctx context.Context, name string) error {
+	namespace, err := c.GetNamespace(ctx, name)
+	if err != nil {
+		return err
+	}
+	const method = cutlinev1.Namespaces_DeleteNamespace_FullMethodName
+	request := &cutlinev1.DeleteNamespaceRequest{Prefix: namespace.Prefix}
+	for hasEffect := false; ; hasEffect = true {
+		response, err := callIdempotentChange[cutlinev1.DeleteNamespaceResponse](ctx, c, method, request)
+		if err != nil && hasEffect {
+			return ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+				"namespace %q is closed, but its deletion is incomplete: %v", name, err))
+		}
+		if err != nil || response.IsComplete {
+			return err
+		}
+	}
+}
+
+// ListNamespaces returns the namespaces that the caller may read, by name, with the usage of those whose cells answer.
+// Rows whose namespace has no record follow, without a name; see NamespaceSettings.AdoptedPrefix.
 func (c *Client) ListNamespaces(ctx context.Context) ([]*Namespace, error) {
-	return c.listNamespaces(ctx, &cutlinev1.ListNamespacesRequest{})
+	return c.listNamespaces(ctx, &cutlinev1.ListNamespacesRequest{IncludesUsage: true})
 }
 
 // GetNamespace returns the namespace with name, or ErrNotFound unless that exists and the caller may read it.
+// The result has no usage.
 func (c *Client) GetNamespace(ctx context.Context, name string) (*Namespace, error) {
 	if failure := cutlinev1.ValidateNamespaceName(name); failure != nil {
 		return nil, ConvertError(failure)

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/muralto/cutline/client"
@@ -78,6 +79,8 @@ func (c *testCluster) listEtcdRows() (rows []*mvccpb.KeyValue) {
 
 // requireClientState checks the etcd rows and leases, and then writes with each token.
 func (c *testCluster) requireClientState(expected *clientState) {
+	c.openAsAdministrator("").requireRefusal(codes.FailedPrecondition, "cutline namespace create default --from-prefix PREFIX")
+	c.runNamespaceCommand("create", "default", "--from-prefix", "/registry/", "--timeout", waitTimeout.String())
 	isEqual := func(left, right *mvccpb.KeyValue) bool { return proto.Equal(left, right) }
 	if rows := c.listEtcdRows(); !slices.EqualFunc(rows, expected.EtcdRows, isEqual) {
 		c.t.Fatalf("the etcd rows are %v; expected %v", rows, expected.EtcdRows)

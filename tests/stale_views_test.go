@@ -18,7 +18,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -125,7 +124,6 @@ func TestFeedsOfIsolatedNodeEnd(t *testing.T) {
 	channel := c.openNodeChannel("r02")
 	leaderContext := metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	c.runCommand("namespace", "create", "local", "--region", "r02").requireExitCode(t, 0)
-	c.runCommand("rule", "set", keyspace.NamespaceRoot+"r02/", "--region", "r02", "--wait", "--timeout", waitTimeout.String()).requireExitCode(t, 0)
 	localContext := metadata.AppendToOutgoingContext(leaderContext, cutlinev1.NamespaceHeader, "local")
 	_, err := etcdpb.NewKVClient(channel).Put(localContext, &etcdpb.PutRequest{Key: []byte("other")})
 	requireNoError(t, err)

@@ -128,8 +128,7 @@ func describeSnapshot(
 	if err != nil {
 		return nil, err
 	}
-	manifest.Settings, err = fetchSettings(ctx, store, keys)
-	if err != nil {
+	if err := manifest.fetchSettings(ctx, store); err != nil {
 		return nil, fmt.Errorf("read the settings: %w", err)
 	}
 	restore, err := store.GetRestore(ctx)

@@ -23,23 +23,34 @@ type Namespace struct {
 	QuotaBytes int64  `json:"quota_bytes"`
 }
 
-// selectNamespaces adds the namespaces of listed whose rows are all in keys to s, and the defaults that name them.
-func (s *Settings) selectNamespaces(listed []*client.Namespace, defaults []*cutlinev1.DefaultNamespace, keys client.Range) {
+// addNamespaces adds the namespaces of listed whose rows are all in the snapshot of m, and the defaults that name them.
+func (m *Manifest) addNamespaces(
+	ctx context.Context, store *client.Client, listed []*client.Namespace, defaults []*cutlinev1.DefaultNamespace,
+) (err error) {
 	isSelected := map[string]bool{}
 	for _, namespace := range listed {
-		switch {
-		case !containsPrefix(keys, namespace.Prefix):
-		case namespace.State != cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN:
-			s.Omissions = append(s.Omissions, fmt.Sprintf("namespace %q was %s, so the backup has its rows without its name",
-				namespace.Name, namespace.State.GetName()))
-		default:
-			isSelected[namespace.Name] = true
-			s.Namespaces = append(s.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes})
+		if !containsPrefix(m.getRange(), namespace.Prefix) {
+			continue
 		}
+		position := m.CompleteThrough
+		if position < namespace.LoadedAt {
+			position, err = fetchLowestPosition(ctx, store, client.Prefix(string(namespace.Prefix)), m.GetSnapshot())
+			if err != nil {
+				return err
+			}
+		}
+		if position < namespace.LoadedAt || namespace.State != cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN {
+			const format = "namespace %q was not yet converted, or is being deleted, so the backup does not name its rows"
+			m.Omissions = append(m.Omissions, fmt.Sprintf(format, namespace.Name))
+			continue
+		}
+		isSelected[namespace.Name] = true
+		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes})
 	}
-	s.DefaultNamespaces = slices.DeleteFunc(slices.Clone(defaults), func(selection *cutlinev1.DefaultNamespace) bool {
-		return !isSelected[selection.Namespace] && keys != client.Range{}
+	m.DefaultNamespaces = slices.DeleteFunc(slices.Clone(defaults), func(selection *cutlinev1.DefaultNamespace) bool {
+		return !isSelected[selection.Namespace] && m.getRange() != client.Range{}
 	})
+	return nil
 }
 
 // restoreNamespaces names the restored rows of each of namespaces. Its prefix stays, whichever regions the cluster has.

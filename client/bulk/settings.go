@@ -42,16 +42,16 @@ type PinSchedule struct {
 	TimeZone string           `json:"time_zone,omitempty"`
 }
 
-// fetchSettings returns the current settings of keys. It does not need the root.
-func fetchSettings(ctx context.Context, store *client.Client, keys client.Range) (Settings, error) {
+// fetchSettings adds the current settings of its keys to m. It does not need the root.
+func (m *Manifest) fetchSettings(ctx context.Context, store *client.Client) error {
+	keys := m.getRange()
 	listed, access, err := store.FetchBackupSettings(ctx)
 	if err != nil {
-		return Settings{}, err
+		return err
 	}
 	settings := Settings{Rules: selectRules(listed.Rules, keys), Principals: access.Principals, PrincipalIDs: access.PrincipalIds}
 	settings.DefaultRetentionMs = findDefaultRetention(listed.Rules)
 	settings.Grants, settings.RateLimits = selectAccess(access, keys)
-	settings.selectNamespaces(listed.Namespaces, access.DefaultNamespaces, keys)
 	for _, schedule := range listed.PinSchedules {
 		if pinned := schedule.Keys.Intersect(keys); !pinned.IsEmpty() {
 			settings.PinSchedules = append(settings.PinSchedules, PinSchedule{
@@ -68,7 +68,8 @@ func fetchSettings(ctx context.Context, store *client.Client, keys client.Range)
 	addOmission(!listed.IsConfirmed, "the root had no majority, so the backup may lack recent changes of settings")
 	addOmission(listed.LacksPinSchedules, "no root replica answered, so the backup has no pin schedules")
 	addOmission(!access.IsAdmin, "the backup has only the grants, rate limits and writers that its author may see")
-	return settings, nil
+	m.Settings = settings
+	return m.addNamespaces(ctx, store, listed.Namespaces, access.DefaultNamespaces)
 }
 
 // changeRetryDelay separates the attempts of a change of a setting.

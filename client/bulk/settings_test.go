@@ -88,8 +88,9 @@ func TestBackupTakesSettingsFromEndpointThatReachesRoot(t *testing.T) {
 				Confirmed: isConfirmed, Schedules: &cutlinev1.ListPinSchedulesResponse{Schedules: []*cutlinev1.PinSchedule{{Name: "daily"}}},
 			}}
 		}
-		settings, err := fetchSettings(t.Context(), connectScriptedNodes(t, newNode(), newNode()), client.Range{})
-		requireNoError(t, err)
+		var manifest Manifest
+		requireNoError(t, manifest.fetchSettings(t.Context(), connectScriptedNodes(t, newNode(), newNode())))
+		settings := manifest.Settings
 		if len(settings.PinSchedules) != 1 || len(settings.Principals) != 1 || len(settings.Omissions) != expectedOmissionCount {
 			t.Errorf("the settings are %+v; expected those of the second node, and %d omissions", settings, expectedOmissionCount)
 		}

@@ -4,46 +4,96 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strconv"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/client/bulk"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 func newNamespaceCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "namespace", Short: "Manage the key spaces of the etcd API"}
 	command.AddCommand(newNamespaceCreateCommand(options), newNamespaceListCommand(options),
-		newNamespaceDefaultCommand(options))
+		newNamespaceDeleteCommand(options), newNamespaceDefaultCommand(options))
 	return command
 }
 
 func newNamespaceCreateCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "create NAME [--region R] [--quota SIZE]",
-		Short:   "Create a namespace",
-		Example: "  cutline namespace create acme --region r01 --quota 8GiB",
-		Args:    cobra.ExactArgs(1),
+		Use:   "create NAME [--region R] [--quota SIZE] [--from-prefix P]",
+		Short: "Create a namespace",
+		Long: `Create a namespace.
+
+--from-prefix copies the native keys with a prefix, with their revisions and leases, and then opens the
+namespace. The native keys stay. Repeat the command to complete an interrupted conversion.`,
+		Example: "  cutline namespace create acme --region r01 --quota 8GiB\n" +
+			"  cutline namespace create default --from-prefix /registry/",
+		Args: cobra.ExactArgs(1),
 	}
 	var settings client.NamespaceSettings
 	flags := command.Flags()
-	flags.StringVar(&settings.Region, "region", "", "home region (default: that of the node that answers)")
+	flags.StringVar(&settings.Region, "region", "", "home region (default: that of --from-prefix, or of the node)")
 	flags.Var((*byteSize)(&settings.QuotaBytes), "quota", "limit of the keys and their history (default 2GiB)")
 	flags.StringVar(&settings.AdoptedPrefix, "adopt", "", "name the rows with this `PREFIX`, which list shows without a name")
-	command.MarkFlagsMutuallyExclusive("region", "adopt")
+	sourcePrefix := flags.String("from-prefix", "", "convert the native keys with this `PREFIX`, which may be empty")
+	command.MarkFlagsMutuallyExclusive("adopt", "region")
+	command.MarkFlagsMutuallyExclusive("adopt", "from-prefix")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if flags.Changed("quota") && settings.QuotaBytes == 0 {
 			return newUsageError("--quota is 0; it must be positive")
 		}
-		created, err := store.CreateNamespace(ctx, arguments[0], settings)
+		if flags.Changed("adopt") {
+			if err := requireNamespaceRows(ctx, store, settings.AdoptedPrefix); err != nil {
+				return err
+			}
+		}
+		var created *client.Namespace
+		var err error
+		if flags.Changed("from-prefix") {
+			created, err = bulk.ConvertPrefix(ctx, store, arguments[0], *sourcePrefix, bulk.ConversionOptions{
+				Region: settings.Region, QuotaBytes: settings.QuotaBytes, ReportProgress: options.printProgress,
+			})
+		} else {
+			created, err = store.CreateNamespace(ctx, arguments[0], settings)
+		}
+		if err == nil && created.IsMoving {
+			err = options.waitForNamespaceRegion(ctx, store, created)
+		}
 		if err != nil {
 			return err
 		}
 		return options.printNamespaces(created)
 	})
 	return command
+}
+
+// requireNamespaceRows keeps a mistyped prefix from becoming an empty store.
+func requireNamespaceRows(ctx context.Context, store *client.Client, prefix string) error {
+	if _, _, isValid := keyspace.ParseNamespacePrefix([]byte(prefix)); isValid {
+		for _, err := range store.List(ctx, client.Prefix(prefix), 1) {
+			return err
+		}
+	}
+	return newUsageError("--adopt is %q; it must be a prefix that `cutline namespace list` shows as unnamed", prefix)
+}
+
+// waitForNamespaceRegion waits until the cell of created is in its region, which then serves it without the others.
+func (o *globalOptions) waitForNamespaceRegion(ctx context.Context, store *client.Client, created *client.Namespace) error {
+	err := o.waitForPlacement(ctx, store, "cells to move", func(status *cutlinev1.Status) (int, bool) {
+		movingCount := countUnplacedCells(status, string(created.Prefix))
+		isInRegion := func(cell *cutlinev1.CellStatus) bool {
+			return cell.Region == created.Region && keyspace.Range{Start: cell.Start, End: cell.End}.Contains(created.Prefix)
+		}
+		return movingCount, movingCount == 0 && slices.ContainsFunc(status.Cells, isInRegion)
+	})
+	if err != nil {
+		return fmt.Errorf("namespace %q is usable, but not yet in region %q: %w", created.Name, created.Region, err)
+	}
+	return nil
 }
 
 func newNamespaceListCommand(options *globalOptions) *cobra.Command {
@@ -55,6 +105,18 @@ func newNamespaceListCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			return options.printNamespaces(listed...)
+		}),
+	}
+}
+
+func newNamespaceDeleteCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "delete NAME", Short: "Delete a namespace with all its keys and grants", Args: cobra.ExactArgs(1),
+		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			if err := store.DeleteNamespace(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return options.printResult(object{{"name", arguments[0]}}, "deleted the namespace "+arguments[0])
 		}),
 	}
 }
@@ -95,20 +157,25 @@ func newNamespaceDefaultCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *globalOptions) printNamespaces(namespaces ...*client.Namespace) error {
-	table := [][]string{{"NAME", "REGION", "STATE", "QUOTA", "PREFIX"}}
+	table := [][]string{{"NAME", "REGION", "STATE", "REVISION", "BYTES", "QUOTA", "PREFIX"}}
 	for _, namespace := range namespaces {
+		fields := object{
+			{"name", namespace.Name}, {"region", namespace.Region}, {"state", namespace.State.GetName()},
+			{"quota_bytes", namespace.QuotaBytes}, {"prefix", string(namespace.Prefix)},
+		}
+		revision, size := "-", "-"
+		if usage := namespace.Usage; usage != nil {
+			fields = append(fields, field{"revision", usage.Revision}, field{"size_bytes", usage.SizeBytes})
+			revision, size = fmt.Sprint(usage.Revision), fmt.Sprint(usage.SizeBytes)
+		}
 		table = append(table, []string{
-			namespace.Name, namespace.Region, namespace.State.GetName(), strconv.FormatInt(namespace.QuotaBytes, 10),
-			string(namespace.Prefix),
+			cmp.Or(namespace.Name, "-"), namespace.Region, namespace.State.GetName(), revision, size,
+			fmt.Sprint(namespace.QuotaBytes), string(namespace.Prefix),
 		})
 		if !o.isJSON() {
 			continue
 		}
-		err := o.printJSON(object{
-			{"name", namespace.Name}, {"region", namespace.Region}, {"state", namespace.State.GetName()},
-			{"quota_bytes", namespace.QuotaBytes}, {"prefix", string(namespace.Prefix)},
-		})
-		if err != nil {
+		if err := o.printJSON(fields); err != nil {
 			return err
 		}
 	}

@@ -16,20 +16,22 @@ const (
 )
 
 var maxFieldBytes = map[protoreflect.FullName]int{
-	"cutline.v1.GetRequest.key":              MaxKeyBytes,
-	"cutline.v1.HistoryRequest.key":          MaxKeyBytes,
-	"cutline.v1.SplitCellRequest.key":        MaxKeyBytes,
-	"cutline.v1.Grant.prefix":                MaxKeyBytes,
-	"cutline.v1.SetRuleRequest.prefix":       MaxKeyBytes,
-	"cutline.v1.DeleteRuleRequest.prefix":    MaxKeyBytes,
-	"cutline.v1.Snapshot.pin":                MaxPinNameBytes,
-	"cutline.v1.CreatePinRequest.name":       MaxPinNameBytes,
-	"cutline.v1.ListPinsRequest.name":        MaxPinNameBytes,
-	"cutline.v1.DeletePinRequest.name":       MaxPinNameBytes,
-	"cutline.v1.RenewPinRequest.name":        MaxPinNameBytes,
-	"cutline.v1.BootstrapRequest.directory":  MaxMessageBytes,
-	"cutline.v1.ChangesRequest.resume_token": MaxMessageBytes,
-	"cutline.v1.StartWatch.resume_token":     MaxMessageBytes,
+	"cutline.v1.GetRequest.key":                       MaxKeyBytes,
+	"cutline.v1.HistoryRequest.key":                   MaxKeyBytes,
+	"cutline.v1.SplitCellRequest.key":                 MaxKeyBytes,
+	"cutline.v1.Grant.prefix":                         MaxKeyBytes,
+	"cutline.v1.CreateNamespaceRequest.source_prefix": MaxKeyBytes,
+	"cutline.v1.Row.value":                            MaxValueBytes,
+	"cutline.v1.SetRuleRequest.prefix":                MaxKeyBytes,
+	"cutline.v1.DeleteRuleRequest.prefix":             MaxKeyBytes,
+	"cutline.v1.Snapshot.pin":                         MaxPinNameBytes,
+	"cutline.v1.CreatePinRequest.name":                MaxPinNameBytes,
+	"cutline.v1.ListPinsRequest.name":                 MaxPinNameBytes,
+	"cutline.v1.DeletePinRequest.name":                MaxPinNameBytes,
+	"cutline.v1.RenewPinRequest.name":                 MaxPinNameBytes,
+	"cutline.v1.BootstrapRequest.directory":           MaxMessageBytes,
+	"cutline.v1.ChangesRequest.resume_token":          MaxMessageBytes,
+	"cutline.v1.StartWatch.resume_token":              MaxMessageBytes,
 }
 
 var maxListLengths = map[protoreflect.FullName]int{"cutline.v1.RegionList.regions": 64}

@@ -23,8 +23,11 @@ func ValidateNamespaceName(name string) *Error {
 	return nil
 }
 
-// GetName returns "loading", "open" or "deleting".
+// GetName returns "loading", "open", "deleting" or "unnamed".
 func (s NamespaceState) GetName() string {
+	if s == NamespaceState_NAMESPACE_STATE_UNSPECIFIED {
+		return "unnamed"
+	}
 	return strings.ToLower(strings.TrimPrefix(s.String(), "NAMESPACE_STATE_"))
 }
 
@@ -33,8 +36,11 @@ func (r *CreateNamespaceRequest) Validate() *Error {
 	if r.GetQuotaBytes() < 0 {
 		return newInvalid("quota_bytes is %d; it must be positive, or 0 for the default", r.QuotaBytes)
 	}
-	if len(r.GetAdoptedPrefix()) > 0 && r.Region != "" {
-		return newInvalid("region is %.100q; it must be empty with adopted_prefix, whose rule has the region", r.Region)
+	if len(r.GetAdoptedPrefix()) > 0 && (r.Region != "" || r.SourcePrefix != nil) {
+		return newInvalid("adopted_prefix excludes region and source_prefix")
+	}
+	if IsNamespaceKey(r.GetSourcePrefix()) {
+		return newInvalid("source_prefix %.200q holds the rows of namespaces; it must hold native keys", r.SourcePrefix)
 	}
 	return ValidateNamespaceName(r.GetName())
 }

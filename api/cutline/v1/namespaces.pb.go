@@ -24,6 +24,7 @@ const (
 type NamespaceState int32
 
 const (
+	// In a list: rows whose namespace has no record, and so no name.
 	NamespaceState_NAMESPACE_STATE_UNSPECIFIED NamespaceState = 0
 	// The conversion of a prefix has not ended. etcd calls are refused.
 	NamespaceState_NAMESPACE_STATE_LOADING NamespaceState = 1
@@ -81,9 +82,18 @@ type Namespace struct {
 	// The region of the voters, from the rule of prefix.
 	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// The prefix of all rows. The native key of an etcd key is prefix, "keys/" and that key.
-	Prefix        []byte         `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	QuotaBytes    int64          `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	State         NamespaceState `protobuf:"varint,5,opt,name=state,proto3,enum=cutline.v1.NamespaceState" json:"state,omitempty"`
+	Prefix     []byte         `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	QuotaBytes int64          `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	State      NamespaceState `protobuf:"varint,5,opt,name=state,proto3,enum=cutline.v1.NamespaceState" json:"state,omitempty"`
+	// A loading namespace receives the native keys with source_prefix as of source_time.
+	SourcePrefix []byte `protobuf:"bytes,6,opt,name=source_prefix,json=sourcePrefix,proto3" json:"source_prefix,omitempty"`
+	SourceTime   int64  `protobuf:"varint,7,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
+	// The native revision at which a conversion has ended; otherwise 0.
+	LoadedAt int64 `protobuf:"varint,8,opt,name=loaded_at,json=loadedAt,proto3" json:"loaded_at,omitempty"`
+	// Absent unless it was requested, and the cell has answered.
+	Usage *NamespaceUsage `protobuf:"bytes,9,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The voters are still in another region, as for a few seconds after the first creation in region.
+	IsMoving      bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +163,95 @@ func (x *Namespace) GetState() NamespaceState {
 	return NamespaceState_NAMESPACE_STATE_UNSPECIFIED
 }
 
+func (x *Namespace) GetSourcePrefix() []byte {
+	if x != nil {
+		return x.SourcePrefix
+	}
+	return nil
+}
+
+func (x *Namespace) GetSourceTime() int64 {
+	if x != nil {
+		return x.SourceTime
+	}
+	return 0
+}
+
+func (x *Namespace) GetLoadedAt() int64 {
+	if x != nil {
+		return x.LoadedAt
+	}
+	return 0
+}
+
+func (x *Namespace) GetUsage() *NamespaceUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Namespace) GetIsMoving() bool {
+	if x != nil {
+		return x.IsMoving
+	}
+	return false
+}
+
+type NamespaceUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What counts against the quota.
+	SizeBytes int64 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The current revision in the etcd API.
+	Revision      int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceUsage) Reset() {
+	*x = NamespaceUsage{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceUsage) ProtoMessage() {}
+
+func (x *NamespaceUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceUsage.ProtoReflect.Descriptor instead.
+func (*NamespaceUsage) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamespaceUsage) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *NamespaceUsage) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type CreateNamespaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 63 lowercase letters, digits and inner hyphens.
@@ -164,13 +263,16 @@ type CreateNamespaceRequest struct {
 	// If set, the namespace consists of the existing rows with this prefix, which a
 	// restore has stored, or whose record a recovery of the root has lost. region must be empty.
 	AdoptedPrefix []byte `protobuf:"bytes,4,opt,name=adopted_prefix,json=adoptedPrefix,proto3" json:"adopted_prefix,omitempty"`
+	// If present, the namespace is loading. Its source_time covers every write to this
+	// prefix that was acknowledged before the call. The default region is that of the prefix.
+	SourcePrefix  []byte `protobuf:"bytes,5,opt,name=source_prefix,json=sourcePrefix,proto3,oneof" json:"source_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +284,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +297,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{1}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -226,19 +328,28 @@ func (x *CreateNamespaceRequest) GetAdoptedPrefix() []byte {
 	return nil
 }
 
+func (x *CreateNamespaceRequest) GetSourcePrefix() []byte {
+	if x != nil {
+		return x.SourcePrefix
+	}
+	return nil
+}
+
 type ListNamespacesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only the namespace with this name is listed.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The node answers from its own directory, which may lack the changes of the last seconds.
-	SkipsRoot     bool `protobuf:"varint,2,opt,name=skips_root,json=skipsRoot,proto3" json:"skips_root,omitempty"`
+	SkipsRoot bool `protobuf:"varint,2,opt,name=skips_root,json=skipsRoot,proto3" json:"skips_root,omitempty"`
+	// Adds the usage. For a caller who may read all namespaces, it also adds the rows without a record.
+	IncludesUsage bool `protobuf:"varint,3,opt,name=includes_usage,json=includesUsage,proto3" json:"includes_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +361,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +374,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListNamespacesRequest) GetName() string {
@@ -280,6 +391,13 @@ func (x *ListNamespacesRequest) GetSkipsRoot() bool {
 	return false
 }
 
+func (x *ListNamespacesRequest) GetIncludesUsage() bool {
+	if x != nil {
+		return x.IncludesUsage
+	}
+	return false
+}
+
 type ListNamespacesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespaces    []*Namespace           `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
@@ -289,7 +407,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +419,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +432,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -324,42 +442,333 @@ func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
 	return nil
 }
 
+type LoadedLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	TtlMs uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The cluster time until which the lease lasts without a renewal.
+	ExpiresAt     int64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedLease) Reset() {
+	*x = LoadedLease{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedLease) ProtoMessage() {}
+
+func (x *LoadedLease) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedLease.ProtoReflect.Descriptor instead.
+func (*LoadedLease) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoadedLease) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LoadedLease) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *LoadedLease) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+type LoadNamespaceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Namespace.prefix.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// A lease that is already loaded stays unchanged. The keys of one that is never loaded are deleted.
+	Leases []*LoadedLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The key, value, revision, create_revision, version and lease of each are stored.
+	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Opens the namespace after these rows, with a revision above source_time.
+	IsLast        bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadNamespaceRequest) Reset() {
+	*x = LoadNamespaceRequest{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadNamespaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadNamespaceRequest) ProtoMessage() {}
+
+func (x *LoadNamespaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadNamespaceRequest.ProtoReflect.Descriptor instead.
+func (*LoadNamespaceRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoadNamespaceRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *LoadNamespaceRequest) GetLeases() []*LoadedLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *LoadNamespaceRequest) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LoadNamespaceRequest) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+type LoadNamespaceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadNamespaceResponse) Reset() {
+	*x = LoadNamespaceResponse{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadNamespaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadNamespaceResponse) ProtoMessage() {}
+
+func (x *LoadNamespaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadNamespaceResponse.ProtoReflect.Descriptor instead.
+func (*LoadNamespaceResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{7}
+}
+
+type DeleteNamespaceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Namespace.prefix, which a later namespace with the same name does not have.
+	Prefix        []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteNamespaceRequest) Reset() {
+	*x = DeleteNamespaceRequest{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteNamespaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteNamespaceRequest) ProtoMessage() {}
+
+func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
+func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeleteNamespaceRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type DeleteNamespaceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The namespace no longer exists.
+	IsComplete    bool `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteNamespaceResponse) Reset() {
+	*x = DeleteNamespaceResponse{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteNamespaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteNamespaceResponse) ProtoMessage() {}
+
+func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
+func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeleteNamespaceResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_cutline_v1_namespaces_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\n" +
 	"\x1bcutline/v1/namespaces.proto\x12\n" +
-	"cutline.v1\"\xa2\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xd4\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x120\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x1a.cutline.v1.NamespaceStateR\x05state\"\x8c\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x1a.cutline.v1.NamespaceStateR\x05state\x12#\n" +
+	"\rsource_prefix\x18\x06 \x01(\fR\fsourcePrefix\x12\x1f\n" +
+	"\vsource_time\x18\a \x01(\x03R\n" +
+	"sourceTime\x12\x1b\n" +
+	"\tloaded_at\x18\b \x01(\x03R\bloadedAt\x120\n" +
+	"\x05usage\x18\t \x01(\v2\x1a.cutline.v1.NamespaceUsageR\x05usage\x12\x1b\n" +
+	"\tis_moving\x18\n" +
+	" \x01(\bR\bisMoving\"K\n" +
+	"\x0eNamespaceUsage\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xc8\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1f\n" +
 	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
-	"\x0eadopted_prefix\x18\x04 \x01(\fR\radoptedPrefix\"J\n" +
+	"\x0eadopted_prefix\x18\x04 \x01(\fR\radoptedPrefix\x12(\n" +
+	"\rsource_prefix\x18\x05 \x01(\fH\x00R\fsourcePrefix\x88\x01\x01B\x10\n" +
+	"\x0e_source_prefix\"q\n" +
 	"\x15ListNamespacesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"skips_root\x18\x02 \x01(\bR\tskipsRoot\"O\n" +
+	"skips_root\x18\x02 \x01(\bR\tskipsRoot\x12%\n" +
+	"\x0eincludes_usage\x18\x03 \x01(\bR\rincludesUsage\"O\n" +
 	"\x16ListNamespacesResponse\x125\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x15.cutline.v1.NamespaceR\n" +
-	"namespaces*\x86\x01\n" +
+	"namespaces\"S\n" +
+	"\vLoadedLease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x03 \x01(\x03R\texpiresAt\"\x9d\x01\n" +
+	"\x14LoadNamespaceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12/\n" +
+	"\x06leases\x18\x02 \x03(\v2\x17.cutline.v1.LoadedLeaseR\x06leases\x12#\n" +
+	"\x04rows\x18\x03 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x17\n" +
+	"\x15LoadNamespaceResponse\"0\n" +
+	"\x16DeleteNamespaceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\":\n" +
+	"\x17DeleteNamespaceResponse\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete*\x86\x01\n" +
 	"\x0eNamespaceState\x12\x1f\n" +
 	"\x1bNAMESPACE_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17NAMESPACE_STATE_LOADING\x10\x01\x12\x18\n" +
 	"\x14NAMESPACE_STATE_OPEN\x10\x02\x12\x1c\n" +
-	"\x18NAMESPACE_STATE_DELETING\x10\x032\xb3\x01\n" +
+	"\x18NAMESPACE_STATE_DELETING\x10\x032\xe5\x02\n" +
 	"\n" +
 	"Namespaces\x12L\n" +
 	"\x0fCreateNamespace\x12\".cutline.v1.CreateNamespaceRequest\x1a\x15.cutline.v1.Namespace\x12W\n" +
-	"\x0eListNamespaces\x12!.cutline.v1.ListNamespacesRequest\x1a\".cutline.v1.ListNamespacesResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\x0eListNamespaces\x12!.cutline.v1.ListNamespacesRequest\x1a\".cutline.v1.ListNamespacesResponse\x12T\n" +
+	"\rLoadNamespace\x12 .cutline.v1.LoadNamespaceRequest\x1a!.cutline.v1.LoadNamespaceResponse\x12Z\n" +
+	"\x0fDeleteNamespace\x12\".cutline.v1.DeleteNamespaceRequest\x1a#.cutline.v1.DeleteNamespaceResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_namespaces_proto_rawDescOnce sync.Once
@@ -374,26 +783,40 @@ func file_cutline_v1_namespaces_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_namespaces_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_namespaces_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cutline_v1_namespaces_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutline_v1_namespaces_proto_goTypes = []any{
-	(NamespaceState)(0),            // 0: cutline.v1.NamespaceState
-	(*Namespace)(nil),              // 1: cutline.v1.Namespace
-	(*CreateNamespaceRequest)(nil), // 2: cutline.v1.CreateNamespaceRequest
-	(*ListNamespacesRequest)(nil),  // 3: cutline.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil), // 4: cutline.v1.ListNamespacesResponse
+	(NamespaceState)(0),             // 0: cutline.v1.NamespaceState
+	(*Namespace)(nil),               // 1: cutline.v1.Namespace
+	(*NamespaceUsage)(nil),          // 2: cutline.v1.NamespaceUsage
+	(*CreateNamespaceRequest)(nil),  // 3: cutline.v1.CreateNamespaceRequest
+	(*ListNamespacesRequest)(nil),   // 4: cutline.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),  // 5: cutline.v1.ListNamespacesResponse
+	(*LoadedLease)(nil),             // 6: cutline.v1.LoadedLease
+	(*LoadNamespaceRequest)(nil),    // 7: cutline.v1.LoadNamespaceRequest
+	(*LoadNamespaceResponse)(nil),   // 8: cutline.v1.LoadNamespaceResponse
+	(*DeleteNamespaceRequest)(nil),  // 9: cutline.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil), // 10: cutline.v1.DeleteNamespaceResponse
+	(*Row)(nil),                     // 11: cutline.v1.Row
 }
 var file_cutline_v1_namespaces_proto_depIdxs = []int32{
-	0, // 0: cutline.v1.Namespace.state:type_name -> cutline.v1.NamespaceState
-	1, // 1: cutline.v1.ListNamespacesResponse.namespaces:type_name -> cutline.v1.Namespace
-	2, // 2: cutline.v1.Namespaces.CreateNamespace:input_type -> cutline.v1.CreateNamespaceRequest
-	3, // 3: cutline.v1.Namespaces.ListNamespaces:input_type -> cutline.v1.ListNamespacesRequest
-	1, // 4: cutline.v1.Namespaces.CreateNamespace:output_type -> cutline.v1.Namespace
-	4, // 5: cutline.v1.Namespaces.ListNamespaces:output_type -> cutline.v1.ListNamespacesResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: cutline.v1.Namespace.state:type_name -> cutline.v1.NamespaceState
+	2,  // 1: cutline.v1.Namespace.usage:type_name -> cutline.v1.NamespaceUsage
+	1,  // 2: cutline.v1.ListNamespacesResponse.namespaces:type_name -> cutline.v1.Namespace
+	6,  // 3: cutline.v1.LoadNamespaceRequest.leases:type_name -> cutline.v1.LoadedLease
+	11, // 4: cutline.v1.LoadNamespaceRequest.rows:type_name -> cutline.v1.Row
+	3,  // 5: cutline.v1.Namespaces.CreateNamespace:input_type -> cutline.v1.CreateNamespaceRequest
+	4,  // 6: cutline.v1.Namespaces.ListNamespaces:input_type -> cutline.v1.ListNamespacesRequest
+	7,  // 7: cutline.v1.Namespaces.LoadNamespace:input_type -> cutline.v1.LoadNamespaceRequest
+	9,  // 8: cutline.v1.Namespaces.DeleteNamespace:input_type -> cutline.v1.DeleteNamespaceRequest
+	1,  // 9: cutline.v1.Namespaces.CreateNamespace:output_type -> cutline.v1.Namespace
+	5,  // 10: cutline.v1.Namespaces.ListNamespaces:output_type -> cutline.v1.ListNamespacesResponse
+	8,  // 11: cutline.v1.Namespaces.LoadNamespace:output_type -> cutline.v1.LoadNamespaceResponse
+	10, // 12: cutline.v1.Namespaces.DeleteNamespace:output_type -> cutline.v1.DeleteNamespaceResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_namespaces_proto_init() }
@@ -401,13 +824,15 @@ func file_cutline_v1_namespaces_proto_init() {
 	if File_cutline_v1_namespaces_proto != nil {
 		return
 	}
+	file_cutline_v1_cutline_proto_init()
+	file_cutline_v1_namespaces_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_namespaces_proto_rawDesc), len(file_cutline_v1_namespaces_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Namespaces_CreateNamespace_FullMethodName = "/cutline.v1.Namespaces/CreateNamespace"
 	Namespaces_ListNamespaces_FullMethodName  = "/cutline.v1.Namespaces/ListNamespaces"
+	Namespaces_LoadNamespace_FullMethodName   = "/cutline.v1.Namespaces/LoadNamespace"
+	Namespaces_DeleteNamespace_FullMethodName = "/cutline.v1.Namespaces/DeleteNamespace"
 )
 
 // NamespacesClient is the client API for Namespaces service.
@@ -35,6 +37,11 @@ type NamespacesClient interface {
 	CreateNamespace(ctx context.Context, in *CreateNamespaceRequest, opts ...grpc.CallOption) (*Namespace, error)
 	// ListNamespaces returns the namespaces that the caller may read, by name.
 	ListNamespaces(ctx context.Context, in *ListNamespacesRequest, opts ...grpc.CallOption) (*ListNamespacesResponse, error)
+	// LoadNamespace stores keys in a loading namespace. Repeating it changes nothing.
+	LoadNamespace(ctx context.Context, in *LoadNamespaceRequest, opts ...grpc.CallOption) (*LoadNamespaceResponse, error)
+	// DeleteNamespace closes a namespace, and destroys a part of its rows. Repeat it
+	// until the response is complete.
+	DeleteNamespace(ctx context.Context, in *DeleteNamespaceRequest, opts ...grpc.CallOption) (*DeleteNamespaceResponse, error)
 }
 
 type namespacesClient struct {
@@ -65,6 +72,26 @@ func (c *namespacesClient) ListNamespaces(ctx context.Context, in *ListNamespace
 	return out, nil
 }
 
+func (c *namespacesClient) LoadNamespace(ctx context.Context, in *LoadNamespaceRequest, opts ...grpc.CallOption) (*LoadNamespaceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoadNamespaceResponse)
+	err := c.cc.Invoke(ctx, Namespaces_LoadNamespace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *namespacesClient) DeleteNamespace(ctx context.Context, in *DeleteNamespaceRequest, opts ...grpc.CallOption) (*DeleteNamespaceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteNamespaceResponse)
+	err := c.cc.Invoke(ctx, Namespaces_DeleteNamespace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NamespacesServer is the server API for Namespaces service.
 // All implementations must embed UnimplementedNamespacesServer
 // for forward compatibility.
@@ -77,6 +104,11 @@ type NamespacesServer interface {
 	CreateNamespace(context.Context, *CreateNamespaceRequest) (*Namespace, error)
 	// ListNamespaces returns the namespaces that the caller may read, by name.
 	ListNamespaces(context.Context, *ListNamespacesRequest) (*ListNamespacesResponse, error)
+	// LoadNamespace stores keys in a loading namespace. Repeating it changes nothing.
+	LoadNamespace(context.Context, *LoadNamespaceRequest) (*LoadNamespaceResponse, error)
+	// DeleteNamespace closes a namespace, and destroys a part of its rows. Repeat it
+	// until the response is complete.
+	DeleteNamespace(context.Context, *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error)
 	mustEmbedUnimplementedNamespacesServer()
 }
 
@@ -92,6 +124,12 @@ func (UnimplementedNamespacesServer) CreateNamespace(context.Context, *CreateNam
 }
 func (UnimplementedNamespacesServer) ListNamespaces(context.Context, *ListNamespacesRequest) (*ListNamespacesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNamespaces not implemented")
+}
+func (UnimplementedNamespacesServer) LoadNamespace(context.Context, *LoadNamespaceRequest) (*LoadNamespaceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LoadNamespace not implemented")
+}
+func (UnimplementedNamespacesServer) DeleteNamespace(context.Context, *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteNamespace not implemented")
 }
 func (UnimplementedNamespacesServer) mustEmbedUnimplementedNamespacesServer() {}
 func (UnimplementedNamespacesServer) testEmbeddedByValue()                    {}
@@ -150,6 +188,42 @@ func _Namespaces_ListNamespaces_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Namespaces_LoadNamespace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoadNamespaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespacesServer).LoadNamespace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespaces_LoadNamespace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespacesServer).LoadNamespace(ctx, req.(*LoadNamespaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Namespaces_DeleteNamespace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteNamespaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NamespacesServer).DeleteNamespace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Namespaces_DeleteNamespace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NamespacesServer).DeleteNamespace(ctx, req.(*DeleteNamespaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Namespaces_ServiceDesc is the grpc.ServiceDesc for Namespaces service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -164,6 +238,14 @@ var Namespaces_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNamespaces",
 			Handler:    _Namespaces_ListNamespaces_Handler,
+		},
+		{
+			MethodName: "LoadNamespace",
+			Handler:    _Namespaces_LoadNamespace_Handler,
+		},
+		{
+			MethodName: "DeleteNamespace",
+			Handler:    _Namespaces_DeleteNamespace_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -119,7 +119,6 @@ func sendEncodedRequest(ctx context.Context, channel *grpc.ClientConn, method st
 
 // The server has no backend, so a request that reaches its handler does not fail with its size.
 func TestEveryFieldIsBoundedBeforeItsHandler(t *testing.T) {
-	const oversizedLength = 2 * cutlinev1.MaxKeyBytes
 	f := startUninitializedServer(t, &fakeBackend{})
 	checkedCount := 0
 	visitRequestFields(t, f.Server, func(method string, path fieldPath) {
@@ -127,7 +126,12 @@ func TestEveryFieldIsBoundedBeforeItsHandler(t *testing.T) {
 			return
 		}
 		leaf := path.getLeaf()
-		const unknownFieldHeaderBytes = 4
+		oversizedLength := 2 * cutlinev1.MaxKeyBytes
+		unknownFieldHeaderBytes := 4
+		if leaf.FullName() == "cutline.v1.Row.value" {
+			oversizedLength = cutlinev1.MaxValueBytes + 1
+			unknownFieldHeaderBytes = 5
+		}
 		oversized := [][]byte{encodeDelimited(1000, make([]byte, oversizedLength-unknownFieldHeaderBytes))}
 		// These two grow with the number of cells, and their decoders check them.
 		if isText(leaf) && leaf.Name() != "directory" && leaf.Name() != "resume_token" {

@@ -3,7 +3,6 @@ package grpcapi
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -61,9 +60,9 @@ func refreshDirectory(ctx context.Context, backend NamespaceBackend) error {
 func newNamespaceRefusal(name string, namespace *directory.Namespace) error {
 	switch {
 	case namespace != nil && namespace.State == directory.NamespaceLoading:
-		sourcePrefix, _ := hex.DecodeString(namespace.SourcePrefix)
 		return status.Errorf(codes.FailedPrecondition, "cutline: the conversion into namespace %q has not ended; "+
-			"if it was interrupted, repeat: cutline namespace create %s --from-prefix %q", name, name, sourcePrefix)
+			"if it was interrupted, repeat: cutline namespace create %s --from-prefix %q",
+			name, name, namespace.GetSourcePrefix())
 	case namespace == nil && name == directory.DefaultNamespaceName:
 		return status.Error(codes.FailedPrecondition, "cutline: the cluster has no default namespace. Once all nodes "+
 			"are upgraded, convert the existing etcd keys with: cutline namespace create default --from-prefix PREFIX "+

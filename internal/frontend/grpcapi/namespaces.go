@@ -3,14 +3,20 @@ package grpcapi
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
+	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
+
+// maxUsageTimeout limits the wait of a list for the cells.
+const maxUsageTimeout = 3 * time.Second
 
 // NamespaceBackend finds and changes the records of namespaces. Its methods do not block, and call done once.
 type NamespaceBackend interface {
@@ -41,6 +47,11 @@ func (n *namespaceService) CreateNamespace(
 	if err != nil {
 		return nil, err
 	}
+	if request.SourcePrefix != nil {
+		if err := n.prepareConversion(ctx, backend, request, &change); err != nil {
+			return nil, err
+		}
+	}
 	current, err := n.commitChange(ctx, change)
 	if err != nil {
 		return nil, err
@@ -63,15 +74,32 @@ func buildCreation(backend NamespaceBackend, request *cutlinev1.CreateNamespaceR
 	if len(request.AdoptedPrefix) == 0 {
 		return state.NamespaceChange{Create: &created, HomeRegion: cmp.Or(request.Region, backend.GetRegion())}, nil
 	}
-	region, id, isValid := keyspace.ParseNamespacePrefix(request.AdoptedPrefix)
-	if !isValid {
-		return state.NamespaceChange{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"adopted_prefix %.200q is not the prefix of a namespace", request.AdoptedPrefix)
-	}
-	created.Region = region
-	created.ID = id
 	created.CreatedAt = 0
-	return state.NamespaceChange{Create: &created}, nil
+	created.Region, created.ID, err = parseNamespacePrefix(request.AdoptedPrefix)
+	return state.NamespaceChange{Create: &created}, err
+}
+
+func parseNamespacePrefix(prefix []byte) (region string, id uint64, _ error) {
+	region, id, isValid := keyspace.ParseNamespacePrefix(prefix)
+	if !isValid {
+		return "", 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%.200q is not the prefix of a namespace", prefix)
+	}
+	return region, id, nil
+}
+
+// prepareConversion makes the namespace of change a loading one.
+func (n *namespaceService) prepareConversion(
+	ctx context.Context, backend *storeBackend, request *cutlinev1.CreateNamespaceRequest, change *state.NamespaceChange,
+) error {
+	// The revisions of a cell can be ahead of the time of this node.
+	survey, err := awaitRead(ctx, n.server, func(_ *storeBackend, done func(gateway.CellSurvey, error)) {
+		backend.cells.SurveyCells(keyspace.NewPrefixRange(request.SourcePrefix), 0, getTimeout(ctx), done)
+	})
+	change.Create.State = directory.NamespaceLoading
+	change.Create.SourcePrefix = hex.EncodeToString(request.SourcePrefix)
+	change.Create.SourceTime = max(change.Create.CreatedAt, survey.Revision)
+	change.HomeRegion = cmp.Or(request.Region, backend.namespaces.GetDirectory().ResolveRule(request.SourcePrefix).Region)
+	return err
 }
 
 // commitChange commits change under the grants of the caller, and returns a directory that shows it.
@@ -104,15 +132,33 @@ func (n *namespaceService) ListNamespaces(
 			response.Namespaces = append(response.Namespaces, describeNamespace(current, namespace))
 		}
 	}
+	if !request.IncludesUsage {
+		return response, nil
+	}
+	// An unavailable cell costs only its own figures.
+	ctx, cancel := context.WithTimeout(ctx, min(getTimeout(ctx)/2, maxUsageTimeout))
+	defer cancel()
+	var unnamed []*cutlinev1.Namespace
+	var searcher sync.WaitGroup
+	if request.Name == "" && rights.HasRange(access.Read, namespaceKeys) {
+		searcher.Go(func() { unnamed = listUnnamedNamespaces(ctx, backend, current) })
+	}
+	addUsage(ctx, backend, current, response.Namespaces)
+	searcher.Wait()
+	response.Namespaces = append(response.Namespaces, unnamed...)
 	return response, nil
 }
 
 func describeNamespace(current *directory.Directory, namespace *directory.Namespace) *cutlinev1.Namespace {
 	return &cutlinev1.Namespace{
-		Name:       namespace.Name,
-		Region:     current.GetHomeRegion(namespace),
-		Prefix:     namespace.GetPrefix(),
-		QuotaBytes: namespace.QuotaBytes,
-		State:      cutlinev1.NamespaceState(namespace.State),
+		Name:         namespace.Name,
+		Region:       current.GetHomeRegion(namespace),
+		Prefix:       namespace.GetPrefix(),
+		QuotaBytes:   namespace.QuotaBytes,
+		State:        cutlinev1.NamespaceState(namespace.State),
+		SourcePrefix: namespace.GetSourcePrefix(),
+		SourceTime:   namespace.SourceTime,
+		IsMoving:     current.Cells[current.FindCellIndex(namespace.GetPrefix())].Region != current.GetHomeRegion(namespace),
+		LoadedAt:     namespace.LoadedAt,
 	}
 }

@@ -75,6 +75,8 @@ var permissions = map[string]permission{
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
 
 	cutlinev1.Namespaces_CreateNamespace_FullMethodName: requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Namespaces_LoadNamespace_FullMethodName:   requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Namespaces_DeleteNamespace_FullMethodName: requireAllKeys(access.Admin).markEffect(),
 	// The handler omits the namespaces that the caller may not read.
 	cutlinev1.Namespaces_ListNamespaces_FullMethodName: anyGrant,
 

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,8 +49,11 @@ type Namespace struct {
 	// CreatedAt is the cluster time of the creation, or 0 if the rows existed before this record, as after a restore.
 	CreatedAt int64          `json:"created_at,omitempty"`
 	State     NamespaceState `json:"state"`
-	// SourcePrefix is the hexadecimal prefix of the native keys that a loading namespace receives.
+	// A loading namespace receives the native keys with SourcePrefix, in hexadecimal, as of SourceTime.
 	SourcePrefix string `json:"source_prefix,omitempty"`
+	SourceTime   int64  `json:"source_time,omitempty"`
+	// LoadedAt is the revision of the cell at which the load has ended, or 0. An earlier snapshot may lack keys.
+	LoadedAt int64 `json:"loaded_at,omitempty"`
 }
 
 // NamespaceRemoval records the Directory.Version that removed the namespace with ID.
@@ -60,6 +64,12 @@ type NamespaceRemoval struct {
 
 // GetPrefix returns the prefix of all rows of n, as a new slice.
 func (n *Namespace) GetPrefix() []byte { return keyspace.BuildNamespacePrefix(n.Region, n.ID) }
+
+// GetSourcePrefix decodes SourcePrefix.
+func (n *Namespace) GetSourcePrefix() []byte {
+	prefix, _ := hex.DecodeString(n.SourcePrefix) // Only hex.EncodeToString sets it.
+	return prefix
+}
 
 // GetHomeRegion returns the region in which the rules place the voters of namespace.
 func (d *Directory) GetHomeRegion(namespace *Namespace) string {

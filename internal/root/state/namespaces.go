@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -19,6 +20,8 @@ type NamespaceChange struct {
 	AuthorID uint32 `json:"author_id,omitempty"`
 	// HomeRegion, unless it is empty, is the region of Create, whose Region the root then selects.
 	HomeRegion string `json:"home_region,omitempty"`
+	// LoadedAt is that of the namespace of Open.
+	LoadedAt int64 `json:"loaded_at,omitempty"`
 
 	Create *directory.Namespace `json:"create,omitempty"`
 	// The others hold the ID of a namespace. Repeating one changes nothing.
@@ -46,9 +49,9 @@ func (s *State) applyNamespaceChange(change *NamespaceChange) (err *cutlinev1.Er
 	case change.Create != nil:
 		err = createNamespace(next, *change.Create, change.HomeRegion)
 	case change.Open != 0:
-		err = advanceNamespace(next, change.Open, directory.NamespaceOpen)
+		err = advanceNamespace(next, change.Open, directory.NamespaceOpen, change.LoadedAt)
 	case change.StartDeletion != 0:
-		err = advanceNamespace(next, change.StartDeletion, directory.NamespaceDeleting)
+		err = advanceNamespace(next, change.StartDeletion, directory.NamespaceDeleting, 0)
 	default:
 		err = removeNamespace(next, change.Remove)
 	}
@@ -90,7 +93,7 @@ func createNamespace(next *directory.Directory, created directory.Namespace, hom
 	return nil
 }
 
-func advanceNamespace(next *directory.Directory, id uint64, state directory.NamespaceState) *cutlinev1.Error {
+func advanceNamespace(next *directory.Directory, id uint64, state directory.NamespaceState, loadedAt int64) *cutlinev1.Error {
 	existing := next.FindNamespaceByID(id)
 	if existing == nil || existing.State > state {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the namespace with ID %016x was deleted", id)
@@ -98,6 +101,8 @@ func advanceNamespace(next *directory.Directory, id uint64, state directory.Name
 	advanced := *existing
 	advanced.State = state
 	advanced.SourcePrefix = ""
+	advanced.SourceTime = 0
+	advanced.LoadedAt = cmp.Or(advanced.LoadedAt, loadedAt)
 	next.SetNamespace(advanced)
 	return nil
 }

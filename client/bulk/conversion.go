@@ -1,0 +1,198 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+// A conversion creates a loading namespace, copies the native keys into it, and opens it. The record of the namespace
+// holds the time of the snapshot, so repeated and concurrent conversions send identical rows, in any order.
+
+const (
+	maxLoadRowCount = 1000
+	targetLoadBytes = 256 << 10
+)
+
+// ConversionOptions configure ConvertPrefix.
+type ConversionOptions struct {
+	// Region is by default that of the prefix.
+	Region string
+	// QuotaBytes is 2 GiB by default.
+	QuotaBytes     int64
+	ReportProgress ProgressFunc
+}
+
+// ConvertPrefix creates the namespace name with the keys of prefix, and returns it once it is open. The keys keep their
+// names, revisions, versions and leases, and a key with a TTL gets a lease with its deadline. The native keys stay.
+// Repeating the call completes an interrupted one, with the snapshot and the options of that.
+func ConvertPrefix(
+	ctx context.Context, store *client.Client, name, prefix string, options ConversionOptions,
+) (*client.Namespace, error) {
+	namespace, err := startConversion(ctx, store, name, prefix, options)
+	if err != nil {
+		return nil, err
+	}
+	c := converter{store: store, namespace: namespace, leases: map[int64]*cutlinev1.LoadedLease{}}
+	err = c.copyKeys(ctx, client.Prefix(prefix), options.ReportProgress)
+	if err == nil {
+		// The leases are last, so that they lose the least time before their holders can renew them.
+		err = c.copyLeases(ctx)
+	}
+	if err == nil {
+		err = c.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{IsLast: true})
+	}
+	switch code := cutlinev1.FindError(err).GetCode(); {
+	case err == nil:
+		namespace.State = cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN
+		return namespace, nil
+	case errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrOutcomeUnknown) || code == 0:
+		return nil, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the conversion is incomplete; repeat it: %v", err)
+	default:
+		return nil, fmt.Errorf("%w; namespace %q stays closed, so delete it before the next conversion", err, name)
+	}
+}
+
+// startConversion returns the loading namespace of name and prefix, which it creates unless that exists.
+func startConversion(
+	ctx context.Context, store *client.Client, name, prefix string, options ConversionOptions,
+) (*client.Namespace, error) {
+	settings := client.NamespaceSettings{Region: options.Region, QuotaBytes: options.QuotaBytes, SourcePrefix: &prefix}
+	created, err := store.CreateNamespace(ctx, name, settings)
+	if !errors.Is(err, client.ErrConditionFailed) {
+		return created, err
+	}
+	existing, lookupErr := store.GetNamespace(ctx, name)
+	switch {
+	case lookupErr != nil || existing.State != cutlinev1.NamespaceState_NAMESPACE_STATE_LOADING:
+		return nil, err
+	case string(existing.SourcePrefix) != prefix:
+		return nil, fmt.Errorf("%w, from prefix %q", err, existing.SourcePrefix)
+	default:
+		return existing, nil
+	}
+}
+
+type converter struct {
+	store     *client.Client
+	namespace *client.Namespace
+	// leases holds those of the rows so far. A native one has only its ID.
+	leases map[int64]*cutlinev1.LoadedLease
+}
+
+// copyKeys loads the rows of keys, except those of other namespaces.
+func (c *converter) copyKeys(ctx context.Context, keys client.Range, reportProgress ProgressFunc) error {
+	snapshot := client.AsOf(c.namespace.SourceTime)
+	defer c.store.KeepSnapshot(keys, snapshot, 0)()
+	rowCount, stopPhase := reportProgress.startPhase(PhaseWriting, 0)
+	defer stopPhase()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	var pending []*cutlinev1.Row
+	pendingBytes := 0
+	flushRows := func() {
+		rows := pending
+		pending, pendingBytes = nil, 0
+		group.Go(func() error {
+			defer rowCount.Add(int64(len(rows)))
+			return c.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{Rows: rows})
+		})
+	}
+	addRow := func(row *cutlinev1.Row) bool {
+		if len(pending) == maxLoadRowCount || len(pending) > 0 && pendingBytes+len(row.Key)+len(row.Value) > targetLoadBytes {
+			flushRows()
+		}
+		pending = append(pending, &cutlinev1.Row{
+			Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Revision: row.Revision,
+			CreateRevision: row.CreateRevision, Version: row.Version, Lease: c.addLease(row),
+		})
+		pendingBytes += len(row.Key) + len(row.Value)
+		return true
+	}
+	var err error
+	reserved := client.Prefix(cutlinev1.NamespaceKeyPrefix)
+	for _, outside := range []client.Range{{End: reserved.Start}, {Start: reserved.End}} {
+		if part := keys.Intersect(outside); err == nil && !part.IsEmpty() {
+			err = c.store.ScanBorrowing(ctx, part, snapshot, addRow,
+				client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
+		}
+	}
+	if err == nil && len(pending) > 0 {
+		flushRows()
+	}
+	// A failed load cancels the scan, so its error is the cause.
+	return cmp.Or(group.Wait(), err)
+}
+
+// addLease adds the lease of row to c.leases, and returns its ID or 0. A row with a TTL gets a lease of its own.
+func (c *converter) addLease(row *cutlinev1.Row) (id int64) {
+	switch {
+	case row.Lease != 0:
+		c.leases[row.Lease] = &cutlinev1.LoadedLease{Id: row.Lease}
+		return row.Lease
+	case row.ExpiresAt != 0:
+		id = int64(xxh3.Hash(binary.LittleEndian.AppendUint64(bytes.Clone(row.Key), uint64(row.Revision)))>>1) | 1
+		ttl := time.Duration(max(row.ExpiresAt-row.Revision, 0)) * time.Microsecond
+		c.leases[id] = &cutlinev1.LoadedLease{Id: id, TtlMs: uint64(ttl.Milliseconds()), ExpiresAt: row.ExpiresAt}
+	}
+	return id
+}
+
+// copyLeases omits the leases that have ended since the snapshot, so the namespace deletes their keys when it opens.
+func (c *converter) copyLeases(ctx context.Context) error {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.leases)), maxLoadRowCount) {
+		request := new(cutlinev1.LoadNamespaceRequest)
+		group, leaseContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxLeaseRequestCount)
+		for _, id := range ids {
+			loaded := c.leases[id]
+			request.Leases = append(request.Leases, loaded)
+			if loaded.ExpiresAt == 0 {
+				group.Go(func() error { return c.readLease(leaseContext, loaded) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		hasEnded := func(loaded *cutlinev1.LoadedLease) bool { return loaded.ExpiresAt == 0 }
+		request.Leases = slices.DeleteFunc(request.Leases, hasEnded)
+		if err := c.sendLoad(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLease completes loaded, unless its lease has ended.
+func (c *converter) readLease(ctx context.Context, loaded *cutlinev1.LoadedLease) error {
+	retrier := overloadRetrier{timeout: c.store.GetTimeout()}
+	return retrier.runRequest(ctx, func() error {
+		found, err := c.store.GetLease(ctx, client.LeaseID(loaded.Id))
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		}
+		loaded.TtlMs = uint64(found.TTL.Milliseconds())
+		loaded.ExpiresAt = found.ExpiresAt
+		return err
+	})
+}
+
+func (c *converter) sendLoad(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) error {
+	request.Prefix = c.namespace.Prefix
+	retrier := overloadRetrier{timeout: c.store.GetTimeout()}
+	return retrier.runRequest(ctx, func() error {
+		return retryRequest(ctx, c.store.GetTimeout(), func() error { return c.store.LoadNamespace(ctx, request) })
+	})
+}

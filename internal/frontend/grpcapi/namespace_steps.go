@@ -1,0 +1,95 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// The conversion and the deletion of a namespace take many calls, which a client repeats after any failure. The root
+// records the state before the first change of the rows, and the next state after the last.
+
+// findNamespace returns the namespace with prefix, or nil if the root has none.
+func findNamespace(ctx context.Context, backend *storeBackend, prefix []byte) (*directory.Namespace, error) {
+	_, id, err := parseNamespacePrefix(prefix)
+	if err != nil {
+		return nil, err
+	}
+	if backend.namespaces.GetDirectory().FindNamespaceByID(id) == nil {
+		if err := refreshDirectory(ctx, backend.namespaces); err != nil {
+			return nil, cutlinev1.ConvertError(err)
+		}
+	}
+	return backend.namespaces.GetDirectory().FindNamespaceByID(id), nil
+}
+
+func (n *namespaceService) LoadNamespace(
+	ctx context.Context, request *cutlinev1.LoadNamespaceRequest,
+) (*cutlinev1.LoadNamespaceResponse, error) {
+	backend, err := n.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	loading, err := findNamespace(ctx, backend, request.Prefix)
+	switch {
+	case err != nil:
+		return nil, err
+	case loading == nil:
+		// The root replica that this node has asked may lag.
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no namespace has the prefix %q", request.Prefix)
+	case loading.State == directory.NamespaceDeleting:
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "namespace %q is being deleted", loading.Name)
+	case loading.State == directory.NamespaceOpen && loading.LoadedAt == 0:
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "namespace %q is not loading", loading.Name)
+	case loading.State == directory.NamespaceOpen:
+		return new(cutlinev1.LoadNamespaceResponse), nil
+	}
+	rows := newNamespaceRows(backend, loading)
+	if err := rows.loadRows(ctx, request); err != nil || !request.IsLast {
+		return new(cutlinev1.LoadNamespaceResponse), err
+	}
+	loadedAt, err := rows.finishLoad(ctx)
+	if err == nil {
+		_, err = n.commitChange(ctx, state.NamespaceChange{Open: loading.ID, LoadedAt: loadedAt})
+	}
+	return new(cutlinev1.LoadNamespaceResponse), err
+}
+
+func (n *namespaceService) DeleteNamespace(
+	ctx context.Context, request *cutlinev1.DeleteNamespaceRequest,
+) (*cutlinev1.DeleteNamespaceResponse, error) {
+	_, id, err := parseNamespacePrefix(request.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	backend, err := n.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	lastStepAt := time.Now().Add(getTimeout(ctx) / 3)
+	// An earlier call may have ended before all nodes had closed the namespace, so each call waits for that.
+	current, err := n.commitChange(ctx, state.NamespaceChange{StartDeletion: id})
+	isRemoved := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND
+	if err != nil && !isRemoved {
+		return nil, err
+	}
+	if isRemoved || current.FindNamespaceByID(id) == nil {
+		return &cutlinev1.DeleteNamespaceResponse{IsComplete: true}, nil
+	}
+	rows := newNamespaceRows(backend, current.FindNamespaceByID(id))
+	isEmpty, err := rows.destroyRows(ctx)
+	for err == nil && !isEmpty && time.Now().Before(lastStepAt) {
+		isEmpty, err = rows.destroyRows(ctx)
+	}
+	if err == nil && isEmpty {
+		_, err = n.commitChange(ctx, state.NamespaceChange{Remove: id})
+	}
+	if err != nil {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"the namespace is closed, but its deletion is incomplete: %v", err)
+	}
+	return &cutlinev1.DeleteNamespaceResponse{IsComplete: isEmpty}, nil
+}
