@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,4 +131,55 @@ func TestLastDiskRecoversRootAndCells(t *testing.T) {
 		c.runCommand("get", "kept").requireExitCode(t, 0)
 		c.waitUntilReplicated()
 	})
+}
+
+// The mirror in r01 gives up the child, so only region r02 and the mirror in r00, which misses the split, have its keys.
+func TestChildIsRecoveredFromStaleMirrorOfItsParent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{CellCount: 3}})
+	c.runCommand("rule", "set", "r02/", "--mirror", "r00,r01", "--wait").requireExitCode(t, 0)
+	staleNames, lostNames := c.listNames()[:3], c.listNames()[6:]
+	c.runCommand("put", "r02/child/key", "value").requireExitCode(t, 0)
+	c.waitForCompleteCut()
+	c.waitUntilReplicated()
+	c.killNodes(staleNames...)
+	c.runCommand("rule", "set", "r02/child/", "--mirror", "r00").requireExitCode(t, 0)
+	waitUntil(t, "region r01 has no mirror of the child", func() error {
+		status, err := c.newClient("r01").GetStatus(t.Context())
+		for _, cell := range status.GetCells() {
+			if string(cell.Start) == "r02/child/" && len(cell.Mirrors) == 1 && cell.Mirrors[0].Region == "r00" {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the cells are %v", status.GetCells()))
+	})
+	revision, err := c.client.Put(t.Context(), "r02/a", []byte("value"))
+	requireNoError(t, err)
+	waitUntil(t, "the mirror in r01 has the write", func() error {
+		status, err := c.newClient("r01").GetStatus(t.Context())
+		for _, cell := range status.GetCells() {
+			for _, mirror := range cell.Mirrors {
+				isParent := string(cell.End) == "r02/child/" && mirror.Region == "r01" && mirror.LagMs != nil
+				if isParent && time.Since(time.UnixMicro(revision)).Milliseconds() > int64(*mirror.LagMs)+1000 {
+					return nil
+				}
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the cells are %v", status.GetCells()))
+	})
+	c.killNodes(lostNames...)
+	c.restartNodes(staleNames...)
+	waitUntil(t, "the root has a majority", func() error {
+		_, err := c.newClient("r01").ListPins(t.Context())
+		return err
+	})
+	for _, group := range c.recoverGroups("--prefix", "r02/") {
+		if getField[string](t, group, "start") == "r02/child/" && !slices.Contains(staleNames, getField[string](t, group, "source")) {
+			t.Fatalf("the child has the recovery %v; expected a source in r00", group)
+		}
+	}
+	for _, key := range []string{"r02/a", "r02/child/key"} {
+		c.runCommand("get", key).requireExitCode(t, 0)
+		c.runCommand("put", key, "new").requireExitCode(t, 0)
+	}
 }

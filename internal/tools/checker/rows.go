@@ -118,7 +118,8 @@ func (v *verifier) checkRowResults() {
 			if !row.IsRow {
 				break
 			}
-			if row.Outcome == OutcomeOK {
+			// A batch that spans a later split can be in the lost interval of only one part.
+			if row.Outcome == OutcomeOK || row.lostRevision != 0 {
 				storedCount++
 			} else if row.Outcome == OutcomeRefused && nextKey == "" {
 				nextKey = row.Key
