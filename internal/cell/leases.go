@@ -2,12 +2,9 @@ package cell
 
 import (
 	"bytes"
-	"iter"
-	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/table"
@@ -126,38 +123,31 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 // changeLease executes the commands that need the owner of an existing lease.
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
-	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
-		// With these actions, the sender refuses such a fence.
-		isLeftToSender := arguments.Action == lease.ActionRecordKey || arguments.Action == lease.LegacyActionCheckFence
-		isInvalidFence := (stored.Legacy.HasLostLock || stored.HasChosenID) && !isLeftToSender
-		if arguments.IsFence && (stored.IsRestored || isInvalidFence || c.mayHaveLostEnd(&stored)) {
-			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
-		}
-		// The sender cannot tell whether a recovery that it does not know has lost the lock.
-		if arguments.IsFence && arguments.RecoveryVersion < c.GetRecoveryVersion() {
-			return c.rejectCommand(leasing.Rejection{Kind: leasing.StaleCheck})
-		}
-		// A repair must distinguish an ended lease from an absent one. It gets a TTL of 0 for the former.
-		if arguments.IsAdministrator && stored.EndRevision != 0 {
-			return Outcome{revision: c.revision}
-		}
-	}
-	if !isFound || stored.EndRevision != 0 && write.operationType != cutlinev1.OperationEndLease {
+	if !isFound {
 		return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 	}
-	if stored.Owner != write.principal && !arguments.IsAdministrator {
+	change := leasing.Change{
+		Arguments: arguments, Type: write.operationType, Principal: write.principal, Revision: c.revision,
+		GrantRevision: stored.row.CreateRevision, MayHaveLostEnd: c.mayHaveLostEnd(&stored),
+		// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
+		IsExact: write.flags&hasFingerprint != 0,
+	}
+	switch c.expiry.leases.DecideChange(&change, &stored.Lease) {
+	case leasing.RefuseAsAbsent:
+		return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
+	case leasing.RefuseAsForeign:
 		return c.refuseLeaseChange(write, codeForeignLease, arguments.ID)
+	case leasing.RejectAsStale:
+		return c.rejectCommand(leasing.Rejection{Kind: leasing.StaleCheck})
+	case leasing.ReportEnd:
+		return Outcome{revision: c.revision}
+	case leasing.ApplyChange:
 	}
 	switch write.operationType {
 	case cutlinev1.OperationRenewLease:
 		c.restartTTL(stored.row.Expiry.Lease, &stored, arguments.RemainingTTL, observer)
 	case cutlinev1.OperationAttachToLease:
-		attachment := leasing.Attachment{
-			Arguments: arguments, Revision: c.revision, GrantRevision: stored.row.CreateRevision,
-			// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
-			IsExact: write.flags&hasFingerprint != 0,
-		}
-		if attachment.ApplyTo(&stored.Lease) {
+		if change.ApplyAttachment(&stored.Lease) {
 			c.storeLease(&stored, stored.row.Expiry, observer)
 		}
 	default:
@@ -199,134 +189,4 @@ func (c *Cell) revokeLease(write *command, stored *storedLease, observer Observe
 		c.endLease(stored, observer)
 	}
 	return c.storeResult(write, result)
-}
-
-// applyRelease executes an OperationReleaseKeys.
-func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
-	switch arguments.Action {
-	case lease.ActionOpenFence:
-		return Outcome{revision: c.revision, detail: c.expiry.leases.OpenFence(c, write.key, arguments)}
-	case lease.LegacyActionConfirmHolder, lease.LegacyActionVerifyToken:
-		return c.applyLegacyVerification(write, arguments)
-	}
-	c.expiry.markUsed(c.revision)
-	requested := keyspace.Range{Start: write.key, End: arguments.End}
-	nextKey := c.findNextCellKey(requested)
-	if c.expiry.leases.ApplyRelease(c, requested, arguments) {
-		if remainingKey := c.deleteLeaseKeys(write, arguments, requested, observer); remainingKey != nil {
-			nextKey = remainingKey
-		}
-	}
-	if nextKey != nil {
-		return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
-	}
-	return Outcome{revision: c.revision}
-}
-
-// deleteLeaseKeys deletes the first keys of an ended lease in requested. It returns the key at which to continue, or nil.
-func (c *Cell) deleteLeaseKeys(
-	write *command, arguments *lease.Arguments, requested keyspace.Range, observer Observer,
-) (nextKey []byte) {
-	batch := deletionBatch{groups: c.keyGroups}
-	var current record.Record
-	for key := range c.ScanLeaseKeys(arguments.ID, requested) {
-		c.table.Find(key, &current)
-		// A late duplicate must not delete the keys of a later lease with the same ID.
-		if current.Expiry.Basis < arguments.EndRevision && !batch.addKey(key) {
-			nextKey = bytes.Clone(key)
-			break
-		}
-	}
-	for _, key := range batch.keys {
-		c.deleteKey(key, write.principal, arguments.IsExpired, observer)
-	}
-	c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
-	return nextKey
-}
-
-// FindRecord implements leasing.Cell.
-func (c *Cell) FindRecord(key []byte, found *record.Record) { c.table.Find(key, found) }
-
-// recordLeasedVersion must precede each change of the table to c.version.
-func (c *Cell) recordLeasedVersion(previous *record.Record) {
-	if previous.Expiry.Lease != 0 || c.version.Expiry.Lease != 0 {
-		c.expiry.leases.RecordVersion(previous, &c.version)
-	}
-}
-
-// ScanLeaseKeys yields the keys of requested that the cell owns and that are attached to a lease.
-func (c *Cell) ScanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte] {
-	keys := requested.Intersect(c.keys)
-	return func(yield func([]byte) bool) {
-		for foundID, key := range c.scanIndex(attachmentSection, id, keys.Start) {
-			if foundID != id || !keys.EndsAfter(key) || !yield(key) {
-				return
-			}
-		}
-	}
-}
-
-// ScanEndedLeases yields the ended leases whose IDs, as unsigned numbers, are at least firstID. The
-// leases do not alias the cell.
-func (c *Cell) ScanEndedLeases(firstID int64) iter.Seq2[int64, lease.Lease] {
-	return func(yield func(int64, lease.Lease) bool) {
-		var current record.Record
-		for entry := range c.leases.scanFrom(leaseEntry{deadline: endedLeaseBasis, id: firstID}) {
-			if entry.deadline != endedLeaseBasis {
-				return
-			}
-			key := lease.BuildKey(entry.id)
-			c.table.Find(key, &current)
-			if !c.keys.Contains(key) || !yield(entry.id, lease.Decode(bytes.Clone(current.Value))) {
-				return
-			}
-		}
-	}
-}
-
-// TakeNewlyEndedLeases yields the ended leases that no earlier call has yielded, in the order of their ends. It
-// omits all but the last maxNewlyEndedLeases, and those from a checkpoint or a split.
-func (c *Cell) TakeNewlyEndedLeases() iter.Seq2[int64, lease.Lease] {
-	return func(yield func(int64, lease.Lease) bool) {
-		for len(c.leases.newlyEndedIDs) > 0 {
-			id := c.leases.newlyEndedIDs[0]
-			c.leases.newlyEndedIDs = c.leases.newlyEndedIDs[1:]
-			stored, _ := c.findLease(lease.BuildKey(id))
-			if c.keys.Contains(stored.key) && stored.EndRevision != 0 && !yield(id, lease.Decode(bytes.Clone(stored.row.Value))) {
-				return
-			}
-		}
-	}
-}
-
-// readLeases evaluates an OperationReadLeases, whose rows are the live leases of a range with their
-// current deadlines, or an OperationReadLeaseKeys, whose rows have only keys.
-func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
-	arguments, err := lease.DecodeArguments(operation.Value)
-	if err != nil {
-		return newErrorResult(newInvalidError("the arguments of the lease operation are malformed"), c.revision)
-	}
-	requested := keyspace.Range{Start: operation.Key, End: arguments.End}
-	rows := func(yield func(*record.Record) bool) {
-		for row := range c.table.Scan(requested.Intersect(c.keys).Intersect(lease.Keys)) {
-			isSelected := row.Expiry.IsLeaseRecord() && (arguments.IsExpired || row.Expiry.Basis != endedLeaseBasis)
-			if isSelected && !yield(row) {
-				return
-			}
-		}
-	}
-	if operation.Type == cutlinev1.OperationReadLeaseKeys {
-		rows = func(yield func(*record.Record) bool) {
-			keys := c.ScanLeaseKeys(arguments.ID, requested)
-			if arguments.Legacy.TracksLocks {
-				keys = slices.Values(c.expiry.leases.ListLegacyLocks(c, arguments.ID))
-			}
-			for key := range keys {
-				if !yield(&record.Record{Key: key}) {
-					return
-				}
-			}
-		}
-	}
-	return c.readPage(rows, requested, cutlinev1.DefaultListRows, pageBytes, buffer)
 }

@@ -16,46 +16,6 @@ func (s *State) AdmitCommand(cell Cell, operationType cutlinev1.OperationType, a
 	return Rejection{}
 }
 
-// Attachment is an OperationAttachToLease that its cell has accepted for a live lease.
-type Attachment struct {
-	*lease.Arguments
-	// Revision is that of the command, and GrantRevision that of the grant.
-	Revision, GrantRevision int64
-	// IsExact is unset in the commands below directory.FeatureLevelStrictApply.
-	IsExact bool
-}
-
-// ApplyTo executes the attachment, which may be step 1 or step 5, and reports whether that has changed stored.
-func (a Attachment) ApplyTo(stored *lease.Lease) (hasChanged bool) {
-	if a.Action.IsKeyed() {
-		stored.Legacy = lease.LegacyTracking{}
-	}
-	switch a.Action {
-	case lease.ActionInvalidateTokens:
-		stored.InvalidationRevision = a.Revision
-		return true
-	case lease.ActionRecordKey, lease.ActionDefault, lease.LegacyActionCheckFence:
-		return a.recordKey(stored)
-	default:
-		return stored.Legacy.ApplyAction(a.Arguments, stored)
-	}
-}
-
-func (a Attachment) recordKey(stored *lease.Lease) (hasChanged bool) {
-	if a.IsExact && stored.FirstKeyRevision == 0 && len(stored.ListRanges()) == 0 {
-		stored.FirstKeyRevision = a.Revision
-	}
-	hasChanged = stored.Legacy.ApplyAttachment(a.Arguments, stored, a.GrantRevision, a.Revision)
-	if a.IsFence && !stored.IsFence {
-		stored.IsFence = true
-		hasChanged = true
-	}
-	if a.IsExact {
-		return stored.AddExactKey(a.Key, a.CellKeys) || hasChanged
-	}
-	return stored.AddKey(a.Key, a.CellKeys) || hasChanged
-}
-
 // OpenFence executes a lease.ActionOpenFence with key.
 func (s *State) OpenFence(cell Cell, key []byte, arguments *lease.Arguments) lease.Verdict {
 	return s.fences.openFence(cell, arguments.ID, lease.Token{Key: key, Revision: arguments.LockRevision})

@@ -66,6 +66,12 @@ func isLegacyLockCommand(operationType cutlinev1.OperationType, arguments *lease
 	return isCheck || arguments.Action.IsLegacyLockAction()
 }
 
+// isRefusedLegacyFence takes the check of a fence. With the later actions, the sender refuses such a lease.
+func isRefusedLegacyFence(change *Change, stored *lease.Lease) bool {
+	isLeftToSender := change.Action == lease.ActionRecordKey || change.Action == lease.LegacyActionCheckFence
+	return !isLeftToSender && (stored.Legacy.HasLostLock || stored.HasChosenID)
+}
+
 // PrepareStoredError removes the fields from failure that a replica of 14cca3b would not store.
 func (s *State) PrepareStoredError(failure *cutlinev1.Error) {
 	if !s.IsKeyed() && failure.Lease != 0 {

@@ -1,0 +1,76 @@
+package cell
+
+import (
+	"bytes"
+	"iter"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// applyRelease executes an OperationReleaseKeys.
+func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
+	switch arguments.Action {
+	case lease.ActionOpenFence:
+		return Outcome{revision: c.revision, detail: c.expiry.leases.OpenFence(c, write.key, arguments)}
+	case lease.LegacyActionConfirmHolder, lease.LegacyActionVerifyToken:
+		return c.applyLegacyVerification(write, arguments)
+	}
+	c.expiry.markUsed(c.revision)
+	requested := keyspace.Range{Start: write.key, End: arguments.End}
+	nextKey := c.findNextCellKey(requested)
+	if c.expiry.leases.ApplyRelease(c, requested, arguments) {
+		if remainingKey := c.deleteLeaseKeys(write, arguments, requested, observer); remainingKey != nil {
+			nextKey = remainingKey
+		}
+	}
+	if nextKey != nil {
+		return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
+	}
+	return Outcome{revision: c.revision}
+}
+
+// deleteLeaseKeys deletes the first keys of an ended lease in requested. It returns the key at which to continue, or nil.
+func (c *Cell) deleteLeaseKeys(
+	write *command, arguments *lease.Arguments, requested keyspace.Range, observer Observer,
+) (nextKey []byte) {
+	batch := deletionBatch{groups: c.keyGroups}
+	var current record.Record
+	for key := range c.ScanLeaseKeys(arguments.ID, requested) {
+		c.table.Find(key, &current)
+		// A late duplicate must not delete the keys of a later lease with the same ID.
+		if current.Expiry.Basis < arguments.EndRevision && !batch.addKey(key) {
+			nextKey = bytes.Clone(key)
+			break
+		}
+	}
+	for _, key := range batch.keys {
+		c.deleteKey(key, write.principal, arguments.IsExpired, observer)
+	}
+	c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
+	return nextKey
+}
+
+// FindRecord implements leasing.Cell.
+func (c *Cell) FindRecord(key []byte, found *record.Record) { c.table.Find(key, found) }
+
+// recordLeasedVersion must precede each change of the table to c.version.
+func (c *Cell) recordLeasedVersion(previous *record.Record) {
+	if previous.Expiry.Lease != 0 || c.version.Expiry.Lease != 0 {
+		c.expiry.leases.RecordVersion(previous, &c.version)
+	}
+}
+
+// ScanLeaseKeys yields the keys of requested that the cell owns and that are attached to a lease.
+func (c *Cell) ScanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte] {
+	keys := requested.Intersect(c.keys)
+	return func(yield func([]byte) bool) {
+		for foundID, key := range c.scanIndex(attachmentSection, id, keys.Start) {
+			if foundID != id || !keys.EndsAfter(key) || !yield(key) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,70 @@
+# One fencing mechanism
+
+## Problem
+
+14cca3b had three ways to connect a fence with its lock: a holder for the first lock of each lease, a table of acquisitions with verifications
+that the lease cached, and the adoption of locks from earlier releases. They existed because a token could lack its key and its revision, so
+the cluster had to infer which lock it meant. Three known bugs remained, and each came from that inference. One needed distinct revisions across
+cells. Nodes also read the lease of a rejection from its message.
+
+## Options
+
+These were compared by reasoning. All require a token to name its key and its revision.
+
+| Option | Result |
+| --- | --- |
+| Keep the table of acquisitions | Rejected: it verifies by revision, stores every conditional put, and needs pruning that invalidates unused tokens. |
+| Verify a token from its row alone | Rejected: two overwrites can pass a key to another lease and back, and leave its create revision. Nothing would fence writes in flight. |
+| Record the written keys in the cell of the lock | Rejected: the end of a lease and the recovery barrier rely on the ranges of the lease. |
+| Verify in the cell of the lock on every write | Safe and simplest, but a third commit for each write, possibly in another region. Used only during an upgrade. |
+| Cache verifications in the lease, as 14cca3b did | Rejected: a second check for each new token, a bounded list of hashes, and longer renewals. |
+| Cache them in the memory of each node, until the lease is invalidated | Chosen. The lease stores one revision, and losing the cache is safe. |
+
+The check of the lease comes before the verification, not after it. That order alone removes the second check, and the epoch that the two had to
+share. The cell derives the start of a tenure from the create revision, and stores only the exceptions, so an unused token costs no state.
+[The package comment](../internal/leasing/doc.go) has the steps and the argument.
+
+A lease that deletes and recreates its own lock closes the fence first, as another lease would. Skipping that is safe between leases and saves
+three commits, but two goroutines that share a lease would then have two valid tokens for one key. Each closing makes the checks of the whole
+lease stale, which suggested starvation. 256 workers of one lease finished 20 such rounds each without an error, in about 10 s on a busy machine.
+
+## The upgrade
+
+| Option | Result |
+| --- | --- |
+| Refuse locks until all nodes are upgraded | Rejected: an outage for every election. |
+| Let a migrated cell reinterpret the earlier commands | Rejected: each mixture of cells and nodes needs its own argument. |
+| Migrate at the first keyed command, and reject the earlier ones afterwards | Chosen. The rejection also tells a node with an old directory of the level. |
+
+The earlier apply rules must stay, because released logs replay with them. `TestLeaseCommandsOf14cca3bReplayUnchanged` pins a digest of 40,000 random
+commands, which was computed before the change. Only the code of nodes that proposed them could go.
+
+A leader of 14cca3b names the former holder only in its message. An upgraded node does not parse that, so its takeover from a live lease waits
+until the leader is upgraded. The end of a lease needs no takeover.
+
+The first draft invalidated a token as soon as its key was deleted. The result then depended on the cache of the node, and the fixture of 14cca3b has
+such a token as valid. An open fence now verifies its token until it is closed.
+
+## Cost
+
+Medians of one client on three nodes that share three cores, in three alternating runs. The machine had a load average above 60, so these runs are noisy.
+By design, the first write has three commits instead of two, and the other calls have no more than before.
+
+| Call, ms | 14cca3b | Keyed fences |
+| --- | --- | --- |
+| `AcquireLock` | 2.7, 3.2, 3.4 | 3.0, 4.1, 2.6 |
+| First fenced write | 1.6, 1.8, 2.3 | 2.3, 2.7, 2.3 |
+| Later fenced writes | 1.4, 1.8, 1.9 | 1.7, 3.2, 1.6 |
+| Takeover of a used lock | 5.0, 5.5, 7.0 | 4.8, 6.1, 4.7 |
+
+## Tests
+
+The random simulation had one lock per lease, and no overwrite. It now has clients that contend for four locks, of which two run the real steps with
+pauses between them.
+
+| Deliberate fault | First seed with a violation of `fencing` |
+| --- | --- |
+| `take_lock_with_open_fence` | 1 |
+| `keep_verification_after_invalidation` | 1 |
+| `accept_token_of_earlier_tenure` | 2 |
+| `close_fence_without_announcement` | 2 |
