@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -149,4 +150,19 @@ func TestWorkersOfOneLeaseReacquireTheirLocksConcurrently(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+// The cells are new, so they store these errors as a replica of 14cca3b would.
+func TestErrorsOfAbsentLeaseHaveReason(t *testing.T) {
+	t.Parallel()
+	const absentID = 7
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	_, revocationErr := c.client.RevokeLease(ctx, absentID)
+	_, putErr := c.client.Put(ctx, "key", nil, client.WithLease(absentID))
+	_, readErr := c.client.GetLease(ctx, absentID)
+	for _, err := range []error{revocationErr, putErr, readErr} {
+		if reason := cutlinev1.FindError(err).GetReason(); reason != cutlinev1.ErrorReason_ERROR_REASON_LEASE_NOT_FOUND {
+			t.Errorf("the error %v has the reason %v", err, reason)
+		}
+	}
 }

@@ -125,6 +125,7 @@ func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buff
 	if err := failure.UnmarshalVT(payload); err != nil {
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the stored error of a transaction: %v", err)
 	}
+	failure.RestoreReason()
 	return newErrorResult(failure, outcome.revision)
 }
 

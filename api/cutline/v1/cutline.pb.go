@@ -338,7 +338,7 @@ type Error struct {
 	LeaseEndRevision int64 `protobuf:"varint,6,opt,name=lease_end_revision,json=leaseEndRevision,proto3" json:"lease_end_revision,omitempty"`
 	// Distinguishes errors that have the same code.
 	Reason ErrorReason `protobuf:"varint,20,opt,name=reason,proto3,enum=cutline.v1.ErrorReason" json:"reason,omitempty"`
-	// The lease that reason concerns, if any.
+	// The lease that reason concerns, or 0 if the error names none.
 	Lease int64 `protobuf:"varint,21,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The key that reason concerns, if any.
 	Key           []byte `protobuf:"bytes,22,opt,name=key,proto3" json:"key,omitempty"`

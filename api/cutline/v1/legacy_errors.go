@@ -21,3 +21,6 @@ func (e *Error) findReason() ErrorReason {
 		return ErrorReason_ERROR_REASON_UNSPECIFIED
 	}
 }
+
+// RestoreReason sets the reason of an error that a cell has stored in the format of 14cca3b.
+func (e *Error) RestoreReason() { e.Reason = e.findReason() }
