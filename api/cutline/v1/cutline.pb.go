@@ -2128,7 +2128,7 @@ type ScanRequest struct {
 	// How long the server may wait for each page: at most 60,000; 0 means 10,000.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Makes expires_at include the outages and clock steps since the write, as in a current
-	// read. Until all nodes support it, the scan fails at a row with a deadline.
+	// read.
 	CurrentDeadlines bool `protobuf:"varint,5,opt,name=current_deadlines,json=currentDeadlines,proto3" json:"current_deadlines,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -5,7 +5,7 @@ import (
 )
 
 // exitMarker is the Transition of an entry that ends joint consensus after a barrier. Apply ignores that field, and
-// releases up to a30d092 leave it zero.
+// it is zero in the logs of releases up to a30d092.
 const exitMarker = raftpb.ConfChangeTransitionJointImplicit
 
 // jointExit lets the new voters elect a leader without the outgoing ones, once the entry that ends joint consensus is

@@ -23,9 +23,8 @@ type call struct {
 	// WithHeldPins adds HeldPins and Pins to the nodeReport.
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
-	GetSavedVersion bool `json:"get_saved_version,omitempty"`
-	// StorePending gets a nodeReport from releases up to 7437957, which thus count as having stored it.
-	StorePending *Pending `json:"store_pending,omitempty"`
+	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
+	StorePending    *Pending `json:"store_pending,omitempty"`
 	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
 	StartInterval time.Duration `json:"start_interval,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory and HeldPins.
@@ -38,22 +37,20 @@ type call struct {
 }
 
 type savedVersion struct {
-	// RecoveryVersion is nil in the nodeReport with which releases up to 7437957 answer.
-	RecoveryVersion *uint64 `json:"saved_recovery_version"`
+	RecoveryVersion uint64 `json:"saved_recovery_version"`
 }
 
-// CheckSavedVersion calls onSaved, on Config.Loop, if node has saved a directory with at least recoveryVersion, or
-// its release cannot tell.
+// CheckSavedVersion calls onSaved, on Config.Loop, if node has saved a directory with at least recoveryVersion.
 func (s *Service) CheckSavedVersion(node directory.NodeID, recoveryVersion uint64, onSaved func()) {
-	s.fetchSavedVersion(node, func(saved *uint64) {
-		if saved == nil || *saved >= recoveryVersion {
+	s.fetchSavedVersion(node, func(saved uint64) {
+		if saved >= recoveryVersion {
 			onSaved()
 		}
 	})
 }
 
 // fetchSavedVersion passes savedVersion.RecoveryVersion to onResponse, unless the call fails.
-func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(*uint64)) {
+func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(uint64)) {
 	s.callNodes([]directory.NodeID{node}, &call{GetSavedVersion: true}, func(responses map[directory.NodeID][]byte) {
 		var saved savedVersion
 		// The missing response of a failed call does not decode.
@@ -65,8 +62,8 @@ func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(*uint
 
 // FetchRecoveredDirectory adopts the directory of node if that has saved a recovery which this node lacks.
 func (s *Service) FetchRecoveredDirectory(node directory.NodeID) {
-	s.fetchSavedVersion(node, func(saved *uint64) {
-		if saved == nil || *saved <= s.config.GetDirectory().Version {
+	s.fetchSavedVersion(node, func(saved uint64) {
+		if saved <= s.config.GetDirectory().Version {
 			return
 		}
 		s.callNodes([]directory.NodeID{node}, &call{GetDirectory: true}, func(responses map[directory.NodeID][]byte) {
@@ -105,7 +102,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		case request.GetDirectory:
 			respond(s.config.GetDirectory().Encode(), nil)
 		case request.GetSavedVersion:
-			respond(json.Marshal(savedVersion{RecoveryVersion: new(s.config.GetSavedRecoveryVersion())}))
+			respond(json.Marshal(savedVersion{RecoveryVersion: s.config.GetSavedRecoveryVersion()}))
 		case request.StorePending != nil:
 			since := s.config.Clock.GetElapsed() - request.StartInterval
 			s.config.StorePending(*request.StorePending, func() {

@@ -9,7 +9,7 @@ import (
 // The node calls it periodically, which repeats a report that has failed or that a recovery of the root has lost.
 func (s *Service) ReportLosses() {
 	cluster := s.config.GetDirectory()
-	if cluster.RecoveryVersion == 0 || cluster.FeatureLevel < directory.FeatureLevelStrictApply {
+	if cluster.RecoveryVersion == 0 {
 		return
 	}
 	var reports []state.CellLosses

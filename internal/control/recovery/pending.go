@@ -24,7 +24,7 @@ const (
 type Pending struct {
 	Cell  directory.GroupID `json:"cell"`
 	Epoch directory.Epoch   `json:"epoch"`
-	// Source is set if Cell is the root. A node of a30d092 omits it when it passes the Pending on.
+	// Source is set if Cell is the root.
 	Source directory.NodeID `json:"source,omitempty"`
 }
 
@@ -62,18 +62,10 @@ func (c *command) storeCellPending(planned *plan, next func(deadline time.Durati
 	c.storePending(planned, pending, slices.Sorted(maps.Keys(c.survey.reports)), next)
 }
 
-// storeRootPending is storePending for the root of planned. A node of an earlier release would block its cells
-// instead of the root, and as the source it could not abandon the epoch.
+// storeRootPending is storePending for the root of planned.
 func (c *command) storeRootPending(planned *plan, next func(deadline time.Duration)) {
 	pending := Pending{Cell: directory.RootGroupID, Epoch: planned.root.GetEpoch(), Source: planned.root.Voters[0].GetNode()}
-	survivors := slices.DeleteFunc(slices.Sorted(maps.Keys(c.survey.reports)), func(node directory.NodeID) bool {
-		return c.survey.reports[node].FeatureLevel < directory.FeatureLevelExtendedState
-	})
-	if slices.Contains(survivors, pending.Source) {
-		c.storePending(planned, pending, survivors, next)
-	} else {
-		next(c.deadline)
-	}
+	c.storePending(planned, pending, slices.Sorted(maps.Keys(c.survey.reports)), next)
 }
 
 // storePending sends pending to survivors. It calls next, with the deadline for the decision, once all of them have

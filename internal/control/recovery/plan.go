@@ -94,28 +94,16 @@ func (s *survey) planRoot(planned *plan) error {
 	return err
 }
 
-// buildEpochDirectory returns the directory for the source of a new epoch of the root. Below
-// directory.FeatureLevelStrictApply, that epoch would reuse the IDs of lost nodes and principals. Dead nodes never
-// advertise a level, so the recovery enables it, and fails unless all nodes that answer support it.
-func (s *survey) buildEpochDirectory() (*directory.Directory, error) {
-	const requiredLevel = directory.FeatureLevelStrictApply
-	if s.cluster.FeatureLevel >= requiredLevel {
-		return s.cluster, nil
-	}
-	var outdatedNames []string
-	for _, node := range s.cluster.Nodes {
-		if report := s.reports[node.ID]; report != nil && report.FeatureLevel < requiredLevel {
-			outdatedNames = append(outdatedNames, node.Name)
-		}
-	}
-	if len(outdatedNames) > 0 {
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"nothing was changed, because a root at feature level %d could reuse the IDs of lost nodes and principals; "+
-				"upgrade the nodes %q, one at a time, and repeat the command", s.cluster.FeatureLevel, outdatedNames)
+// buildEpochDirectory returns the directory for the source of a new epoch of the root. Below directory.MinPeerFeatureLevel,
+// that epoch could reuse the IDs of lost nodes and principals. The handshake then admits no node of an earlier release,
+// so the recovery enables the level of this one.
+func (s *survey) buildEpochDirectory() *directory.Directory {
+	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel {
+		return s.cluster
 	}
 	cluster := s.cluster.Clone()
-	cluster.FeatureLevel = requiredLevel
-	return cluster, nil
+	cluster.FeatureLevel = directory.SupportedFeatureLevel
+	return cluster
 }
 
 // describeRecovered completes described. recovery is nil for a cell that has split off since, and if a recovery of

@@ -159,11 +159,7 @@ func (c *command) recoverCells(planned *plan, deadline time.Duration) {
 }
 
 func (c *command) recoverRoot(planned *plan) {
-	cluster, err := c.survey.buildEpochDirectory()
-	if err != nil {
-		c.done(nil, err)
-		return
-	}
+	cluster := c.survey.buildEpochDirectory()
 	c.storeRootPending(planned, func(deadline time.Duration) { c.startRoot(planned, cluster, deadline) })
 }
 

@@ -99,17 +99,12 @@ func TestRootRecoveryDuringUpgradeReusesNoNodeID(t *testing.T) {
 	runScenario(t, options, func(s *scenario) {
 		survivors := s.ListRegionNodes(1)
 		cutPower(s.ListRegionNodes(0))
-		for _, survivor := range survivors[1:] {
+		for _, survivor := range survivors {
 			restartWithLevel(survivor, directory.SupportedFeatureLevel)
 		}
 		s.Scheduler.RunFor(5 * time.Second)
-		_, err := s.requestRecovery(newRootRecovery(), survivors[1])
-		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"the recovery with an outdated survivor has the error %v; expected CONDITION_FAILED", err)
-		restartWithLevel(survivors[0], directory.SupportedFeatureLevel)
-		s.Scheduler.RunFor(5 * time.Second)
 		s.RecoverGroups(newRootRecovery(), survivors...)
-		s.waitForEnabledLevel(survivors, directory.FeatureLevelStrictApply)
+		s.waitForEnabledLevel(survivors, directory.SupportedFeatureLevel)
 		idEpoch := survivors[0].GetRunning().GetDirectory().GetIDEpoch()
 		s.require(idEpoch == 1, "new IDs have the epoch %d; expected 1", idEpoch)
 		for _, lost := range s.ListRegionNodes(0) {

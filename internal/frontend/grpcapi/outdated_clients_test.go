@@ -1,0 +1,28 @@
+package grpcapi
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/metadata"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func TestOnlyHeadersOfOutdatedGoClientAreRefused(t *testing.T) {
+	const userAgent, contentType = "grpc-go/1.86.0", "application/grpc+proto"
+	for _, test := range []struct {
+		client    string
+		headers   []string
+		isRefused bool
+	}{
+		{"33a7810", []string{"user-agent", userAgent, "content-type", contentType}, true},
+		{"14cca3b", []string{"user-agent", userAgent, "content-type", contentType, cutlinev1.ClusterIDHeader, "cluster"}, false},
+		{"generated Go", []string{"user-agent", userAgent, "content-type", "application/grpc"}, false},
+		{"another language", []string{"user-agent", "grpc-node-js/1.12.0", "content-type", contentType}, false},
+	} {
+		err := refuseOutdatedClient(metadata.NewIncomingContext(t.Context(), metadata.Pairs(test.headers...)))
+		if (err != nil) != test.isRefused {
+			t.Errorf("the client %s has the error %v; expected a refusal: %t", test.client, err, test.isRefused)
+		}
+	}
+}
