@@ -283,6 +283,11 @@ func TestEtcdAPIMatchesEtcd(t *testing.T) {
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(*differentialSeed, 1)), lastRevision: 1}
 	generator.isRecentEtcd = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
+	defer func() {
+		if !generator.isRecentEtcd && !t.Failed() {
+			t.Skip("no response has differed, but the comparison is incomplete without etcd 3.6 or later")
+		}
+	}()
 	for _, store := range []*clientv3.Client{reference, subject} {
 		requireValue(sendRequest(t, store, &pb.LeaseGrantRequest{ID: permanentLease, TTL: leaseSeconds}))
 	}
