@@ -74,7 +74,6 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	n.followRecoveries(current)
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
-	n.Replicas.SetRevisionClasses(current, n.endpoint.GetNodeID())
 	n.Replicas.SetFeatureLevel(current.FeatureLevel)
 	n.Replicas.ObserveRecoveries(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())

@@ -245,7 +245,6 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
 		MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS,
 	})
-	n.Replicas.SetRevisionClasses(n.GetDirectory(), n.endpoint.GetNodeID())
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())

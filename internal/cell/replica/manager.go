@@ -80,9 +80,8 @@ type Manager struct {
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
 
-	featureLevel    atomic.Uint32
-	revisionClasses atomic.Pointer[map[directory.GroupID]revisionAssignment]
-	mirrorLags      latency.Histogram
+	featureLevel atomic.Uint32
+	mirrorLags   latency.Histogram
 	// expiriesReservedUntil and overloadedUntil are elapsed times.
 	expiriesReservedUntil, overloadedUntil atomic.Int64
 	// smallBatchesReservedUntil omits the batches that complete a key group.
@@ -91,8 +90,6 @@ type Manager struct {
 	recoveredAt atomic.Int64
 	// cluster is the argument of the last ObserveRecoveries, or nil.
 	cluster atomic.Pointer[directory.Directory]
-
-	provisionalSlots provisionalSlotPool
 
 	// unstartedChildren maps a cell ID to the *replica that a split has derived, until that starts or closes.
 	unstartedChildren sync.Map

@@ -35,9 +35,6 @@ type PageRequest struct {
 	IsContinuation bool
 	// IncludesLeases adds the records of leases to the rows.
 	IncludesLeases bool
-	// IsInteractive makes the first rows of each cell foreground work, like a list. With DigestOnly, rows are only
-	// counted, and their values have no cost. It needs directory.FeatureLevelStrictApply.
-	IsInteractive bool
 	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps since the write, and by the time for
 	// which the replica has received no entry. It needs directory.FeatureLevelStrictApply.
 	UsesCurrentDeadlines bool
@@ -166,30 +163,7 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 }
 
 func (m *Manager) readViewPage(view *history.View, request *PageRequest) (*Page, error) {
-	if request.DigestOnly && request.IsInteractive {
-		return countRows(view, request, digestPageFactor*m.config.PageBytes)
-	}
 	return readPage(view, request, m.GetPageBytes(request))
-}
-
-// countRows returns a page without rows and without a digest, which covers about maxBytes of rows.
-func countRows(view *history.View, request *PageRequest, maxBytes int) (*Page, error) {
-	page := &Page{}
-	var byteCount, valueBytes int
-	err := view.Read(request.Range, request.Position, func(row *record.Record) bool {
-		if byteCount >= maxBytes {
-			page.NextKey = bytes.Clone(row.Key)
-			return false
-		}
-		byteCount += cell.GetRowBytes(row)
-		valueBytes += len(row.Value)
-		if !row.Expiry.IsLeaseRecord() {
-			page.RowCount++
-		}
-		return true
-	})
-	page.CostBytes = (byteCount - valueBytes) / digestPageFactor
-	return page, err
 }
 
 func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, error) {

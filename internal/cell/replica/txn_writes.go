@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"sync"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -84,7 +85,8 @@ func (a *txnAccount) releaseCost(released txnReservation) {
 
 // txnState is the part of a replica that tracks transactions.
 type txnState struct {
-	slotQueue slotQueue
+	// classReservedUntil is the elapsed time until which admitToRevisionClass has reserved revisions.
+	classReservedUntil time.Duration
 	// proposed is in the order of the log. A proposal stays in it after its attempt has timed out,
 	// because its entry can still add a result.
 	proposed []*txnProposal
@@ -94,32 +96,31 @@ type txnState struct {
 
 // txnProposal is one proposal of an attempt, and replaces its Done.
 type txnProposal struct {
-	owner              *replica
-	attempt            Attempt
-	costLimit          int64
-	reservation        txnReservation
-	proposalCount      int
-	request            cell.RequestKey
-	entryTime          int64
-	isReleased         bool
-	needsRevisionClass bool
-	revisionSlot       directory.RevisionSlot
+	owner         *replica
+	attempt       Attempt
+	costLimit     int64
+	reservation   txnReservation
+	proposalCount int
+	request       cell.RequestKey
+	entryTime     int64
+	isReleased    bool
+	// revisionClass is nil unless admitToRevisionClass has set it.
+	revisionClass *directory.RevisionClass
 	// excess is set if the command has exceeded costLimit.
 	excess cell.CostExcess
 }
 
-// admitTxn reserves the first cost limit of attempt. It returns false if attempt is finished, or waits for its revision slot.
+// admitTxn reserves the first cost limit of attempt. It returns false if attempt is finished.
 func (r *replica) admitTxn(attempt *Attempt) bool {
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted {
 		return true
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
-	proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation)
 	spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
 	proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
 	proposal.reservation.resultBytes = proposal.costLimit
 	*attempt = proposal.getAttempt()
-	return proposal.reserveCost() && (!proposal.needsRevisionClass || r.admitToSlot(proposal))
+	return proposal.reserveCost() && r.admitToRevisionClass(proposal)
 }
 
 // reserveCost finishes the attempt if it returns false.
@@ -156,10 +157,7 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 		return
 	}
 	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
-	if p.needsRevisionClass {
-		next.needsRevisionClass, next.revisionSlot = true, p.revisionSlot
-		p.owner.reserveSlotRevision(p.revisionSlot) // Later transactions wait instead of this one.
-	}
+	next.revisionClass = p.revisionClass
 	// The margin covers the writes that are applied in between.
 	next.costLimit = p.excess.Cost + p.excess.Cost/8
 	next.reservation.raisedCost = next.costLimit
@@ -182,8 +180,8 @@ func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []b
 	r.txns.proposed = append(r.txns.proposed, proposal)
 	commandStart := len(entry)
 	entry = cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
-	if proposal.needsRevisionClass {
-		entry = cell.AppendRevisionClass(entry, commandStart, proposal.revisionSlot)
+	if proposal.revisionClass != nil {
+		entry = cell.AppendRevisionClass(entry, commandStart, directory.RevisionSlot(*proposal.revisionClass))
 	}
 	return entry
 }

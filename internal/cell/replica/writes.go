@@ -211,31 +211,6 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 	return &q.waiters[q.finishedCount]
 }
 
-// GetHighestRevision covers each write that a replica of this node has applied or acknowledged.
-func (m *Manager) GetHighestRevision() (highest int64) {
-	for _, r := range m.registry.Load().sorted {
-		highest = max(highest, r.position.Load(), r.acknowledgedRevision.Load())
-	}
-	return highest
-}
-
-// ListPossibleLeaders returns the nodes that lead the cells of this node, without duplicates. For a cell whose leader
-// it does not know, those are all voters.
-func (m *Manager) ListPossibleLeaders() (leaders []directory.NodeID) {
-	for _, r := range m.registry.Load().sorted {
-		if leader := r.group.GetLeader(); leader != 0 {
-			leaders = append(leaders, leader)
-			continue
-		}
-		membership := r.group.GetMembership()
-		for _, voter := range membership.ListVoters() {
-			leaders = append(leaders, voter.GetNode())
-		}
-	}
-	slices.Sort(leaders)
-	return slices.Compact(leaders)
-}
-
 // HandleOutcome implements cell.Observer. The proposals of one term are applied in order,
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it.

@@ -52,10 +52,10 @@ func (g *Gateway) getRemoteRoundTrip(node directory.NodeID) time.Duration {
 // pageSource reads a page from a local replica or from a peer.
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
-// readThrottledPage reads a page as background work, unless it is a single key or the first rows of an interactive scan.
+// readThrottledPage reads a page as background work, unless it is a single key.
 // Its size does not grow with the round trip: nothing would shrink it on a link that is slower than the rate.
 func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
-	if request.IsSingleKey() || request.IsInteractive && !request.DigestOnly && !request.IsContinuation {
+	if request.IsSingleKey() {
 		readPage(request, done)
 		return
 	}

@@ -85,23 +85,10 @@ func (s *cellSurveyor) finishPart(revision int64, err error) {
 	}
 }
 
-// AdvanceCells starts to raise the cells that own keys above revision. A read as of revision
-// does that too, but only for a few cells at a time.
-func (g *Gateway) AdvanceCells(keys [][]byte, revision int64) {
-	operations := make([]*cutlinev1.Operation, len(keys))
-	for index, key := range keys {
-		operations[index] = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: key, AfterRevision: revision}
-	}
-	g.Execute(operations, func(*cutlinev1.Result) {})
-}
-
 // DescribeNode returns the ID of this node, and the directory by which it routes.
 func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
 	return g.self, g.routes.Load().directory
 }
-
-// GetMemoryBytes returns the memory that the replicas of this node use.
-func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }
 
 // ListFullNodes returns the live nodes that lack memory or disk space, as far as this node knows. A cell refuses puts
 // if its leader, or a follower that its quorum needs, is among them.
@@ -110,7 +97,8 @@ func (g *Gateway) ListFullNodes() (full []directory.NodeID) {
 		full = append(full, g.self)
 	}
 	for _, node := range g.routes.Load().directory.Nodes {
-		if node.ID != g.self && !node.Retired && g.config.Endpoint.IsPeerFull(node.ID) && g.config.Endpoint.IsLive(node.ID) {
+		// IsLive also starts the pings that carry the flag.
+		if node.ID != g.self && !node.Retired && g.config.Endpoint.IsLive(node.ID) && g.config.Endpoint.IsPeerFull(node.ID) {
 			full = append(full, node.ID)
 		}
 	}

@@ -209,7 +209,7 @@ func (f *FrontEnd) prepareWrite(c *call) *cutlinev1.Error {
 	case operation.Deadline > now+maxDeadlineLead:
 		const format = "deadline %d is more than %v ahead of cluster time %d"
 		return cutlinev1.Errorf(f.gateway.selectFutureTimeCode(operation.Deadline, maxDeadlineLead), format, operation.Deadline, cutlinev1.MaxTimeout, now)
-	case afterRevision > now && afterRevision > now+f.gateway.getMaxRevisionLead(operation.Type):
+	case afterRevision > now && afterRevision > now+getMaxRevisionLead(operation.Type):
 		return cutlinev1.Errorf(codeUnavailable, "after_revision %d is ahead of cluster time %d", afterRevision, now)
 	}
 	if len(operation.RequestId) == 0 {

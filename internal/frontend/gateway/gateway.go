@@ -111,7 +111,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
-	config.Endpoint.ServeClockSurveys(config.Replicas.GetHighestRevision, config.Replicas.ListPossibleLeaders)
+	config.Endpoint.Serve(peer.MethodSurveyClock, g.serveClockSurvey)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
 	return g

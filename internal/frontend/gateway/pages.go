@@ -118,14 +118,11 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
-	if request.IncludesLeases || request.IsInteractive || request.UsesCurrentDeadlines {
+	if request.IncludesLeases || request.UsesCurrentDeadlines {
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
-	if request.IsInteractive || request.UsesCurrentDeadlines {
-		payload = codec.AppendBool(payload, request.IsInteractive)
-	}
 	if request.UsesCurrentDeadlines {
-		payload = codec.AppendBool(payload, true)
+		payload = codec.AppendBool(codec.AppendBool(payload, false), true)
 	}
 	return payload
 }
@@ -138,7 +135,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
-	request.IsInteractive = reader.HasMore() && reader.ReadBool()
+	_ = reader.HasMore() && reader.ReadBool() // 14cca3b sets this hint for the pages of its etcd API.
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	return request, reader.Finish()
 }

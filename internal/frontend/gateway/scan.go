@@ -42,13 +42,6 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
-// MarkInteractive sets replica.PageRequest.IsInteractive. It must precede ReadNext.
-func (s *Scan) MarkInteractive() {
-	for _, unread := range s.segments {
-		unread.request.IsInteractive = true
-	}
-}
-
 // UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. It must precede ReadNext.
 func (s *Scan) UseCurrentDeadlines() {
 	for _, unread := range s.segments {

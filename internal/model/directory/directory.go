@@ -64,10 +64,9 @@ type Cell struct {
 	Recovery   *Recovery `json:"recovery,omitempty"`
 	// Losses is nil until a leader of a recovered cell has reported them. It needs FeatureLevelStrictApply.
 	Losses *Losses `json:"losses,omitempty"`
-	// RevisionClass is set only for the child of a split at FeatureLevelStrictApply; see ListRevisionClasses.
+	// RevisionClass and RevisionRank are unused from FeatureLevelNamespaces on; see AssignRevisionClass.
 	RevisionClass RevisionClass `json:"revision_class,omitempty"`
-	// RevisionRank is set only for the child of a split at FeatureLevelExtendedState; see ListRevisionSlots.
-	RevisionRank uint32 `json:"revision_rank,omitempty"`
+	RevisionRank  uint32        `json:"revision_rank,omitempty"`
 }
 
 // Directory describes a cluster.

@@ -31,6 +31,7 @@ const (
 	MethodRedirect
 	MethodRecovery
 	MethodRelay
+	// MethodSurveyClock is called only by 14cca3b.
 	MethodSurveyClock
 	methodCount
 )

@@ -111,7 +111,7 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 			readingCount := len(readings)
 			readings = sampled.clockSamples.regional.appendReading(readings, now, maxReadingAge)
 			// A slow reading also counts if it proves that this clock is far behind, as after a suspend.
-			isFarAhead := isValid && sampled.clockSamples.remote.reading.ClusterTime-clusterTime > maxAgreedOffset.Microseconds()
+			isFarAhead := isValid && sampled.clockSamples.remote.reading.ClusterTime-clusterTime > clock.MaxRevisionLead
 			if (acceptsSlowReadings || isFarAhead) && len(readings) == readingCount {
 				readings = sampled.clockSamples.remote.appendReading(readings, now, maxReadingAge)
 			}

@@ -83,9 +83,7 @@ type Endpoint struct {
 	verification    verificationState
 	recoveries      recoveryKnowledge
 
-	clockSpread clockSpreadState
-	clockSurvey clockSurveyState
-	speed       ownSpeed
+	speed ownSpeed
 
 	// The remaining fields belong to Config.Loop.
 	lastTickAt time.Duration
@@ -110,10 +108,8 @@ type peerState struct {
 	channelState
 	directoryState
 	recoveryQueryState
-	// clockBounds belongs to Config.Loop.
-	clockBounds peerClock
-	speed       peerSpeed
-	isFull      atomic.Bool
+	speed  peerSpeed
+	isFull atomic.Bool
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.
@@ -271,7 +267,6 @@ func (e *Endpoint) handleTick() {
 	e.updateChannelFailures(peers, now)
 	e.updatePenalties(peers, now)
 	e.adjustClock(peers, now)
-	e.updateClockSpread(peers)
 	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
 	e.config.Network.SetCompression(e.linkLoad.IsCongested(now))

@@ -174,7 +174,6 @@ func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	}
 	sender := e.getPeer(from)
 	sender.isFull.Store(isFull)
-	e.readSendTime(codec.NewReader(sentAt))
 	sender.speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
@@ -192,7 +191,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reading.AcceptedTime = reader.ReadInt()
 	isFull := reader.ReadBool()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
-	roundTrip := now - e.readSendTime(reader)
+	roundTrip := now - time.Duration(reader.ReadInt())
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}
@@ -225,6 +224,5 @@ func (s *peerState) applyPong() {
 	s.lastPongAt, s.directoryVersion, s.isPingPending = pong.receivedAt, pong.directoryVersion, false
 	s.isDown.Store(false)
 	s.silenceTimeout.RecordRoundTrip(pong.roundTrip, pong.receivedAt)
-	s.clockBounds.addPong(pong)
 	s.clockSamples.addPong(pong)
 }

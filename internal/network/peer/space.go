@@ -30,5 +30,5 @@ func (e *Endpoint) updateFullPeers(peers []*peerState) {
 
 func (e *Endpoint) sendPing(target *peerState, now time.Duration) {
 	ping := codec.AppendBool(make([]byte, 0, 24), e.isFull.Load())
-	e.Send(target.id, kindPing, e.appendOrderRequest(target.speed.appendPing(ping, now)))
+	e.Send(target.id, kindPing, target.speed.appendPing(ping, now))
 }

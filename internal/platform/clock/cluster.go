@@ -78,8 +78,6 @@ type Cluster struct {
 	readAt time.Duration
 	// surveyUntil is the elapsed time until which Adjust needs the readings of other regions.
 	surveyUntil time.Duration
-	// regionSlewsUntil is the elapsed time until which IsRegionSlewing holds.
-	regionSlewsUntil time.Duration
 }
 
 // NewCluster returns a clock that is not yet valid. lastTime is the latest cluster
@@ -167,7 +165,6 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 		// A small lead is slewed below, so the region slows down until it agrees.
 		adjusted = min(adjusted, own.ClusterTime-tolerance)
 		c.requestSurvey()
-		c.regionSlewsUntil = readAt + 2*slewDivisor*time.Duration(tolerance)*time.Microsecond
 	}
 	c.updateMajorityTime(adjusted, regions)
 	switch lead := own.ClusterTime - adjusted; {
@@ -187,19 +184,8 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	c.trust.Store(uint32(TrustValid))
 }
 
-// IsRegionSlewing reports whether this clock slows down because its region is ahead of most others, or has done so
-// within twice the duration of the last slew. Only the caller of Adjust may call it.
-func (c *Cluster) IsRegionSlewing() bool { return c.readAt < c.regionSlewsUntil }
-
-// GetPendingSlew returns the lead, in microseconds, that Adjust has found and that this clock has not yet slewed away.
-// Only the caller of Adjust may call it.
-func (c *Cluster) GetPendingSlew() int64 {
-	elapsed := c.GetElapsed()
-	return c.convertElapsed(elapsed) - c.offset.Load() - elapsed.Microseconds()
-}
-
 // catchUpAlone steps a valid clock without regional readings to the time of most regions, if it is far behind that,
-// and returns its time. Such a node would otherwise keep the lag of a suspend, and fail the etcd calls of all others.
+// and returns its time. Such a node would otherwise keep the lag of a suspend.
 func (c *Cluster) catchUpAlone(own Reading, regions RemoteRegions) int64 {
 	if own.Trust != TrustValid {
 		return own.ClusterTime

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,23 @@ func TestReplicasLeaveLowDisk(t *testing.T) {
 		s.Scheduler.RunFor(25 * time.Second)
 		final := s.GetMembership(rootID)
 		s.require(final.Generation == generation, "the root moved again, to %v", final)
+	})
+}
+
+func TestEveryNodeListsFullFollowers(t *testing.T) {
+	var config Config
+	config.Budgets.DiskReserveBytes = largeDiskReserveBytes
+	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		for _, follower := range followers {
+			follower.SetDiskCapacity(largeDiskReserveBytes / 2)
+		}
+		s.Scheduler.RunFor(5 * time.Second)
+		s.requireGrowthRefused()
+		for _, observer := range s.Nodes {
+			full := observer.running.Gateway.ListFullNodes()
+			s.require(len(full) == 2 && slices.Contains(full, followers[0].GetID()) && slices.Contains(full, followers[1].GetID()),
+				"%s lists the full nodes %v", observer.Identity.Name, full)
+		}
 	})
 }

@@ -31,3 +31,25 @@ func TestSuspendedNodeTakesNoPastTimeForInvalid(t *testing.T) {
 		s.Network.Heal()
 	})
 }
+
+func (s *scenario) suspendNode(suspended *Node, duration time.Duration) {
+	process := suspended.Machine.GetProcess()
+	process.Pause()
+	s.Scheduler.RunFor(duration)
+	process.StepElapsed(-duration)
+	process.Resume()
+}
+
+func TestReadAsOfFutureTimeMovesNoCellAhead(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		reader := s.Nodes[0]
+		// The scan waits for its time, which must therefore be within its timeout.
+		const lead, maxClockError = 750 * time.Millisecond, 5 * time.Millisecond
+		options := ScanOptions{Target: Target{AsOf: s.GetTrueTime() + lead.Microseconds()}, Keys: s.cell.Range, ExtraTimeout: lead}
+		read := Await(s.Cluster, func(done func(*checker.SnapshotRead)) { s.NewClient("scenario", reader).Scan(options, done) })
+		s.require(read.Outcome == checker.OutcomeOK, "the scan ended as %s: %s", read.Outcome, read.Error)
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), reader))
+		now := reader.running.Gateway.GetClusterTime()
+		s.require(write.Revision < now+maxClockError.Microseconds(), "a write has revision %d at the time %d", write.Revision, now)
+	})
+}

@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// getMaxRevisionLead returns how far the after_revision of an operation may be ahead of cluster time before the
+// operation waits. An advance, which reads and watches of a future revision send, waits until that time has come.
+// Otherwise any reader could make a cell assign revisions ahead of all clocks.
+func getMaxRevisionLead(operationType cutlinev1.OperationType) int64 {
+	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+		return 0
+	}
+	return clock.MaxRevisionLead
+}
+
+// selectFutureTimeCode returns the code for a time of a caller that is more than maxLead ahead of cluster time. Cluster time is behind
+// after a suspend until a peer answers, so that time is invalid only if it is also that far ahead of the wall clock.
+func (g *Gateway) selectFutureTimeCode(requested, maxLead int64) cutlinev1.ErrorCode {
+	if requested > g.config.Endpoint.GetWallTime()+maxLead {
+		return cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	}
+	return codeUnavailable
+}
