@@ -195,9 +195,14 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		(code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && result.Revision != 0)
 	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	isSpilling := false
 	if failure.GetNodeWide() {
 		source.overloadedUntil = now + overloadMemory
-		window.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
+		isSpilling = c.canSpillOver(pending, source, now)
+		// The window covers both connections, and refusing a small call costs a node little.
+		if !isSpilling || pending.windowBytes >= minLargeBytes {
+			window.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
+		}
 	}
 	switch {
 	case isApplied:
@@ -207,11 +212,11 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		c.retryBudget.recordSuccess()
 		c.replaceServedCall(pending, now)
 		c.finishCall(pending, result)
-	case failure.GetNodeWide() && window.IsShedding() && !pending.isUncertain:
-		c.finishCall(pending, result)
-	case failure.GetNodeWide() && c.canSpillOver(pending, source, now):
+	case isSpilling && (pending.windowBytes < minLargeBytes || !window.IsShedding()):
 		pending.avoidedEndpoint = source
 		c.spillCall(pending, failure, now)
+	case failure.GetNodeWide() && window.IsShedding() && !pending.isUncertain:
+		c.finishCall(pending, result)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
 		c.retryCall(pending, source, failure, now)
 	case c.canThrottle(failure):

@@ -18,6 +18,8 @@ const (
 	idlePingInterval = 3 * time.Second
 	pingTimeout      = 700 * time.Millisecond
 	failoverTimeout  = 225 * time.Millisecond
+	// A busy Client asks a slow node after slowPingInterval whether it takes clients again.
+	slowPingInterval = 200 * time.Millisecond
 	connectTimeout   = 5 * time.Second
 	// attemptGracePeriod is how long after its timeout_ms a result may still arrive.
 	attemptGracePeriod = 3 * time.Second
@@ -169,6 +171,8 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
+	case checked.isSlow && checked.silence >= slowPingInterval && c.primary != nil && c.primary.isBusy():
+		c.sendPing(checked, now)
 	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
 		c.sendPing(checked, now)
 	}

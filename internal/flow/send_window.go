@@ -39,8 +39,8 @@ type SendWindow struct {
 	submittedCount, servedCount int
 	hasOverload, wasFull        bool
 	periodEndAt                 time.Duration
-	// The backlog has grown by excessCount requests in the last growingPeriodCount periods.
-	excessCount, growingPeriodCount int
+	// The backlog has grown by excessCount requests in the last growingPeriodCount periods, which served totalServedCount.
+	excessCount, growingPeriodCount, totalServedCount int
 }
 
 // IsShedding reports sustained overload. A request without space should then fail instead of waiting.
@@ -128,11 +128,14 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 	if isLimited && w.servedCount > 0 && excessCount > w.servedCount/8+2 {
 		w.excessCount += excessCount
 		w.growingPeriodCount++
+		w.totalServedCount += w.servedCount
 	} else {
 		w.excessCount = 0
 		w.growingPeriodCount = 0
+		w.totalServedCount = 0
 	}
-	isSustained := w.growingPeriodCount >= sustainedPeriodCount && w.excessCount > sustainedPeriodCount*w.servedCount
+	isSustained := w.growingPeriodCount >= sustainedPeriodCount &&
+		w.excessCount*w.growingPeriodCount > sustainedPeriodCount*w.totalServedCount
 	w.isShedding = isLimited && (w.isShedding || isSustained)
 	if !isLimited {
 		w.limitBytes = 0

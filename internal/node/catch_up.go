@@ -4,47 +4,45 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-const (
-	replicaCheckInterval = 100 * time.Millisecond
-	// A replica is current if its position is younger than maxCurrentAge. That of an idle cell is up to 1 s old.
-	maxCurrentAge = 1500 * time.Millisecond
-	// After maxReplicaCatchUp, the remaining cells probably have no quorum, and no other node serves them better.
-	maxReplicaCatchUp = time.Minute
-)
+// A replica is current if its position is younger than maxCurrentAge. That of an idle cell is up to 1 s old.
+const maxCurrentAge = 1500 * time.Millisecond
 
-// CatchUpReplicas calls done once the cells that a restarted node votes in have applied what they had missed, or
-// after maxReplicaCatchUp. Until then the node answers correctly, but its reads wait for the replay or for a leader.
-func (n *Node) CatchUpReplicas(done func()) {
+// startCatchUp makes a restarted node decline leaderships and clients, and then take them back as flow.Return decides.
+// Meanwhile the node answers correctly, but its loops are saturated, and its reads wait for the replay or for a leader.
+func (n *Node) startCatchUp() {
 	if !n.isRestarted {
-		done()
 		return
 	}
-	deadline := n.clock.GetElapsed() + maxReplicaCatchUp
-	var checkReplicas func()
-	checkReplicas = func() {
-		if n.hasCurrentReplicas() || n.clock.GetElapsed() >= deadline {
-			// A busy replica may still have maxCurrentAge of its log to apply.
-			n.controlLoop.PostAfter(maxCurrentAge, done)
+	n.endpoint.SetReturnPenalty(flow.MaxPenalty)
+	var progress flow.Return
+	var updatePenalty func()
+	updatePenalty = func() {
+		penalty := progress.UpdatePenalty(n.countStaleReplicas(), n.clock.GetElapsed())
+		n.endpoint.SetReturnPenalty(penalty)
+		if penalty > 0 {
+			n.controlLoop.PostAfter(flow.ReturnStepInterval, updatePenalty)
 		} else {
-			n.controlLoop.PostAfter(replicaCheckInterval, checkReplicas)
+			n.config.Logger.Info("this node has caught up, and accepts its share of leaderships and clients")
 		}
 	}
-	checkReplicas()
+	n.controlLoop.Post(updatePenalty)
 }
 
-func (n *Node) hasCurrentReplicas() bool {
+// countStaleReplicas counts the voters of cells that have not yet applied what they had missed.
+func (n *Node) countStaleReplicas() (staleCount int) {
 	now, isValid := n.clock.GetClusterTime()
 	for _, group := range n.Host.ListGroups() {
 		voters := directory.ListNodes(group.GetMembership().ListVoters())
 		if group.GetID() == directory.RootGroupID || !slices.Contains(voters, n.endpoint.GetNodeID()) {
 			continue
 		}
-		if !group.IsServing() || now-n.Replicas.GetPosition(group.GetID()) > maxCurrentAge.Microseconds() {
-			return false
+		if !isValid || !group.IsServing() || now-n.Replicas.GetPosition(group.GetID()) > maxCurrentAge.Microseconds() {
+			staleCount++
 		}
 	}
-	return isValid
+	return staleCount
 }

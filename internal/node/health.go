@@ -111,7 +111,7 @@ func (n *Node) CheckReady() error {
 	return nil
 }
 
-// CheckReplicas returns an error unless every replica of the node serves, and knows a leader.
+// CheckReplicas returns an error unless every replica of the node serves and knows a leader, and a restart is complete.
 func (n *Node) CheckReplicas() error {
 	current, self := n.GetDirectory(), n.endpoint.GetNodeID()
 	groups := []directory.GroupID{directory.RootGroupID}
@@ -135,6 +135,9 @@ func (n *Node) CheckReplicas() error {
 		if !group.IsServing() || !group.IsRecovered() || group.GetLeader() == 0 {
 			return fmt.Errorf("the replica of group %d is catching up, or has no leader", group.GetID())
 		}
+	}
+	if n.endpoint.GetReturnPenalty() > 0 {
+		return errors.New("the node has restarted, and has not yet taken back all its leaderships and clients")
 	}
 	return nil
 }

@@ -312,6 +312,7 @@ func (n *Node) startComponents() {
 	})
 	n.Balancer = n.newBalancer()
 	n.startRecoveryService()
+	n.startCatchUp()
 	n.endpoint.Start()
 	n.Host.Start()
 	n.Balancer.Start()

@@ -219,8 +219,6 @@ func (i *instance) runNode(
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
 			streams := stream.NewGatewayServer(ready.Gateway, ready.Loops.Client, clock.System{}.GetElapsed)
-			streams.SetCatchingUp(true)
-			ready.CatchUpReplicas(func() { streams.SetCatchingUp(false) })
 			ready.Balancer.SetFrontEnd(streams)
 			api.SetStore(grpcapi.StoreBackend{
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,

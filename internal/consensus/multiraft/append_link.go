@@ -171,6 +171,10 @@ func (k *appendLink) shedLeaderships(now time.Duration) {
 	if !k.isRegional() || !k.loop.host.config.Endpoint.IsLive(k.node) {
 		return
 	}
+	// A node that returns is saturated by its catch-up, whichever leader supplies it.
+	if slices.ContainsFunc(k.backlogs, func(waiting *backlog) bool { return waiting.group.leadership.isReturning(waiting.follower, now) }) {
+		return
+	}
 	slices.SortStableFunc(k.backlogs, func(left, right *backlog) int {
 		return cmp.Or(cmp.Compare(right.class, left.class), cmp.Compare(right.sizeBytes, left.sizeBytes))
 	})

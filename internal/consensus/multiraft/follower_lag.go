@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -13,9 +14,20 @@ const (
 	maxLagEntries    = 256
 	maxLagBytes      = 4 << 20
 	maxLagHeartbeats = 8
-	// laggingDelay is how long a live voter may catch up before its group counts as under-replicated.
+	// laggingDelay is how long a live voter may lag, including its time down, before its group counts as under-replicated.
 	laggingDelay = 10 * time.Second
+	// For returnDuration after its node was down, the lag of a voter says nothing about the link to it.
+	returnDuration = time.Minute
 )
+
+// lag is an interval in which a voter is not caught up.
+type lag struct {
+	since time.Duration
+	// returningUntil is returnDuration after the last heartbeat at which the voter was down, or 0.
+	returningUntil time.Duration
+	// needsCopy is set once the voter lacks entries that the leader has dropped.
+	needsCopy bool
+}
 
 // isCaughtUp reports whether follower has a Machine and nearly the whole log.
 func (l *leadership) isCaughtUp(follower directory.ReplicaID, now time.Duration) (isCaughtUp bool) {
@@ -55,21 +67,26 @@ func (l *leadership) recordLags(now time.Duration) {
 	copy(l.earlierCommits[1:], l.earlierCommits[:])
 	l.earlierCommits[0] = g.hardState.Commit
 	var lagging []directory.ReplicaID
-	previous := l.laggingSince
-	l.laggingSince = nil
+	previous := l.lags
+	l.lags = nil
 	l.visitFollowers(func(follower directory.ReplicaID, progress *tracker.Progress) {
-		if progress.IsLearner || !g.isLive(follower) || l.isProgressCaughtUp(follower, progress, now) {
+		if progress.IsLearner || l.isProgressCaughtUp(follower, progress, now) {
 			return
 		}
-		since, wasLagging := previous[follower]
+		current, wasLagging := previous[follower]
 		if !wasLagging {
-			since = now
+			current.since = now
 		}
-		if l.laggingSince == nil {
-			l.laggingSince = make(map[directory.ReplicaID]time.Duration)
+		if !g.isLive(follower) {
+			current.returningUntil = now + returnDuration
 		}
-		l.laggingSince[follower] = since
-		if now-since >= laggingDelay {
+		// Match is 0 until the follower has accepted an append of this leader.
+		current.needsCopy = current.needsCopy || progress.Match > 0 && progress.Match < g.getCompactedEntry().index
+		if l.lags == nil {
+			l.lags = make(map[directory.ReplicaID]lag)
+		}
+		l.lags[follower] = current
+		if current.needsCopy || now-current.since >= laggingDelay {
 			lagging = append(lagging, follower)
 		}
 	})
@@ -80,11 +97,25 @@ func (l *leadership) recordLags(now time.Duration) {
 	}
 }
 
-// GetLaggingVoters returns the live voters that have not been caught up for laggingDelay, if this replica leads.
-// It is safe for concurrent use.
-func (g *Group) GetLaggingVoters() []directory.ReplicaID {
-	if voters := g.laggingVoters.Load(); voters != nil {
-		return *voters
+// recordCopy follows the offer of a checkpoint to follower.
+func (l *leadership) recordCopy(follower directory.ReplicaID) {
+	if current, isLagging := l.lags[follower]; isLagging {
+		current.needsCopy = true
+		l.lags[follower] = current
 	}
-	return nil
+}
+
+// isReturning reports whether follower is still fetching what it has missed while its node was down.
+func (l *leadership) isReturning(follower directory.ReplicaID, now time.Duration) bool {
+	return now < l.lags[follower].returningUntil
+}
+
+// GetLaggingVoters returns the live voters that need a copy or have not been caught up for laggingDelay, if this
+// replica leads. It is safe for concurrent use.
+func (g *Group) GetLaggingVoters() []directory.ReplicaID {
+	voters := g.laggingVoters.Load()
+	if voters == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(*voters), func(voter directory.ReplicaID) bool { return !g.isLive(voter) })
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,8 +32,8 @@ type leadership struct {
 	isTransferStarted bool
 	// earlierCommits holds the commit index at each of the last heartbeats, the newest first.
 	earlierCommits [maxLagHeartbeats]uint64
-	// laggingSince holds the time since which each live voter has not been caught up.
-	laggingSince map[directory.ReplicaID]time.Duration
+	// lags holds the voters that were not caught up at the last heartbeat.
+	lags map[directory.ReplicaID]lag
 	// shedUntil is shedDuration after the last transfer by shedLeadership, or 0.
 	shedUntil time.Duration
 }
@@ -105,7 +106,8 @@ func (l *leadership) shedLeadership(lagging directory.ReplicaID, now time.Durati
 
 // isCongested reports whether this replica should lead only if another one cannot.
 func (l *leadership) isCongested(now time.Duration) bool {
-	return now < max(l.shedUntil, l.group.loop.links.congestedUntil)
+	g := l.group
+	return now < max(l.shedUntil, g.loop.links.congestedUntil) || g.host.config.Endpoint.GetReturnPenalty().CoversKey(uint64(g.id))
 }
 
 // canSucceed reports whether a transfer to voter would finish at once.
@@ -123,19 +125,21 @@ func (l *leadership) selectSuccessor(
 	g := l.group
 	needsSuccessor := isDraining || !g.hasClusterTime()
 	isLeaving := needsSuccessor || g.isAvoided(g.replicaID)
-	var fallback directory.ReplicaID
+	var congested, avoided directory.ReplicaID
 	for index, voter := range membership.Voters {
 		known := l.readiness[voter]
 		isPreferred := index == 0 && now-known.since >= preferredLeaderDelay && !known.isCongested
 		switch {
 		case !isLeaving && !isPreferred || !l.canSucceed(voter, now):
-		case !g.isAvoided(voter):
+		case !g.isAvoided(voter) && !known.isCongested:
 			return voter
+		case !g.isAvoided(voter):
+			congested = cmp.Or(congested, voter)
 		case needsSuccessor:
-			fallback = voter
+			avoided = voter
 		}
 	}
-	return fallback
+	return cmp.Or(congested, avoided)
 }
 
 // isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has
@@ -224,5 +228,6 @@ func (l *leadership) offerCheckpoint(snapshot *raftpb.Message) {
 	metadata := snapshot.Snapshot.Metadata
 	offer := checkpointOffer{term: snapshot.Term, entry: entryID{term: metadata.Term, index: metadata.Index}}
 	l.group.sendControl(directory.ReplicaID(snapshot.To), offer)
+	l.recordCopy(directory.ReplicaID(snapshot.To))
 	l.group.node.ReportSnapshot(snapshot.To, raft.SnapshotFinish)
 }

@@ -24,6 +24,8 @@ type report struct {
 	DownNodes []directory.NodeID `json:"down_nodes,omitempty"`
 	// DirectoryVersion is 0 in the report of a release that precedes this field.
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
+	// IsReturning is set until a restarted node has taken back its leaderships and clients.
+	IsReturning bool `json:"is_returning,omitempty"`
 	// ReadRates has an entry for each replica that has answered reads.
 	ReadRates map[directory.GroupID]int64 `json:"read_rates,omitempty"`
 }
@@ -55,6 +57,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		State: s.config.GetSpace(), ReplicaCount: len(s.config.Host.ListGroups()), DeadNodes: s.listDeadNodes(),
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
+	built.IsReturning = s.config.Endpoint.GetReturnPenalty() > 0
 	built.State.ClientRate = s.clientRate
 	built.VotingGroups, built.DownNodes = s.config.Host.InspectVoters()
 	led := make(map[directory.GroupID]*ledGroup)

@@ -54,7 +54,10 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 		}
 		for group, led := range leaders {
 			remains := func(voter directory.ReplicaID) bool {
-				return slices.Contains(led.CaughtUp, voter) && reports[voter.GetNode()] != nil && !slices.Contains(stopped, voter.GetNode())
+				// A node that is still returning would leave all clients of the stopped ones to the others.
+				node := reports[voter.GetNode()]
+				isWorking := node != nil && !node.IsReturning
+				return isWorking && slices.Contains(led.CaughtUp, voter) && !slices.Contains(stopped, voter.GetNode())
 			}
 			remaining := slices.DeleteFunc(slices.Clone(led.Membership.ListVoters()), func(voter directory.ReplicaID) bool { return !remains(voter) })
 			if isAffected(led.Membership) && !led.Membership.HasQuorum(remains) {

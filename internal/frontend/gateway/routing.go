@@ -178,7 +178,9 @@ func (g *Gateway) isFarBehind(cellID directory.GroupID) bool {
 }
 
 // IsSlowForClient reports whether this node asks the client with key to prefer another node.
-func (g *Gateway) IsSlowForClient(key uint64) bool { return g.config.Endpoint.IsAvoided(g.self, key) }
+func (g *Gateway) IsSlowForClient(key uint64) bool {
+	return g.config.Endpoint.IsAvoided(g.self, key) || g.config.Endpoint.GetReturnPenalty().CoversKey(key)
+}
 
 // findVoter returns the first voter of cell from index rotation on that matches, or 0.
 func findVoter(cell *directory.Cell, rotation int, matches func(directory.NodeID) bool) directory.NodeID {

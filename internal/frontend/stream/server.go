@@ -55,7 +55,7 @@ type Server struct {
 	loops    []*clientLoop
 	sessions sessionSet
 
-	isCatchingUp, isDraining, isStopping, isClosed atomic.Bool
+	isDraining, isStopping, isClosed atomic.Bool
 	// openedCount numbers the streams.
 	openedCount atomic.Uint32
 	shedCount   atomic.Uint64
@@ -91,9 +91,6 @@ func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapse
 		CheckRestoreAccess: backend.CheckRestoreAccess,
 	})
 }
-
-// SetCatchingUp selects whether all responses have the field slow, with which clients prefer another node.
-func (s *Server) SetCatchingUp(isCatchingUp bool) { s.isCatchingUp.Store(isCatchingUp) }
 
 // Drain tells all clients to move to another node. Their requests are still served.
 func (s *Server) Drain() {

@@ -273,7 +273,7 @@ func (s *session) takeResponse() *response {
 	status := s.loop.server.config.Status
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, status.GetClusterTime(), s.isDraining)
 	taken.frame = cutlinev1.AppendRequestLimit(taken.frame, s.window.updateRequestLimit(s.loop.busySessionCount))
-	if s.loop.server.isCatchingUp.Load() || status.IsSlowForClient(uint64(s.number)) {
+	if status.IsSlowForClient(uint64(s.number)) {
 		taken.frame = cutlinev1.AppendSlowFlag(taken.frame)
 	}
 	if s.redirect != "" {

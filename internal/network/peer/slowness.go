@@ -48,6 +48,8 @@ type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
 	// hasAnyPenalty is set while this node or a peer has a penalty.
 	hasAnyPenalty atomic.Bool
+	// returnPenalty is that of flow.Return.
+	returnPenalty atomic.Uint32
 	overloadOnset flow.OverloadOnset
 
 	// The remaining fields belong to Config.Loop.
@@ -67,6 +69,15 @@ func (e *Endpoint) GetSpeedStatus() SpeedStatus {
 	}
 	return SpeedStatus{}
 }
+
+// SetReturnPenalty selects the leaderships and clients that this node declines after a restart. Unlike the penalty of
+// SpeedStatus it moves no leader away, because the peers may have restarted too.
+func (e *Endpoint) SetReturnPenalty(penalty flow.Penalty) {
+	e.speed.returnPenalty.Store(uint32(penalty))
+}
+
+// GetReturnPenalty returns the last value of SetReturnPenalty, or 0.
+func (e *Endpoint) GetReturnPenalty() flow.Penalty { return flow.Penalty(e.speed.returnPenalty.Load()) }
 
 // GetOverloadOnset returns the onset during which the result of GetSpeedStatus may be from before an overload.
 func (e *Endpoint) GetOverloadOnset() *flow.OverloadOnset { return &e.speed.overloadOnset }
@@ -212,7 +223,11 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 	previous := e.GetSpeedStatus()
 	status := SpeedStatus{NodeReport: comparison.Own, DemotionCount: previous.DemotionCount}
 	demotionPenalty := e.speed.demotion.UpdatePenalty(comparison, now)
-	saturationPenalty := e.speed.saturation.UpdatePenalty(comparison)
+	var saturationPenalty flow.Penalty
+	// A catch-up saturates any node, and a saturation penalty would outlast it by minutes.
+	if e.GetReturnPenalty() < flow.MaxPenalty {
+		saturationPenalty = e.speed.saturation.UpdatePenalty(comparison)
+	}
 	status.Penalty = max(demotionPenalty, saturationPenalty)
 	status.IsSaturated = saturationPenalty > demotionPenalty
 	status.HasFailedChannels = demotionPenalty > 0 && (previous.HasFailedChannels || comparison.HasFailedChannels())

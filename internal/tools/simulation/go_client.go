@@ -116,10 +116,7 @@ func (n *Node) GetStreamServer() *stream.Server {
 		return nil
 	}
 	if n.streams == nil {
-		server := stream.NewGatewayServer(running.Gateway, running.Loops.Client, n.cluster.Scheduler.GetTime)
-		server.SetCatchingUp(true)
-		running.CatchUpReplicas(func() { server.SetCatchingUp(false) })
-		n.streams = server
+		n.streams = stream.NewGatewayServer(running.Gateway, running.Loops.Client, n.cluster.Scheduler.GetTime)
 	}
 	return n.streams
 }
