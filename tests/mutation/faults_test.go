@@ -21,6 +21,16 @@ var mutations = []mutation{
 		replacement: "return m == nil",
 	},
 	{
+		name: "repeat_namespace_write", path: "internal/cell/namespaces.go",
+		original:    "return c.results.addOutcomeWithPayload(&write.request,",
+		replacement: "return c.results.addOutcomeWithPayload(&RequestKey{Deadline: write.request.Deadline},",
+	},
+	{
+		name: "read_later_namespace_version", path: "internal/cell/namespace/versions.go",
+		original:    "if !replaced.position.isBefore(snapshot) {",
+		replacement: "if replaced.position.Revision == 0 {",
+	},
+	{
 		name: "skip_wal_fsync", path: "internal/storage/wal/writer.go",
 		original:    "err := w.directFile.SyncData(); err != nil",
 		replacement: "err := error(nil); err != nil",

@@ -52,8 +52,10 @@ const (
 	KindReadLease
 	// KindListLeases sets Leases and NextKey, from Scan.Keys.Start on.
 	KindListLeases
-	kindCount
 )
+
+// The array has this length only if the constant covers all kinds.
+var _ [KindListLeases + 1]struct{} = [cutlinev1.NamespaceKindCount]struct{}{}
 
 // Target identifies a namespace. Each request carries it, so a cell needs no copy of the directory.
 type Target struct {
@@ -120,7 +122,7 @@ func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 
 // CheckKind returns an error if the value of an operation needs a later release.
 func CheckKind(encoded []byte) error {
-	if len(encoded) > 0 && Kind(encoded[0]) >= kindCount {
+	if len(encoded) > 0 && encoded[0] >= cutlinev1.NamespaceKindCount {
 		return fmt.Errorf("its kind %d of namespace request is unknown", encoded[0])
 	}
 	return nil

@@ -1,6 +1,9 @@
 package checker
 
-import cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
 
 // FeedKind is the type of a Feed.
 type FeedKind string
@@ -63,6 +66,9 @@ type Feed struct {
 // ConvertChanges appends copies of changes of the API, which belong to cut, to converted.
 func ConvertChanges(converted []Change, cut uint64, changes ...*cutlinev1.Change) []Change {
 	for _, change := range changes {
+		if keyspace.FindNamespacePrefix(change.Key) != nil {
+			continue
+		}
 		added := Change{Deleted: change.Deleted, Cut: cut, Row: Row{
 			Key: ByteString(change.Key), Value: ByteString(change.Value),
 			Revision: change.Revision, CreateRevision: change.CreateRevision, Version: change.Version, SourceRevision: change.SourceRevision,

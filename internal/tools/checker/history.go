@@ -16,6 +16,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // Timestamp is an observer's time in Unix nanoseconds. All timestamps of a History
@@ -81,6 +82,8 @@ type History struct {
 	Windows       []*Window
 	Feeds         []*Feed
 	Leases        LeaseHistory
+	// NamespaceCalls are recorded only by the simulation, and are not encoded.
+	NamespaceCalls []*NamespaceCall
 	// Recoveries are in the order of their calls.
 	Recoveries []*Recovery
 	// Failures are the reasons why the run is incomplete. Each fails the check.
@@ -301,10 +304,13 @@ func ClassifyError(err error) Outcome {
 	}
 }
 
-// ConvertRows copies rows of the API.
+// ConvertRows copies rows of the API, except those of etcd namespaces, which no native request has written.
 func ConvertRows(rows ...*cutlinev1.Row) []Row {
 	var converted []Row
 	for _, row := range rows {
+		if keyspace.FindNamespacePrefix(row.Key) != nil {
+			continue
+		}
 		converted = append(converted, Row{
 			Key: ByteString(row.Key), Value: ByteString(row.Value),
 			Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,

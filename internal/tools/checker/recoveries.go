@@ -99,11 +99,11 @@ func CountSurvivingRequests(history *History) map[string]int {
 // verifyAcrossRecovery is Verify for a history with recoveries.
 func verifyAcrossRecovery(history *History, options Options) *Report {
 	c := newRecoveryChecker(history)
-	report := Verify(c.buildSurvivingHistory(), options)
+	report := verifyKeys(c.buildSurvivingHistory(), options)
 	report.RequestCounts = CountRequests(history)
 	// The former history ends abruptly, without a last cut and without final reads.
 	formerOptions := Options{StepLimit: options.StepLimit, lacksFinalCut: true}
-	for promise, former := range Verify(c.buildFormerHistory(), formerOptions).Promises {
+	for promise, former := range verifyKeys(c.buildFormerHistory(), formerOptions).Promises {
 		result := report.Promises[promise]
 		report.ViolationCount += former.ViolationCount
 		result.ViolationCount += former.ViolationCount

@@ -35,6 +35,7 @@ const (
 	PromiseNoEarlyExpiry Promise = "no_early_expiry"
 	PromiseLeaseEnd      Promise = "lease_end"
 	PromiseFencing       Promise = "fencing"
+	PromiseNamespace     Promise = "namespace"
 )
 
 // Promises lists every Promise in the order of a printed report.
@@ -43,7 +44,7 @@ var Promises = []Promise{
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
 	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention, PromiseLostInterval,
 	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
-	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing,
+	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing, PromiseNamespace,
 }
 
 // maxMessageCount bounds the messages that a Report keeps per promise, and the
@@ -113,6 +114,14 @@ func (r *Report) String() string {
 func (r *Report) countCheck(promise Promise, isViolated bool) bool {
 	r.Promises[promise].CheckCount++
 	return isViolated
+}
+
+// checkPromise counts a check, adds a violation unless isKept, and returns isKept.
+func (r *Report) checkPromise(promise Promise, isKept bool, format string, arguments ...any) bool {
+	if r.countCheck(promise, !isKept) {
+		r.addViolation(promise, format, arguments...)
+	}
+	return isKept
 }
 
 func (r *Report) countRequest(name string, outcome Outcome) {

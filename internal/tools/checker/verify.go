@@ -51,6 +51,13 @@ type verifier struct {
 // must end with a linearizable read of every written key, and with a cut, including
 // its ranges, that was awaited after the last write.
 func Verify(history *History, options Options) *Report {
+	report := verifyKeys(history, options)
+	checkNamespace(history, report)
+	return report
+}
+
+// verifyKeys checks the requests of the native API.
+func verifyKeys(history *History, options Options) *Report {
 	if len(history.Recoveries) > 0 {
 		return verifyAcrossRecovery(history, options)
 	}

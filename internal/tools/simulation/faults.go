@@ -115,6 +115,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.StartTxnLoad()
 	c.StartRowsLoad()
 	c.StartLeaseLoad()
+	c.StartNamespaceLoad()
 	c.StartRetentionLoad()
 	i := newInjector(c)
 	// The first seconds have no faults, so that each type of request succeeds.

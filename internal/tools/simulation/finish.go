@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -91,9 +92,9 @@ func (c *Cluster) requireServiceThroughEveryNode() {
 	c.WaitUntil(2*RecoveryTimeout, "every cell has served through every node", func() bool { return pendingCount == 0 })
 }
 
-// writeToCell puts a key, or only advances a cell that starts among the records of leases.
+// writeToCell puts a key, or only advances a cell that starts among the records of leases or namespaces.
 func (c *Client) writeToCell(cell directory.Cell, done func(*checker.Operation)) {
-	if lease.Keys.Contains(cell.Range.Start) {
+	if lease.Keys.Contains(cell.Range.Start) || bytes.HasPrefix(cell.Range.Start, []byte(keyspace.NamespaceRoot)) {
 		c.Execute(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: cell.Range.Start}, done)
 	} else {
 		c.Put(GetKeyPrefix(cell)+"final", done)

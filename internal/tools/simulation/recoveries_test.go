@@ -27,6 +27,7 @@ func (s *scenario) startAllLoads() {
 	s.StartTxnLoad()
 	s.StartRowsLoad()
 	s.StartLeaseLoad()
+	s.StartNamespaceLoad()
 }
 
 // replaceDisks restarts nodes at once, with empty disks.
