@@ -20,8 +20,14 @@ func TestPrefixAdministratorDeletesOnlyOwnPins(t *testing.T) {
 	// The pin of c/ has no readable key, so it appears absent.
 	for prefix, exitCode := range map[string]int{"a/": 0, "b/": 1, "c/": 3} {
 		name := prefix[:1]
-		cluster.runCommand("pin", "create", name, "--as-of", time.Now().Format(time.RFC3339Nano), "--prefix", prefix).requireExitCode(t, 0)
-		cluster.runCommand("pin", "schedule", "create", name, "--every", "day", "--ttl", "1h", "--prefix", prefix).requireExitCode(t, 0)
+		var creatorArguments []string
+		if exitCode == 0 {
+			creatorArguments = ownerArguments
+		}
+		pinArguments := []string{"pin", "create", name, "--as-of", time.Now().Format(time.RFC3339Nano), "--prefix", prefix}
+		cluster.runCommand(append(pinArguments, creatorArguments...)...).requireExitCode(t, 0)
+		scheduleArguments := []string{"pin", "schedule", "create", name, "--every", "day", "--ttl", "1h", "--prefix", prefix}
+		cluster.runCommand(append(scheduleArguments, creatorArguments...)...).requireExitCode(t, 0)
 		cluster.runCommand(append([]string{"pin", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
 		cluster.runCommand(append([]string{"pin", "schedule", "delete", name}, ownerArguments...)...).requireExitCode(t, min(exitCode, 1))
 		if exitCode != 0 {

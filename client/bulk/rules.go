@@ -284,7 +284,7 @@ func (r *settingsRestorer) setRuleWithFallback(ctx context.Context, rule Rule, l
 	return r.setRule(ctx, rule)
 }
 
-// setRule omits a rule that applies to a key outside r.keys, and a placement that needs a split which the caller may not cause.
+// setRule omits a rule that applies to a key outside r.keys, and a retention or a placement that the caller may not set.
 func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 	prefix, settings := string(rule.Prefix), rule.buildSettings()
 	switch {
@@ -298,6 +298,11 @@ func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 		_, err := r.store.SetRule(ctx, prefix, settings)
 		return err
 	})
+	if cutlinev1.FindError(err).GetReason() == cutlinev1.ErrorReason_ERROR_REASON_RETENTION_BOUND {
+		r.deviations.addDeviation("rules lack their retention, which is below that of a wider administrator", prefix)
+		rule.RetentionMs = 0
+		return r.setRule(ctx, rule)
+	}
 	hasPlacement := rule.Region != "" || len(rule.Mirrors) > 0
 	if !hasPlacement || !errors.Is(err, client.ErrPermissionDenied) || !r.canAdminister(ctx, prefix) {
 		return err

@@ -8,9 +8,15 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// BuildRuleMessage describes rule, an element of cluster.Rules, with its effective settings.
-func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlinev1.Rule {
-	return describeRule(cluster, rule, cluster.ResolveRule(rule.Prefix))
+// DescribeRule returns the effective settings of the rule of prefix, which need not exist, and the version of cluster.
+func DescribeRule(cluster *directory.Directory, prefix []byte) *cutlinev1.Rule {
+	rule := directory.Rule{Prefix: prefix}
+	if index := cluster.FindRuleIndex(prefix); index >= 0 {
+		rule = cluster.Rules[index]
+	}
+	message := describeRule(cluster, rule, cluster.ResolveRule(prefix))
+	message.DirectoryVersion = cluster.Version
+	return message
 }
 
 func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *cutlinev1.Rule {

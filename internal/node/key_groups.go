@@ -5,22 +5,21 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/gateway"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/policy"
 )
 
-// awaitKeyGroups waits until every cell of prefix has adopted the declarations of current.
+// awaitKeyGroups waits until every cell of the prefix of update has adopted the declarations of groupsVersion.
 // From then on none of them splits inside a group. An earlier split that the root had not yet
 // recorded fails the declaration; the root withdraws it when it records that split. The other
 // settings of update stay, so the failure is definite only if there are none.
-func (n *Node) awaitKeyGroups(current *directory.Directory, update policy.RuleUpdate, timeout time.Duration, done func(error)) {
+func (n *Node) awaitKeyGroups(update policy.RuleUpdate, groupsVersion uint64, timeout time.Duration, done func(error)) {
 	prefix := update.Prefix
-	n.Gateway.SurveyCells(keyspace.NewPrefixRange(prefix), current.KeyGroupsVersion, timeout, func(survey gateway.CellSurvey, err error) {
-		declared := keyspace.GroupRule{Prefix: prefix}
-		if index := current.FindRuleIndex(prefix); index >= 0 {
-			declared = current.Rules[index].GetGroupRule()
-		}
+	declared := keyspace.GroupRule{Prefix: prefix, OmitsLeases: update.GroupsOmitLeases}
+	if update.GroupDepth != nil {
+		declared.Depth = int(*update.GroupDepth)
+	}
+	n.Gateway.SurveyCells(keyspace.NewPrefixRange(prefix), groupsVersion, timeout, func(survey gateway.CellSurvey, err error) {
 		for _, boundary := range survey.Boundaries {
 			if conflict := policy.CheckCellBoundary(declared, boundary); conflict != nil {
 				if update.Region != nil || update.RetentionMs != nil || update.Mirrors != nil {

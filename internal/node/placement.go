@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -22,7 +23,7 @@ func (n *Node) newBalancer() *balancer.Service {
 		Loop: n.config.Executors.NewExecutor("balancer", 1), Logger: n.config.Logger,
 		GetDirectory: n.GetDirectory, GetRoutedDirectory: n.Gateway.GetRoutedDirectory, GetSpace: n.getSpace, SplitCell: n.SplitCell,
 		RetireNode: func(node directory.NodeID, done func(error)) {
-			n.changePlacement(state.PlacementChange{RetireNode: node}, rootCallTimeout, func(_ *directory.Directory, err error) { done(err) })
+			n.changePlacement(state.PlacementChange{RetireNode: node}, rootCallTimeout, func(_ root.PlacementResult, err error) { done(err) })
 		},
 	})
 }
@@ -59,12 +60,12 @@ func (n *Node) isEligible(id directory.NodeID) bool {
 // DecommissionNode starts or cancels a decommissioning. done runs once, on any goroutine.
 func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
 	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel, ChecksMirrors: true}}
-	n.changePlacement(change, timeout, func(current *directory.Directory, err error) {
+	n.changePlacement(change, timeout, func(result root.PlacementResult, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(&cutlinev1.DecommissionNodeResponse{DirectoryVersion: current.Version}, nil)
+		done(&cutlinev1.DecommissionNodeResponse{DirectoryVersion: result.Directory.Version}, nil)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -40,7 +41,7 @@ func (n *Node) requestReinstatement() {
 	n.config.Logger.Warn("another data directory has taken the name of this node; requesting reinstatement")
 	n.isReinstating = true
 	change := state.PlacementChange{ReinstateNode: self.ID}
-	n.changePlacement(change, rootCallTimeout, func(_ *directory.Directory, err error) {
+	n.changePlacement(change, rootCallTimeout, func(_ root.PlacementResult, err error) {
 		if err != nil {
 			n.config.Logger.Warn("the root has not reinstated this node yet", "error", err)
 		}

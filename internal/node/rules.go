@@ -5,8 +5,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -22,20 +22,7 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
 	}
-	n.updateRule(authorID, update, timeout, func(current *directory.Directory, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		// A concurrent request may have deleted the rule already.
-		rule := directory.Rule{Prefix: request.Prefix}
-		if index := current.FindRuleIndex(request.Prefix); index >= 0 {
-			rule = current.Rules[index]
-		}
-		message := apimodel.BuildRuleMessage(current, rule)
-		message.DirectoryVersion = current.Version
-		done(message, nil)
-	})
+	n.updateRule(authorID, update, timeout, done)
 }
 
 // DeleteRule removes the rule of prefix. done runs once, on any goroutine.
@@ -45,7 +32,7 @@ func (n *Node) DeleteRule(prefix []byte, timeout time.Duration, done func(*cutli
 
 // DeleteRuleAs is DeleteRule with the authorID of SetRuleAs.
 func (n *Node) DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error)) {
-	n.updateRule(authorID, policy.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
+	n.updateRule(authorID, policy.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *cutlinev1.Rule, err error) {
 		done(&cutlinev1.DeleteRuleResponse{}, err)
 	})
 }
@@ -68,7 +55,7 @@ func (n *Node) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettin
 }
 
 // updateRule runs the steps of a change of a rule.
-func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
+func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	deadline, current := n.clock.GetElapsed()+timeout, n.GetDirectory()
 	update.GroupsOmitLeases = true
 	n.keepLeasesInRegions(listDisplacedLeaseRegions(current, update), deadline, func(err error) {
@@ -82,26 +69,36 @@ func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout tim
 
 // commitRuleUpdate also waits for the cells to adopt changed key groups.
 func (n *Node) commitRuleUpdate(
-	authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error),
+	authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*cutlinev1.Rule, error),
 ) {
 	deadline, previous := n.clock.GetElapsed()+timeout, n.GetDirectory()
-	n.changePlacement(state.PlacementChange{AuthorID: authorID, UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
-		if err != nil || update.GroupDepth == nil && (!update.IsDelete || current.KeyGroupsVersion == previous.KeyGroupsVersion) {
-			done(current, err)
+	n.changePlacement(state.PlacementChange{AuthorID: authorID, UpdateRule: &update}, timeout, func(result root.PlacementResult, err error) {
+		if err != nil {
+			done(nil, err)
 			return
 		}
-		n.awaitKeyGroups(current, update, deadline-n.clock.GetElapsed(), func(err error) { done(current, err) })
+		groupsVersion := result.Directory.KeyGroupsVersion
+		if update.GroupDepth == nil && (!update.IsDelete || groupsVersion == previous.KeyGroupsVersion) {
+			done(result.Rule, nil)
+			return
+		}
+		n.awaitKeyGroups(update, groupsVersion, deadline-n.clock.GetElapsed(), func(err error) {
+			if err != nil {
+				result.Rule = nil
+			}
+			done(result.Rule, err)
+		})
 	})
 }
 
 // changePlacement commits change in the root, and adopts the resulting directory before it calls done.
-func (n *Node) changePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
-	n.Root.ChangePlacement(change, timeout, func(current *directory.Directory, err error) {
+func (n *Node) changePlacement(change state.PlacementChange, timeout time.Duration, done func(root.PlacementResult, error)) {
+	n.Root.ChangePlacement(change, timeout, func(result root.PlacementResult, err error) {
 		n.controlLoop.Post(func() {
 			if err == nil {
-				n.setDirectory(current)
+				n.setDirectory(result.Directory)
 			}
-			done(current, err)
+			done(result, err)
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -126,12 +127,20 @@ func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, err
 // DeletePin removes the pin with name, or fails as NOT_FOUND. If expected is not nil, a pin with
 // another scope counts as absent, as it does for RenewPin and DeletePinSchedule.
 func (c *Client) DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
-	c.applyChange(validatePinName(name), state.Change{DeletePin: &name, ExpectedScope: expected}, timeout, done)
+	c.applyChange(validatePinName(name), state.Change{DeletePin: &name, ExpectedScope: c.limitScope(expected)}, timeout, done)
+}
+
+// limitScope omits the deleter while a root replica may not support it.
+func (c *Client) limitScope(scope *state.PinScope) *state.PinScope {
+	if scope == nil || c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRetentionBounds {
+		return scope
+	}
+	return &state.PinScope{Keys: scope.Keys, IsTemporary: scope.IsTemporary}
 }
 
 // RenewPin restarts the TTL of a temporary pin.
 func (c *Client) RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}, ExpectedScope: expected}
+	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}, ExpectedScope: c.limitScope(expected)}
 	startCall(c, validatePinName(name), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
 }
 
@@ -175,7 +184,7 @@ func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.Li
 
 // DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.
 func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
-	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: expected}
+	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: c.limitScope(expected)}
 	c.applyChange(validateName("schedule", name, state.MaxScheduleNameBytes), change, timeout, done)
 }
 

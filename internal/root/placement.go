@@ -1,17 +1,59 @@
 package root
 
 import (
+	"cmp"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
-// ChangePlacement applies change, and returns a directory that shows it.
-func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
-	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), directory.Decode, done)
+// PlacementResult is the result of a state.PlacementChange.
+type PlacementResult struct {
+	// Directory shows the change. After a retry it also shows later ones, which may have undone it, so no result may be
+	// derived from it.
+	Directory *directory.Directory
+	// Rule is the rule as an update that is no deletion has left it.
+	Rule *cutlinev1.Rule
+}
+
+// ruleMarker is no format version of a directory. It starts a response that has a rule before its directory.
+const ruleMarker = 0xff
+
+// ChangePlacement applies change at most once.
+func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(PlacementResult, error)) {
+	decode := func(body []byte) (PlacementResult, error) { return decodePlacementResult(body, change.UpdateRule) }
+	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), decode, done)
+}
+
+func prependRule(rule *cutlinev1.Rule, encodedDirectory []byte) []byte {
+	if rule == nil {
+		return encodedDirectory
+	}
+	return append(codec.AppendBytes([]byte{ruleMarker}, marshalMessage(rule)), encodedDirectory...)
+}
+
+func decodePlacementResult(body []byte, update *policy.RuleUpdate) (result PlacementResult, err error) {
+	if len(body) > 0 && body[0] == ruleMarker {
+		reader := codec.NewReader(body[1:])
+		if result.Rule, err = unmarshalMessage[cutlinev1.Rule](reader.ReadBytes()); err != nil || reader.Err() != nil {
+			return result, cmp.Or(err, reader.Err())
+		}
+		body = body[len(body)-reader.GetRemainingBytes():]
+	}
+	if result.Directory, err = directory.Decode(body); err != nil || update == nil || update.IsDelete {
+		return result, err
+	}
+	if result.Rule == nil {
+		// The root stores no rule below directory.FeatureLevelRetentionBounds.
+		result.Rule = apimodel.DescribeRule(result.Directory, update.Prefix)
+	}
+	result.Rule.Prefix = update.Prefix
+	return result, nil
 }
 
 // RecordSplits adds splits to the directory, in order, unless it has them. It fails as INVALID

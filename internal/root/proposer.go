@@ -192,8 +192,8 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.change.LegacyRestoreTime != 0:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
-			encodeDirectory := m.encodeDirectory
-			m.service.config.DirectoryWorkers.Post(func() { waiting.request.sendBody(encodeDirectory()) })
+			encodeDirectory, rule := m.encodeDirectory, result.Rule
+			m.service.config.DirectoryWorkers.Post(func() { waiting.request.sendBody(prependRule(rule, encodeDirectory())) })
 		default:
 			waiting.request.sendBody(nil)
 		}

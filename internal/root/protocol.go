@@ -61,10 +61,14 @@ type response struct {
 	body      []byte
 }
 
+// reasonShift puts the reason of an error above the 32 bits of its code, which are all that 14cca3b reads.
+const reasonShift = 32
+
 func (r *response) encodeResponse() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 32+len(r.body)), uint64(r.leader)), r.rootIndex)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, r.isProvisional), r.isPending)
-	if buffer = codec.AppendUint(buffer, uint64(r.err.GetCode())); r.err != nil {
+	buffer = codec.AppendUint(buffer, uint64(r.err.GetReason())<<reasonShift|uint64(r.err.GetCode()))
+	if r.err != nil {
 		return append(buffer, r.err.Message...)
 	}
 	return append(buffer, r.body...)
@@ -76,8 +80,11 @@ func decodeResponse(encoded []byte) (*response, error) {
 		leader: directory.NodeID(reader.ReadUint()), rootIndex: reader.ReadUint(),
 		isProvisional: reader.ReadBool(), isPending: reader.ReadBool(),
 	}
-	if code := cutlinev1.ErrorCode(reader.ReadUint()); code != cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
-		decoded.err = &cutlinev1.Error{Code: code, Message: string(reader.ReadRest())}
+	if status := reader.ReadUint(); status != 0 {
+		decoded.err = &cutlinev1.Error{
+			Code: cutlinev1.ErrorCode(uint32(status)), Reason: cutlinev1.ErrorReason(status >> reasonShift),
+			Message: string(reader.ReadRest()),
+		}
 	}
 	decoded.body = reader.ReadRest()
 	return decoded, reader.Err()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -22,7 +21,7 @@ func TestReadsDoNotBlockDirectoryUpdates(t *testing.T) {
 		node.machine.(*machine).service.config.ReadWorkers = stalledExecutor{}
 	}
 	change := state.PlacementChange{UpdateRule: &policy.RuleUpdate{Prefix: []byte("a/")}}
-	changed := runCall(c, codeOK, func(done func(*directory.Directory, error)) { c.client.ChangePlacement(change, testTimeout, done) })
+	changed := runCall(c, codeOK, func(done func(PlacementResult, error)) { c.client.ChangePlacement(change, testTimeout, done) })
 	// These calls reach the request limit of the client and of every replica.
 	for range maxRequestCount {
 		c.client.ListRules(cutlinev1.MaxTimeout, func(*cutlinev1.ListRulesResponse, error) {})
@@ -30,5 +29,5 @@ func TestReadsDoNotBlockDirectoryUpdates(t *testing.T) {
 			node.receiveCall(1, []byte{callListRules}, func([]byte, error) {})
 		}
 	}
-	assertEqual(t, "directory version", c.runSync(0).directory.Version, changed.Version)
+	assertEqual(t, "directory version", c.runSync(0).directory.Version, changed.Directory.Version)
 }

@@ -164,7 +164,7 @@ func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinReque
 
 // checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
 func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
-	c.pinScope = &state.PinScope{Keys: apimodel.ConvertRange(keys), IsTemporary: isTemporary}
+	c.pinScope = &state.PinScope{Keys: apimodel.ConvertRange(keys), IsTemporary: isTemporary, DeleterID: c.GetPrincipalID()}
 	level := getPinLevel(isTemporary)
 	if c.HasRange(level, c.pinScope.Keys) {
 		return nil

@@ -15,6 +15,35 @@ type RetentionSpan struct {
 	Retention time.Duration
 }
 
+// RetentionSetting is the retention that the administrators of one prefix have set in a rule.
+type RetentionSetting struct {
+	// AdminPrefixBytes is the length of the prefix of their grant, which is a prefix of the rule.
+	AdminPrefixBytes int           `json:"admin_prefix_bytes,omitempty"`
+	Retention        time.Duration `json:"retention"`
+}
+
+// ListRetentionSettings returns RetentionSettings as a new slice, also if only an administrator of all keys has set one.
+func (r *Rule) ListRetentionSettings() []RetentionSetting {
+	if len(r.RetentionSettings) == 0 && r.Retention != 0 {
+		return []RetentionSetting{{Retention: r.Retention}}
+	}
+	return slices.Clone(r.RetentionSettings)
+}
+
+// SetRetentionSettings is the inverse of ListRetentionSettings, and also sets Retention.
+func (r *Rule) SetRetentionSettings(settings []RetentionSetting) {
+	r.Retention = 0
+	r.RetentionSettings = nil
+	if len(settings) == 0 {
+		return
+	}
+	narrowest := settings[len(settings)-1]
+	r.Retention = narrowest.Retention
+	if narrowest.AdminPrefixBytes != 0 {
+		r.RetentionSettings = settings
+	}
+}
+
 // ListRetentionSpans divides all keys by the retention that their rules set, in key order.
 func (d *Directory) ListRetentionSpans() []RetentionSpan {
 	rules := slices.DeleteFunc(slices.Clone(d.Rules), func(rule Rule) bool { return rule.Retention == 0 })

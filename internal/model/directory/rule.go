@@ -19,6 +19,9 @@ type Rule struct {
 	Mirrors []string `json:"mirrors,omitempty"`
 	// Retention is how long the history of the keys stays readable.
 	Retention time.Duration `json:"retention,omitempty"`
+	// RetentionSettings holds what each administrator has set, from the widest to the narrowest, which is Retention. It is
+	// nil if only an administrator of all keys has set one. It needs FeatureLevelRetentionBounds.
+	RetentionSettings []RetentionSetting `json:"retention_settings,omitempty"`
 	// GroupDepth is the number of `/`-terminated segments that the keys of a key group share.
 	GroupDepth int `json:"group_depth,omitempty"`
 	// PreviousGroupDepth returns if a concurrent split prevents the declaration of GroupDepth.

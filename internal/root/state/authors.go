@@ -82,8 +82,27 @@ func (s *State) updateRules(change *PlacementChange) ([]directory.Rule, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.Directory.FeatureLevel >= directory.FeatureLevelRetentionBounds {
+		if denial := policy.BoundRetention(s.Directory, rules, *change.UpdateRule, change.AuthorID); denial != nil {
+			return nil, denial
+		}
+	}
 	if refusal := policy.ChargeRuleUpdate(s.Directory, rules, change.AuthorID, prefix); refusal != nil {
 		return nil, refusal
 	}
 	return rules, nil
+}
+
+// checkDeleter returns an error if a wider administrator than the principal with deleterID, unless that is 0, has created
+// the pin or schedule with name and keys. A creator that no longer administers the keys counts as the widest.
+func (s *State) checkDeleter(deleterID, creatorID uint32, name string, keys keyspace.Range) *cutlinev1.Error {
+	access := &s.Directory.Access
+	deleterName, _ := access.GetName(deleterID)
+	// A restore creates the pins of all principals.
+	isOwn := creatorID == deleterID || name == QualifyName(deleterName, GetShortName(name))
+	if isOwn || policy.FindAdminPrefixBytes(access, deleterID, keys.Start) <= policy.FindAdminPrefixBytes(access, creatorID, keys.Start) {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"a wider or former administrator has created %q; only a wider one can delete it", GetShortName(name))
 }

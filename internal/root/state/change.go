@@ -64,6 +64,9 @@ type Result struct {
 	Error *cutlinev1.Error `json:"error,omitempty"`
 	// Pin is the pin that the change created, without its positions.
 	Pin *Pin `json:"pin,omitempty"`
+	// Rule is the rule as the change left it, without its prefix. A retry must not describe a later directory. It needs
+	// directory.FeatureLevelRetentionBounds.
+	Rule *cutlinev1.Rule `json:"rule,omitempty"`
 }
 
 // abbreviateError bounds a stored result. Entries and checkpoints of earlier releases can hold any request.
@@ -148,6 +151,9 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 		result.Error = s.applyNamespaceChange(change.Namespace)
 	case change.Placement != nil:
 		result.Error = s.applyPlacementChange(change.Placement)
+		if result.Error == nil {
+			result.Rule = s.describeUpdatedRule(change.Placement.UpdateRule)
+		}
 	default:
 		result.Error = s.deletePin(*change.DeletePin)
 	}

@@ -9,16 +9,19 @@ import (
 type PinScope struct {
 	Keys        keyspace.Range `json:"keys"`
 	IsTemporary bool           `json:"is_temporary,omitempty"`
+	// DeleterID is the principal that requests the change, or 0. It needs directory.FeatureLevelRetentionBounds.
+	DeleterID uint32 `json:"deleter_id,omitempty"`
 }
 
 // checkScope fails if the pin or schedule that change deletes or renews differs from its
-// ExpectedScope. The expected one has been removed by then, so the code is NOT_FOUND.
+// ExpectedScope. The expected one has been removed by then, so the code is NOT_FOUND. It also applies checkDeleter.
 func (s *State) checkScope(change *Change) *cutlinev1.Error {
 	if change.ExpectedScope == nil {
 		return nil
 	}
 	var name string
 	var actual *PinScope
+	var creatorID uint32
 	if change.DeletePin != nil {
 		name = *change.DeletePin
 	} else if change.Retention != nil {
@@ -26,14 +29,22 @@ func (s *State) checkScope(change *Change) *cutlinev1.Error {
 	}
 	if index, isFound := s.findPinIndex(name); isFound {
 		actual = &PinScope{Keys: s.Pins[index].Keys, IsTemporary: s.Pins[index].RenewalTTL != 0}
+		creatorID = s.Pins[index].Principal
 	} else if change.Retention != nil {
 		name = change.Retention.DeleteSchedule
 		if index, isFound := s.findScheduleIndex(name); isFound {
 			actual = &PinScope{Keys: s.Schedules[index].Keys}
+			creatorID = s.Schedules[index].Principal
 		}
 	}
-	if actual == nil || actual.Keys.Equal(change.ExpectedScope.Keys) && actual.IsTemporary == change.ExpectedScope.IsTemporary {
+	switch expected := change.ExpectedScope; {
+	case actual == nil:
 		return nil
+	case !actual.Keys.Equal(expected.Keys) || actual.IsTemporary != expected.IsTemporary:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "%q was removed during the request; its name has been reused", name)
+	case actual.IsTemporary:
+		return nil
+	default:
+		return s.checkDeleter(expected.DeleterID, creatorID, name, actual.Keys)
 	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "%q was removed during the request; its name has been reused", name)
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 )
@@ -45,4 +46,14 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	next.Version++
 	s.Directory = next
 	return nil
+}
+
+// describeUpdatedRule returns Result.Rule for update, which has just been applied, or is nil.
+func (s *State) describeUpdatedRule(update *policy.RuleUpdate) *cutlinev1.Rule {
+	if update == nil || update.IsDelete || s.Directory.FeatureLevel < directory.FeatureLevelRetentionBounds {
+		return nil
+	}
+	described := apimodel.DescribeRule(s.Directory, update.Prefix)
+	described.Prefix = nil
+	return described
 }
