@@ -142,7 +142,9 @@ func TestNodeSendsNoJoinToOtherClusterOfEarlierRelease(t *testing.T) {
 }
 
 // replaceLoopback returns an address of the same local listener that is not on loopback.
-func replaceLoopback(endpoint string) string { return strings.Replace(endpoint, "127.0.0.1", "0.0.0.0", 1) }
+func replaceLoopback(endpoint string) string {
+	return strings.Replace(endpoint, "127.0.0.1", "0.0.0.0", 1)
+}
 
 func TestClusterOutsideLoopbackNeedsItsID(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/muralto/cutline/client"
@@ -85,4 +86,20 @@ func TestVerifyFindsEveryReadablePin(t *testing.T) {
 	requireNoError(t, err)
 	auditor.runCommand("verify", "--pin", pins[1].Name).requireExitCode(t, 0)
 	auditor.runCommand("verify", "--pin", "absent").requireMessage(t, 3, "does not exist")
+}
+
+func TestRestoreKeepsSchedulesOfTenantsWithOneName(t *testing.T) {
+	t.Parallel()
+	source, backupDirectory := startCluster(t, devcluster.Config{UsesTLS: true}), filepath.Join(t.TempDir(), "backup")
+	for name, prefix := range map[string]string{"alice@example.com": "a/", "bob": "b/"} {
+		owner := source.newPrincipal(name, source.ListEndpoints(), prefix, "admin")
+		owner.runCommand("pin", "schedule", "create", "daily", "--every", "day", "--ttl", "48h", "--prefix", prefix).requireExitCode(t, 0)
+	}
+	source.runCommand("backup", backupDirectory).requireExitCode(t, 0)
+	target := startRestoreTarget(t, devcluster.Config{UsesTLS: true})
+	target.runCommand("restore", backupDirectory).requireExitCode(t, 0)
+	for _, name := range []string{"alice@example.com", "bob"} {
+		owner := target.newPrincipal(name, target.ListEndpoints())
+		owner.runCommand("pin", "schedule", "delete", "daily").requireExitCode(t, 0)
+	}
 }

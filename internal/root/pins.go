@@ -158,7 +158,7 @@ func (c *Client) CreatePinScheduleAs(
 		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(), Principal: principal,
 	}
 	invalid := cmp.Or(validateName("schedule", schedule.Name, state.MaxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
-	if invalid == nil && strings.Contains(schedule.Name, "@") {
+	if invalid == nil && strings.Contains(state.GetShortName(schedule.Name), "@") {
 		invalid = newInvalid("schedule name %q contains @, which separates it from the time in the names of its pins", schedule.Name)
 	}
 	if _, err := schedule.PlanPin(0); invalid == nil && err != nil {

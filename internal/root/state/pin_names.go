@@ -59,9 +59,10 @@ func (s *State) buildFullName(authorID uint32, name string, maxBytes int) (strin
 	return fullName, nil
 }
 
-// isOwnOrOverlapping reports whether a name of ownerID on ownedKeys competes with one of authorID on keys.
-func isOwnOrOverlapping(ownerID uint32, ownedKeys keyspace.Range, authorID uint32, keys keyspace.Range) bool {
-	return ownerID == authorID || ownedKeys.Overlaps(keys)
+// isOwnOrOverlapping reports whether a name of ownerID on ownedKeys competes with one of authorID on keys. An
+// administrator of all keys uses full names, and restores those of all tenants.
+func (s *State) isOwnOrOverlapping(ownerID uint32, ownedKeys keyspace.Range, authorID uint32, keys keyspace.Range) bool {
+	return ownedKeys.Overlaps(keys) || ownerID == authorID && policy.HasQuota(&s.Directory.Access, authorID)
 }
 
 // checkShortPinName fails if the short name of request is in use. The temporary pins of others do not count, because
@@ -73,14 +74,14 @@ func (s *State) checkShortPinName(request *PinRequest) *cutlinev1.Error {
 	name := GetShortName(request.Name)
 	isConflicting := func(pin *Pin) bool {
 		return GetShortName(pin.Name) == name && pin.RenewalTTL == 0 &&
-			isOwnOrOverlapping(pin.Principal, pin.Keys, request.Principal, request.Keys)
+			s.isOwnOrOverlapping(pin.Principal, pin.Keys, request.Principal, request.Keys)
 	}
 	if s.countPins(isConflicting) > 0 {
 		return newConditionFailed("pin %q already exists", name)
 	}
 	for _, schedule := range s.Schedules {
 		prefix := GetShortName(schedule.getPinPrefix())
-		if strings.HasPrefix(name, prefix) && isOwnOrOverlapping(schedule.Principal, schedule.Keys, request.Principal, request.Keys) {
+		if strings.HasPrefix(name, prefix) && s.isOwnOrOverlapping(schedule.Principal, schedule.Keys, request.Principal, request.Keys) {
 			return newConditionFailed("pin names that start with %q belong to a schedule", prefix)
 		}
 	}
@@ -94,14 +95,14 @@ func (s *State) checkShortScheduleName(schedule *Schedule, firstTime int64) *cut
 	}
 	name := GetShortName(schedule.Name)
 	for _, other := range s.Schedules {
-		if GetShortName(other.Name) == name && isOwnOrOverlapping(other.Principal, other.Keys, schedule.Principal, schedule.Keys) {
+		if GetShortName(other.Name) == name && s.isOwnOrOverlapping(other.Principal, other.Keys, schedule.Principal, schedule.Keys) {
 			return newConditionFailed("schedule %q already exists", name)
 		}
 	}
 	isConflicting := func(pin *Pin) bool {
 		return strings.HasPrefix(GetShortName(pin.Name), name+"@") && pin.RenewalTTL == 0 &&
 			(pin.Schedule == "" || pin.AsOf >= firstTime) &&
-			isOwnOrOverlapping(pin.Principal, pin.Keys, schedule.Principal, schedule.Keys)
+			s.isOwnOrOverlapping(pin.Principal, pin.Keys, schedule.Principal, schedule.Keys)
 	}
 	if s.countPins(isConflicting) > 0 {
 		return newConditionFailed("a pin whose name starts with %q already exists", name+"@")

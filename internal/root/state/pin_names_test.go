@@ -31,6 +31,12 @@ func TestTenantsShareNoPinName(t *testing.T) {
 			checkChangeCode(t, root, buildChange(tenantA, QualifyName("b", "other")), codeDenied)
 			checkChangeCode(t, root, buildChange(tenantA, strings.Repeat("n", 253)), cutlinev1.ErrorCode_ERROR_CODE_INVALID)
 
+			// An administrator restores the names of both tenants.
+			for name, tenant := range map[string]testAuthor{"a": tenantA, "b": tenantB} {
+				restorer := testAuthor{id: clusterAdmin.id, prefix: tenant.prefix}
+				checkChangeCode(t, root, buildChange(restorer, QualifyName(name, "restored")), codeOK)
+			}
+
 			// A short name denotes one snapshot for each key.
 			checkChangeCode(t, root, buildChange(clusterAdmin, "b/audit"), codeConflict)
 			checkChangeCode(t, root, buildChange(clusterAdmin, "global"), codeOK)
