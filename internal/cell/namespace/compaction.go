@@ -1,10 +1,7 @@
 package namespace
 
 import (
-	"bytes"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/model/record"
 )
 
 // A compaction only raises the floor. Writes then purge the rows of earlier events in bounded steps, oldest first. They also
@@ -17,8 +14,9 @@ const (
 	maxEventAge = 3600_000_000
 	// maxPurgeCount bounds the events or rows that one command removes, to about 2 ms.
 	maxPurgeCount = 1024
-	// minPurgeBytes lets each write remove a few small events more than it adds.
-	minPurgeBytes = 1 << 10
+	// purgeStepBytes is the growth of the history after which a write purges, so that small writes share one search.
+	purgeStepBytes = 32 << 10
+	purgeBatchSize = 32
 	// maxPurgeBytes is the budget of a command that only purges.
 	maxPurgeBytes = 16 << 20
 )
@@ -34,22 +32,57 @@ func (e *editor) compactHistory(revision int64) Status {
 	return StatusOK
 }
 
+// purgeAfterWrite follows a write that has raised the history from initialBytes. It purges twice as fast as the history grows.
+func (e *editor) purgeAfterWrite(initialBytes int64) {
+	stepBytes := min(purgeStepBytes, max(e.quotaBytes/16, 1))
+	if stepCount := e.state.historyBytes/stepBytes - initialBytes/stepBytes; stepCount > 0 {
+		e.purgeEvents(2 * stepCount * stepBytes)
+	}
+}
+
 // purgeEvents removes about budgetBytes of the events that are due, and reports whether more are.
 func (e *editor) purgeEvents(budgetBytes int64) (hasMore bool) {
-	events := e.buildRange(eventSection, keyspace.Range{})
 	targetBytes := e.state.historyBytes - budgetBytes
-	var oldest record.Record
-	for purgedCount := 0; e.findFirstRow(events, &oldest); purgedCount++ {
-		position := parsePositionKey(e.getSuffix(eventSection, &oldest))
-		if !e.isPurgeDue(position.Revision, e.store.GetRevision()-oldest.Revision) {
+	var batch [purgeBatchSize]storedEvent
+	for purgedCount := 0; ; {
+		oldest := e.listOldestEvents(batch[:0])
+		for _, event := range oldest {
+			if !e.isPurgeDue(event.position.Revision, event.age) {
+				return false
+			}
+			if purgedCount == maxPurgeCount || e.state.historyBytes <= targetBytes {
+				return true
+			}
+			e.purgeEvent(event.position, event.key)
+			purgedCount++
+		}
+		if len(oldest) < len(batch) {
 			return false
 		}
-		if purgedCount == maxPurgeCount || e.state.historyBytes <= targetBytes {
-			return true
-		}
-		e.purgeEvent(position, bytes.Clone(oldest.Value))
 	}
-	return false
+}
+
+type storedEvent struct {
+	position Position
+	key      []byte
+	// age is in microseconds.
+	age int64
+}
+
+// listOldestEvents fills the capacity of events, whose keys are valid until e.value changes.
+func (e *editor) listOldestEvents(events []storedEvent) []storedEvent {
+	e.value = e.value[:0]
+	for row := range e.rows.ScanRows(e.buildRange(eventSection, keyspace.Range{})) {
+		e.value = append(e.value, row.Value...)
+		events = append(events, storedEvent{
+			position: parsePositionKey(e.getSuffix(eventSection, row)), key: e.value[len(e.value)-len(row.Value):],
+			age: e.store.GetRevision() - row.Revision,
+		})
+		if len(events) == cap(events) {
+			break
+		}
+	}
+	return events
 }
 
 // isPurgeDue keeps the events of the current revision, because the floor cannot exceed that revision.

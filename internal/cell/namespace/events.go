@@ -14,16 +14,17 @@ func (v *view) readEvents(scan *Scan, response *Response) {
 	events := v.buildRange(eventSection, keyspace.Range{Start: scan.Snapshot.appendKey(nil)})
 	for row := range v.rows.ScanRows(events) {
 		position := parsePositionKey(v.getSuffix(eventSection, row))
-		if v.visitedCount >= v.maxVisitedCount || len(response.encodedEvents) >= v.maxBytes {
+		if v.visitedCount >= v.maxVisitedCount || len(v.encodedRows) >= v.maxBytes {
 			response.NextEvent = position
-			return
+			break
 		}
 		v.visitedCount++
 		if scan.Keys.Contains(row.Value) {
 			v.visitedCount += replacedVersionCost
-			response.encodedEvents = v.appendEvent(response.encodedEvents, row.Value, position, scan.WithValues)
+			v.encodedRows = v.appendEvent(v.encodedRows, row.Value, position, scan.WithValues)
 		}
 	}
+	response.encodedEvents = v.encodedRows
 }
 
 func (v *view) appendEvent(buffer, key []byte, position Position, withPrevious bool) []byte {

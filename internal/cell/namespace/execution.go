@@ -7,7 +7,9 @@ func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCou
 	if !isValid {
 		return (&Response{Status: StatusMalformed}).encode(0), 0
 	}
-	v := &view{layout: layout{prefix: prefix}, rows: rows}
+	e := takeEditor(rows, prefix)
+	defer e.releaseEditor()
+	v := &e.view
 	v.budget = budget{maxVisitedCount: maxVisitedRows, maxBytes: PageBytes, mayExceed: true}
 	v.loadState(target.CreatedAt)
 	response := Response{Status: v.checkPhase()}
@@ -51,7 +53,7 @@ func (v *view) encodeResponse(response *Response) []byte {
 		*response = Response{Status: response.Status}
 	}
 	response.Revision, response.Floor = v.state.revision, v.state.floor
-	return response.encode(v.usedBytes)
+	return response.encode(len(v.encodedRows))
 }
 
 // Apply executes the write with the key prefix and the value encoded, and returns the encoded Response.
@@ -61,6 +63,7 @@ func Apply(store Store, prefix, encoded []byte) []byte {
 		return (&Response{Status: StatusMalformed}).encode(0)
 	}
 	e := newEditor(store, &target)
+	defer e.releaseEditor()
 	e.budget = budget{maxVisitedCount: maxWriteVisitedRows, maxBytes: writePageBytes}
 	var response Response
 	response.Status = e.executeWrite(&request, &response)
@@ -87,8 +90,8 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 	status := e.executeOpenWrite(request, response)
 	if request.Kind == KindCompact || request.Kind == KindPurge {
 		response.HasMore = e.purgeEvents(maxPurgeBytes)
-	} else if addedBytes := e.state.historyBytes - initialHistoryBytes; addedBytes > 0 {
-		e.purgeEvents(2*addedBytes + minPurgeBytes)
+	} else {
+		e.purgeAfterWrite(initialHistoryBytes)
 	}
 	return status
 }

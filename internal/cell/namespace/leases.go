@@ -137,6 +137,7 @@ func IsLeaseKey(key []byte) bool {
 func ExpireLease(store Store, key []byte) {
 	store.AdvanceRevision()
 	e := newEditor(store, &Target{Prefix: keyspace.FindNamespacePrefix(key)})
+	defer e.releaseEditor()
 	if e.state.phase == phaseOpen {
 		e.revokeLease(int64(binary.BigEndian.Uint64(key[len(key)-leaseIDBytes:])))
 		e.saveState()

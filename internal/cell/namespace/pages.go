@@ -136,6 +136,7 @@ func (b *budget) takeBytes(byteCount int) bool {
 
 // scanPage reads scan until its end, or that of the budget. The page does not alias the cell.
 func (v *view) scanPage(scan Scan) (page Page) {
+	startIndex := len(v.encodedRows)
 	for key, current := range v.scanCurrentVersions(scan.Keys) {
 		if v.visitedCount >= v.maxVisitedCount || !v.addToPage(&page, &scan, key, current) {
 			page.Remainder = new(scan)
@@ -143,6 +144,7 @@ func (v *view) scanPage(scan Scan) (page Page) {
 			break
 		}
 	}
+	page.encodedRows = v.encodedRows[startIndex:]
 	return page
 }
 
@@ -165,7 +167,7 @@ func (v *view) addToPage(page *Page, scan *Scan, key []byte, current version) bo
 		if !v.takeBytes(int(measureRow(key, selected.value))) {
 			return false
 		}
-		page.encodedRows = selected.appendKeyValue(page.encodedRows, key)
+		v.encodedRows = selected.appendKeyValue(v.encodedRows, key)
 		page.rowCount++
 		scan.RowLimit--
 	}

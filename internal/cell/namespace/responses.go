@@ -57,7 +57,7 @@ func (r *Response) listIntegers() [4]*int64 {
 
 func (r *Response) encode(capacity int) []byte {
 	const fixedBytes = 48
-	buffer := append(make([]byte, 0, fixedBytes+capacity+len(r.encodedEvents)), byte(r.Status))
+	buffer := append(make([]byte, 0, fixedBytes+capacity), byte(r.Status))
 	for _, field := range r.listIntegers() {
 		buffer = codec.AppendInt(buffer, *field)
 	}

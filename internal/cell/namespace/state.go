@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"sync"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
@@ -56,6 +57,8 @@ type view struct {
 	state state
 	// isStored is unset until the first write.
 	isStored bool
+	// encodedRows holds the rows of all pages, or the events, of the request.
+	encodedRows []byte
 	// found is scratch space.
 	found record.Record
 }
@@ -111,8 +114,31 @@ type editor struct {
 	value      []byte
 }
 
+// maxPooledBytes bounds each buffer that an editor keeps for the next request.
+const maxPooledBytes = 2 * PageBytes
+
+var editorPool = sync.Pool{New: func() any { return new(editor) }}
+
+// takeEditor returns an editor without a store or a state. The caller must release it.
+func takeEditor(rows Rows, prefix []byte) *editor {
+	taken := editorPool.Get().(*editor)
+	taken.rows = rows
+	taken.prefix = prefix
+	return taken
+}
+
+func (e *editor) releaseEditor() {
+	if max(cap(e.buffer), cap(e.value), cap(e.encodedRows)) <= maxPooledBytes {
+		*e = editor{view: view{layout: layout{buffer: e.buffer}, encodedRows: e.encodedRows[:0]}, value: e.value}
+		editorPool.Put(e)
+	}
+}
+
+// newEditor returns an editor that the caller must release.
 func newEditor(store Store, target *Target) *editor {
-	created := &editor{view: view{layout: layout{prefix: target.Prefix}, rows: store}, store: store, quotaBytes: target.QuotaBytes}
+	created := takeEditor(store, target.Prefix)
+	created.store = store
+	created.quotaBytes = target.QuotaBytes
 	created.loadState(target.CreatedAt)
 	created.savedState = created.state
 	return created
