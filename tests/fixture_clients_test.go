@@ -14,8 +14,8 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/muralto/cutline/client"
@@ -29,6 +29,8 @@ const (
 // clientState is what the clients of a fixture hold and the command line cannot show. Fixtures have it since 14cca3b.
 type clientState struct {
 	Tokens []fixtureToken
+	// HasNamespace is set if the etcd rows are in the default namespace. Those of 14cca3b are native rows.
+	HasNamespace bool `json:",omitempty"`
 	// EtcdRows is the result of an etcd Range of /registry/.
 	EtcdRows []*mvccpb.KeyValue
 	// EtcdLeaseKeys holds the keys of each etcd lease.
@@ -79,8 +81,10 @@ func (c *testCluster) listEtcdRows() (rows []*mvccpb.KeyValue) {
 
 // requireClientState checks the etcd rows and leases, and then writes with each token.
 func (c *testCluster) requireClientState(expected *clientState) {
-	c.openAsAdministrator("").requireRefusal(codes.FailedPrecondition, "cutline namespace create default --from-prefix PREFIX")
-	c.runNamespaceCommand("create", "default", "--from-prefix", "/registry/", "--timeout", waitTimeout.String())
+	if !expected.HasNamespace {
+		c.openAsAdministrator("").requireRefusal(codes.FailedPrecondition, "cutline namespace create default --from-prefix PREFIX")
+		c.runNamespaceCommand("create", "default", "--from-prefix", "/registry/", "--timeout", waitTimeout.String())
+	}
 	isEqual := func(left, right *mvccpb.KeyValue) bool { return proto.Equal(left, right) }
 	if rows := c.listEtcdRows(); !slices.EqualFunc(rows, expected.EtcdRows, isEqual) {
 		c.t.Fatalf("the etcd rows are %v; expected %v", rows, expected.EtcdRows)

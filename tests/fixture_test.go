@@ -173,8 +173,11 @@ func (c *testCluster) acceptMovedDeadline(row, expected jsonObject) {
 		return
 	}
 	original := getInteger(c.t, expected, "expires_at")
-	versions := c.runCommand("history", getField[string](c.t, expected, "key")).parseLines(c.t)
-	requireEqual(c.t, "the stored deadline", getInteger(c.t, versions[len(versions)-1], "expires_at"), original)
+	// No argument can hold the binary key of a namespace's lease.
+	if key, isText := expected["key"].(string); isText && !strings.Contains(key, "\x00") {
+		versions := c.runCommand("history", key).parseLines(c.t)
+		requireEqual(c.t, "the stored deadline", getInteger(c.t, versions[len(versions)-1], "expires_at"), original)
+	}
 	age := max(0, time.Now().UnixMicro()-getInteger(c.t, expected, "revision")) + time.Minute.Microseconds()
 	if shift := getInteger(c.t, row, "expires_at") - original; shift < 0 || shift > age {
 		c.t.Fatalf("the deadline of %v has moved by %d µs; expected 0 to %d", row, shift, age)

@@ -41,7 +41,6 @@ var fixtureQueries = [][]string{
 	{"lease", "list"},
 	{"history", "tenant/1/expired"},
 	{"history", "tenant/1/revoked"},
-	{"history", "/registry/pods/checkpointed/deleted"},
 	{"history", "tenant/4/slow"},
 	{"recover", "--root"},
 	{"recover", "--prefix", "r01/"},
@@ -63,7 +62,7 @@ func TestWriteFixture(t *testing.T) {
 	timeBeforeRestore := cluster.writeFixtureRestore()
 	cluster.writeFixtureRecovery()
 	leaseID := cluster.writeFixtureLeases()
-	state := &clientState{EtcdLeaseKeys: map[int64][]string{}}
+	state := &clientState{HasNamespace: true, EtcdLeaseKeys: map[int64][]string{}}
 	cluster.writeFixtureLocks(state, "tenant/8/")
 	cluster.writeFixtureRegistry(state, "checkpointed", 0x1234)
 	cluster.writeFixtureHistory()
@@ -288,7 +287,8 @@ func (c *testCluster) writeFixtureTail() {
 
 // writeFixtureEtcdTxn uses the parts of a Txn that the command line cannot express.
 func (c *testCluster) writeFixtureEtcdTxn() {
-	key := []byte("tenant/5/then")
+	key := []byte("/registry/configmaps/ignored-value")
+	c.openAsAdministrator("").putValue(string(key), walOnlyValue)
 	put := &etcdpb.PutRequest{Key: key, IgnoreValue: true, PrevKv: true}
 	response, err := etcdpb.NewKVClient(c.dialAsAdministrator()).Txn(newContext(c.t, waitTimeout), &etcdpb.TxnRequest{
 		Compare: []*etcdpb.Compare{{Key: key, TargetUnion: &etcdpb.Compare_Version{Version: 1}}},
