@@ -23,6 +23,8 @@ report, so a successor reports for a leader that died. That report is limited to
 
 - One clock reading for each entry, and 8 bytes for each lease. The index entries of keys had an unused field.
 - A cell that writes deadlines adds a command to at most ten entries a second, or to each while commits take over 0.2 s. It needs no entry of its own.
+- Each cell first had a report, whatever it stored. That one command changed the trace of `TestFlowControlWithSlowMajority`, whose seed 1 then had an outage of 2.1 s against a limit of 2 s.
+  Over 48 seeds, 3 exceeded the limit before and 4 after, so that margin is independent of this design. A cell with only plain writes now gets no report, and keeps its state format.
 - A leader gives the records from before its restart 0.2 s more. After a slow commit it gives them that commit's length, until the last slow deadline has passed.
 - Records with the same deadline in microseconds share the longer delay. So do those beyond 256 ranges or 4,096 records within one grace period, until earlier ones are deleted.
 - The apply rules of the replicated delays stay for stored entries, in `legacy_commit_delays.go`.

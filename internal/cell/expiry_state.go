@@ -28,7 +28,7 @@ type expiryState struct {
 	leases       leasing.State
 	// lastEntryTime is not stored, and no result depends on it.
 	lastEntryTime int64
-	// grace is enabled at directory.FeatureLevelExpiryGrace, even if the cell uses no TTL or lease.
+	// grace is enabled at directory.FeatureLevelExpiryGrace, and can be before the cell first uses a TTL or a lease.
 	grace graceState
 
 	// The remaining fields are zero below directory.FeatureLevelStrictApply.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -85,16 +87,32 @@ func (r *replica) getApplyTime() int64 {
 }
 
 // appendCommitReport appends a cell.CommandReportCommits to the start of an entry at entryTime, if one is due. A report
-// needs no entry of its own, because a successor of this leader would make it instead.
-func (r *replica) appendCommitReport(entry []byte, entryTime int64) []byte {
+// needs no entry of its own, because a successor of this leader would make it instead. The first must precede the first
+// deadline, which one of attempts may write.
+func (r *replica) appendCommitReport(entry []byte, entryTime int64, attempts []Attempt) []byte {
+	if r.cell.NeedsLegacyExpire() && !r.cell.HasExpiries() && !slices.ContainsFunc(attempts, mayWriteDeadline) {
+		return entry
+	}
 	timing := &r.expiry.timing
 	hasAny, hasSlow := r.cell.HasUnreportedCommits()
-	if !hasAny || !hasSlow && entryTime < timing.lastReportTime+minReportInterval ||
-		!r.manager.hasFeatureLevel(directory.FeatureLevelExpiryGrace) {
+	isUrgent := hasSlow || r.cell.NeedsLegacyExpire()
+	isDue := hasAny && (isUrgent || entryTime >= timing.lastReportTime+minReportInterval)
+	if !isDue || !r.manager.hasFeatureLevel(directory.FeatureLevelExpiryGrace) {
 		return entry
 	}
 	timing.lastReportTime = entryTime
 	return cell.AppendCommand(entry, r.cell.NewCommitReport())
+}
+
+func mayWriteDeadline(attempt Attempt) bool {
+	switch attempt.Operation.Type {
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE,
+		cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE,
+		cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cell.CommandSetKeyGroups:
+		return false
+	default:
+		return true
+	}
 }
 
 // findUnknownStep returns the first step that the cell has not yet excluded from its TTLs.

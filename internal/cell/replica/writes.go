@@ -162,7 +162,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
-	entry = r.appendCommitReport(entry, entryTime)
+	entry = r.appendCommitReport(entry, entryTime, attempts)
 	recordsRestoredBy := r.manager.hasFeatureLevel(directory.FeatureLevelRestoredClusters)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)

@@ -17,6 +17,12 @@ func (s *scenario) requireExpiryBetween(store *leaseStore, key string, earliest,
 	s.require(store.isAbsent(key), "%q remains %v after its TTL", key, latest-earliest)
 }
 
+func (s *leaseStore) readDeadline(key string) int64 {
+	result, err := s.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+	s.cluster.requireSuccess(err)
+	return result.Row.ExpiresAt
+}
+
 // The followers commit and apply a slow put, and its leader dies before it proposes anything else.
 func TestTTLRunsFromSlowCommitWhoseLeaderDies(t *testing.T) {
 	const commitDelay, ttl = 900 * time.Millisecond, 12 * time.Second
@@ -98,12 +104,7 @@ func TestFailoversWithinRegionMoveNoDeadline(t *testing.T) {
 	runSeeds(t, scenarioOptions{seedCount: 60}, func(s *scenario) {
 		store, key := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "permanent")
 		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(time.Hour.Milliseconds())})
-		getDeadline := func() int64 {
-			result, err := store.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
-			s.requireSuccess(err)
-			return result.Row.ExpiresAt
-		}
-		expected := getDeadline()
+		expected := store.readDeadline(key)
 		for round := range 6 {
 			leader := s.FindLeader(s.cell.ID)
 			if round == 2 {
@@ -112,7 +113,6 @@ func TestFailoversWithinRegionMoveNoDeadline(t *testing.T) {
 			follower := excludeNodes(s.ListReplicaNodes(s.cell.ID), leader)[round%2]
 			// The follower must have an entry after its checkpoint, because a checkpoint does not name the proposer of its last one.
 			s.requireAcknowledged(s.putKey(formatKey(s.cell, "last"), leader))
-			s.Scheduler.RunFor(5 * time.Millisecond)
 			restartNodes(follower)
 			s.stepUntil(failoverTimeout, "the restarted follower has a leader", func() bool {
 				group := follower.GetGroup(s.cell.ID)
@@ -123,8 +123,24 @@ func TestFailoversWithinRegionMoveNoDeadline(t *testing.T) {
 			s.Scheduler.RunFor(time.Second)
 			leader.Start()
 			s.Scheduler.RunFor(5 * time.Second)
-			actual := getDeadline()
+			actual := store.readDeadline(key)
 			s.require(actual == expected, "the deadline has moved by %d µs in round %d", actual-expected, round)
 		}
+	})
+}
+
+// The leader restarts before its followers campaign, and is elected again. It cannot rule out a step of the clock.
+func TestKnownBugLeaderThatHasJustStartedMovesDeadlines(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		store, key := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "permanent")
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(time.Hour.Milliseconds())})
+		initial := store.readDeadline(key)
+		for range 20 {
+			s.Scheduler.RunFor(5300 * time.Millisecond)
+			restartNodes(s.FindLeader(s.cell.ID))
+		}
+		s.Scheduler.RunFor(failoverTimeout)
+		s.require(store.readDeadline(key) > initial, "the deadline has not moved; remove the known issue")
 	})
 }
