@@ -16,7 +16,7 @@ func (l *loop) handleAbsentReplica(received *message, other *Group) {
 		// The node gets a replica again, and has missed the removal of the last one.
 		other.changes.observeMembership(announcement.membership)
 	}
-	hasReplica := other != nil && !other.isDeleted.Load()
+	hasReplica := other != nil && !other.isDeleted()
 	known := l.host.GetTombstone(received.group)
 	if hasReplica {
 		known = other.GetMembership()

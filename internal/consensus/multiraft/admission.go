@@ -45,8 +45,7 @@ const deferralWarningDelay = 5 * time.Second
 type admission struct {
 	group *Group
 
-	// isAdmitted and isRecovered are written on the loop, and read anywhere.
-	isAdmitted  atomic.Bool
+	// isRecovered is written on the loop, and read anywhere. It stays set after a fence.
 	isRecovered atomic.Bool
 	// hasCopiedMajority is the last result of rule 5, and is shared likewise.
 	hasCopiedMajority atomic.Bool
@@ -58,8 +57,6 @@ type admission struct {
 
 	// isSuspect selects rules 2 and 3.
 	isSuspect bool
-	// hasFloors is set by adoptFloors, and by a fence, after which the replica can only start a new epoch.
-	hasFloors bool
 	witnesses []witness
 	// highestTerm and bestEntry are the maxima of the replies.
 	highestTerm uint64
@@ -80,7 +77,7 @@ type witness struct {
 
 // IsAdmitted reports whether peers have vouched for the disk of this replica. Until
 // then it must answer nothing. It is safe for concurrent use.
-func (g *Group) IsAdmitted() bool { return g.admission.isAdmitted.Load() }
+func (g *Group) IsAdmitted() bool { return g.getAdmissionState() == admissionGranted }
 
 // IsRecovered reports whether the replica is admitted, and durably holds all that a
 // restored disk may have lost. It is safe for concurrent use.
@@ -127,9 +124,9 @@ func (h *Host) mayHaveLostState(group directory.GroupID, replica directory.Repli
 	return h.isPendingCopy() || (h.config.IsRestored || h.config.WasRestored) && isUnsavedChild
 }
 
-// needsFloors reports whether adoptFloors is still to come.
+// needsFloors reports whether adoptFloors is still to come. After a fence, the replica can only start a new epoch.
 func (a *admission) needsFloors() bool {
-	return a.isSuspect && !a.isAdmitted.Load() && !a.hasFloors
+	return a.isSuspect && a.group.getAdmissionState() == admissionPending
 }
 
 // isUnconfirmedCopy reports whether this replica counts as a copy in rule 5.
@@ -263,7 +260,6 @@ func (a *admission) admitReplica(now time.Duration) {
 // its Machine only after this point (recovery.handleTick).
 func (a *admission) adoptFloors() {
 	g := a.group
-	a.hasFloors = true
 	a.termFloor = a.highestTerm
 	a.voteFloor = a.bestEntry
 	g.drainRaft()
@@ -277,12 +273,9 @@ func (a *admission) adoptFloors() {
 }
 
 func (a *admission) markAdmitted() {
-	if a.group.fence.isFenced() {
-		panic(fmt.Sprintf("group %d: admission of the fenced replica %v", a.group.id, a.group.replicaID))
-	}
 	a.group.host.config.Endpoint.StartParticipation()
 	a.witnesses = nil
-	a.isAdmitted.Store(true)
+	a.group.setAdmissionState(admissionGranted)
 }
 
 // isElectable reports whether a log that ends at last holds every entry that this disk may have lost.
@@ -291,7 +284,7 @@ func (a *admission) isElectable(last entryID) bool { return last.isAtLeast(a.vot
 // coversEntry reports whether this replica is admitted, and its disk cannot have lost the effects of entry,
 // because no voter had that entry at the admission.
 func (a *admission) coversEntry(entry entryID) bool {
-	return a.isAdmitted.Load() && !a.voteFloor.isAtLeast(entry)
+	return a.group.IsAdmitted() && !a.voteFloor.isAtLeast(entry)
 }
 
 func (a *admission) mayVouch() bool {
@@ -324,7 +317,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 
 func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
 	// A delayed reply to an earlier start omits what its sender has seen of this disk since.
-	if a.isAdmitted.Load() || reply.startID != a.group.host.config.Endpoint.GetStartID() {
+	if a.group.IsAdmitted() || reply.startID != a.group.host.config.Endpoint.GetStartID() {
 		return
 	}
 	*a.addWitness(sender) = witness{replica: sender, hasReplied: true, isUnconfirmedCopy: reply.isUnconfirmedCopy}
@@ -338,17 +331,8 @@ func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply
 
 // assertMayRespond panics if sending response, which has waited for the WAL, would violate I10.
 func (a *admission) assertMayRespond(response *raftpb.Message) {
-	if !a.isAdmitted.Load() || response.Term < a.termFloor {
+	if !a.group.IsAdmitted() || response.Term < a.termFloor {
 		panic(fmt.Sprintf("group %d: I10: %v in term %d with isAdmitted %t and termFloor %d",
-			a.group.id, response.Type, response.Term, a.isAdmitted.Load(), a.termFloor))
-	}
-}
-
-// assertMayLead panics if the vote of this replica for itself has violated I10.
-func (a *admission) assertMayLead() {
-	last := a.group.getLastEntry()
-	if !a.isAdmitted.Load() || !a.isElectable(last) {
-		panic(fmt.Sprintf("group %d: I10: leader with last entry %+v, isAdmitted %t and voteFloor %+v",
-			a.group.id, last, a.isAdmitted.Load(), a.voteFloor))
+			a.group.id, response.Type, response.Term, a.group.IsAdmitted(), a.termFloor))
 	}
 }

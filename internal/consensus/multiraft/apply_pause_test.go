@@ -37,7 +37,7 @@ func newPausableGroup(config Config) (*Group, *backlogMachine) {
 	owner := newApplyLoop(config)
 	machine := &backlogMachine{recordingMachine: addBackloggedGroup(owner, "a b c d e")}
 	g := owner.groups[0]
-	g.machine = machine
+	g.setStorageState(storageLoaded, machine)
 	g.truncation.dueLogBytes = math.MaxInt64
 	return g, machine
 }
@@ -116,7 +116,7 @@ func TestLaggingReplicaWaitsForFlushInEveryRole(t *testing.T) {
 			g, machine := newPausedGroup(t)
 			changeRole(g)
 			applyGroups(g.loop.groups)
-			if requireAppliedIndex(t, g, 7); g.isDeleted.Load() {
+			if requireAppliedIndex(t, g, 7); g.isDeleted() {
 				t.Fatal("the replica was deleted before it applied its log")
 			}
 			g.truncation.handleTick(0)
@@ -134,7 +134,7 @@ func (inlineExecutor) Post(task func()) { task() }
 
 func setLeaderOfNextTerm(g *Group) {
 	g.hardState.Term = g.getLastEntry().term + 1
-	g.leaderNode.Store(uint32(g.replicaID.GetNode()))
+	g.role.Store(uint32(roleLeader))
 }
 
 func TestLeaderStopsWaitingForStalledFlush(t *testing.T) {

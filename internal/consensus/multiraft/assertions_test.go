@@ -32,6 +32,16 @@ func TestAssertionsStopViolations(t *testing.T) {
 			g.host.replaceWithTombstone(g.id, directory.Membership{Generation: 2})
 			g.loop.addGroup(g.id, newTestImage())
 		}},
+		{"branch beside a checkpoint", "from unloaded to branch", func(g *Group) { g.setStorageState(storageBranch, idleMachine{}) }},
+		{"loaded without a machine", "Machine of type <nil>", func(g *Group) { g.setStorageState(storageLoaded, nil) }},
+		{"admission after deletion", "from deleted to granted", func(g *Group) {
+			g.setAdmissionState(admissionDeleted)
+			g.admission.markAdmitted()
+		}},
+		{"admission behind a fence", "isFenced true", func(g *Group) {
+			g.fence.state = fenceIntact
+			g.admission.markAdmitted()
+		}},
 		{"removal of a member", "has not removed", func(g *Group) { g.removal.recordRemoval(g.membership.Load()) }},
 		{"compaction of an unapplied entry", "exceeds applied index", func(g *Group) { g.truncation.compactLog(9) }},
 		{"skipped generation", "generation 3 at generation 1", func(g *Group) {

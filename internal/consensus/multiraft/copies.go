@@ -38,7 +38,7 @@ func (r copiedReplica) AcquireCheckpoint(minimum transfer.Minimum, done func(*ch
 		switch {
 		case !g.IsServing():
 			done(nil)
-		case g.splits.isBranch() || g.base.Index < minimum.Index || g.base.Membership.Generation < minimum.Generation:
+		case g.getStorageState().isBranch() || g.base.Index < minimum.Index || g.base.Membership.Generation < minimum.Generation:
 			g.truncation.requestCheckpoint()
 			done(nil)
 		default:

@@ -17,7 +17,9 @@ func TestRejectedCopyKeepsDegradedMachine(t *testing.T) {
 	}
 	g := newTestGroup(Config{})
 	g.host.config.Workers = postFunc(func(func()) {})
-	g.machine, g.recovery.store, g.recovery.hasLocalStore = idleMachine{}, createStore(), false
+	g.setStorageState(storageLoaded, idleMachine{})
+	g.recovery.store = createStore()
+	g.markStoreCorrupt()
 	copied := loadedMachine{machine: idleMachine{}, store: createStore(), storeNumber: g.storeNumber + 1, metadata: g.base}
 	if err := g.recovery.checkReplacement(&copied); err != nil {
 		t.Fatalf("a copy at the index of the local checkpoint was rejected: %v", err)

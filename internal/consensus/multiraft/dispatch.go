@@ -37,7 +37,7 @@ func (g *Group) handleTick(now time.Duration) {
 func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 	if g.IsLeader() {
 		g.leadership.reportUnreachable(node)
-	} else if g.GetLeader() == node {
+	} else if g.getRole() == roleFollower && g.GetLeader() == node {
 		g.election.handleLeaderLoss(now)
 	}
 }
@@ -127,7 +127,7 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 // checkLeaderMessage reports whether the library may see m, which is a MsgApp or a MsgHeartbeat.
 func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 	// A leader that can send but not receive would otherwise keep postponing the election.
-	if g.leader == 0 && !g.isLive(directory.ReplicaID(m.From)) {
+	if g.getRole() == roleLeaderless && !g.isLive(directory.ReplicaID(m.From)) {
 		return false
 	}
 	if len(m.Entries) > 0 {

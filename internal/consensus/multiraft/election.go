@@ -201,7 +201,7 @@ func (e *election) handleTick(now time.Duration) {
 	e.campaignIfDue(now)
 	// Nodes tick at the same instants, so campaigns that waited for a tick would split the vote.
 	delay := e.campaignAt - now
-	isDueBeforeTick := g.leader == 0 && delay > 0 && delay < tickInterval
+	isDueBeforeTick := g.getRole() == roleLeaderless && delay > 0 && delay < tickInterval
 	if isDueBeforeTick && g.isVoter.Load() && g.hasLiveQuorum() {
 		g.loop.executor.PostAfter(delay, func() { e.campaignIfDue(g.loop.getNow()) })
 	}
@@ -263,7 +263,7 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 
 func (e *election) forgetLostLeader(now time.Duration) {
 	g := e.group
-	if g.leader == 0 || g.IsLeader() {
+	if g.getRole() != roleFollower {
 		return
 	}
 	silenceTimeout := g.options.SilenceTimeout
@@ -285,7 +285,7 @@ func (e *election) forgetLeader() {
 
 func (e *election) campaignIfDue(now time.Duration) {
 	g := e.group
-	if g.leader != 0 || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
+	if g.getRole() != roleLeaderless || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
 		return
 	}
 	if e.isAwaitingSuccessor(now) {

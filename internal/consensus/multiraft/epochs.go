@@ -64,7 +64,7 @@ func (g *Group) isRecordedSource(epoch directory.Epoch) bool {
 // for concurrent use.
 func (g *Group) ReserveEpoch(epoch directory.Epoch, done func(isReserved bool)) {
 	g.loop.executor.Post(func() {
-		if g.isDeleted.Load() || directory.GetTermEpoch(g.hardState.Term) >= epoch {
+		if g.isDeleted() || directory.GetTermEpoch(g.hardState.Term) >= epoch {
 			done(false)
 			return
 		}

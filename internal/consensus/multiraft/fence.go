@@ -103,8 +103,7 @@ func (f *fence) fenceReplica() {
 	f.fencedAt = g.loop.getNow()
 	// This drops the votes and acknowledgements that wait for the WAL.
 	g.epoch++
-	g.admission.isAdmitted.Store(false)
-	g.admission.hasFloors = true
+	g.setAdmissionState(admissionRevoked)
 	g.isMirror.Store(false)
 }
 
@@ -130,7 +129,7 @@ func (f *fence) preserveReplica(removedBy *directory.Membership) (isDone bool) {
 			f.applyUncommitted()
 		}
 	case fenceSaving:
-		if g.machine != nil && (g.applied.index > g.base.Index || g.splits.isBranch()) {
+		if g.machine != nil && (g.applied.index > g.base.Index || g.getStorageState().isBranch()) {
 			g.truncation.requestCheckpoint()
 		} else {
 			f.moveCheckpoint()
@@ -152,7 +151,7 @@ func (f *fence) applyUncommitted() {
 func (f *fence) moveCheckpoint() {
 	g := f.group
 	f.state = fenceMoving
-	g.recovery.hasLocalStore = false
+	g.markStoreCorrupt()
 	g.recovery.closeMachine()
 	path := g.host.getStorePath(g.id, g.storeNumber)
 	fencedPath := filepath.Join(filepath.Dir(g.host.config.Directory), FencedDirectoryName, filepath.Base(path))

@@ -35,23 +35,23 @@ type Group struct {
 	storedEpoch directory.Epoch
 
 	// These fields are written on the loop, and read anywhere.
+	// The first three are the states of states.go.
+	storageState, admissionState, role atomic.Uint32
+
 	leaderNode    atomic.Uint32
 	membership    atomic.Pointer[directory.Membership]
-	isLoaded      atomic.Bool
 	needsCopy     atomic.Bool
 	needsRepair   atomic.Bool
 	isVoter       atomic.Bool
 	isMirror      atomic.Bool
 	laggingVoters atomic.Pointer[[]directory.ReplicaID]
 	spansRegions  atomic.Bool
-	isDeleted     atomic.Bool
 	// laggingIndex is set by confirmers, and is 0 unless the replica lags (late_reads.go).
 	laggingIndex atomic.Uint64
 	// isSaved is set once a durable base record names a checkpoint.
 	isSaved    atomic.Bool
 	readStatus atomic.Pointer[readStatus]
-	// Each request reads admission, so it shares no cache line with the parts that each entry changes.
-	admission admission
+	admission  admission
 	applyProgress
 
 	node *raftnode.Node
@@ -128,6 +128,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.replication.group = g
 	g.splits.group = g
 	g.truncation.group = g
+	g.storageState.Store(uint32(g.host.getInitialStorageState(image)))
 	g.isSaved.Store(image.storeNumber != 0)
 	g.restartRaft(image)
 	g.truncation.scheduleLogRelease()
@@ -159,15 +160,13 @@ func (g *Group) restartRaft(image *replicaImage) {
 
 // setLeader follows a change of the leader or of the term.
 func (g *Group) setLeader(leader directory.ReplicaID) {
-	if leader == g.replicaID {
-		g.admission.assertMayLead()
+	g.setRole(leader)
+	if g.IsLeader() {
 		g.logger.Info("became the leader", "term", g.hardState.Term)
 		if observe := g.host.config.ObserveLeadership; observe != nil {
 			observe(g.id, g.membership.Load().GetEpoch(), g.hardState.Term)
 		}
 	}
-	g.leader = leader
-	g.leaderNode.Store(uint32(leader.GetNode()))
 	g.leadership = leadership{group: g, shedUntil: g.leadership.shedUntil}
 	g.laggingVoters.Store(nil)
 	g.replication.discardBacklogs()
@@ -220,7 +219,7 @@ func (g *Group) GetLeader() directory.NodeID { return directory.NodeID(g.leaderN
 
 // IsLeader reports whether this replica considers itself the leader. It is safe
 // for concurrent use.
-func (g *Group) IsLeader() bool { return g.GetLeader() == g.replicaID.GetNode() }
+func (g *Group) IsLeader() bool { return g.getRole() == roleLeader }
 
 // GetMembership returns the applied membership. It is safe for concurrent use.
 func (g *Group) GetMembership() directory.Membership { return *g.membership.Load() }
@@ -229,11 +228,11 @@ func (g *Group) GetMembership() directory.Membership { return *g.membership.Load
 func (g *Group) GetReplicaID() directory.ReplicaID { return g.replicaID }
 
 // IsLoaded reports whether the replica has a Machine. It is safe for concurrent use.
-func (g *Group) IsLoaded() bool { return g.isLoaded.Load() }
+func (g *Group) IsLoaded() bool { return g.getStorageState().hasMachine() }
 
 // IsServing reports whether the replica is admitted and has a Machine. It is safe
 // for concurrent use.
-func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }
+func (g *Group) IsServing() bool { return g.IsAdmitted() && g.IsLoaded() }
 
 // IsAwaitingCopy reports whether the replica has neither a Machine nor an intact checkpoint, and has tried to
 // fetch one. It is safe for concurrent use.

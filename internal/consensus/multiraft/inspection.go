@@ -111,7 +111,7 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 		last := g.getLastEntry()
 		statuses = append(statuses, ReplicaStatus{
 			Group: g.id, ID: g.replicaID, Membership: g.GetMembership(), Data: g.getDataState(),
-			HasLeader: g.leader != 0 && g.isLive(g.leader) && (!g.IsLeader() || g.hasLiveQuorum()),
+			HasLeader: g.getRole() != roleLeaderless && g.isLive(g.leader) && (!g.IsLeader() || g.hasLiveQuorum()),
 			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
@@ -135,11 +135,11 @@ func (g *Group) getDataState() DataState {
 	case g.machine != nil:
 		return DataLoaded
 	case g.admission.needsFloors():
-		if g.recovery.hasLocalStore || g.splits.isAwaitingParent {
+		if g.getStorageState().hasIntactStore() || g.splits.isAwaitingParent {
 			return DataUnverified
 		}
 		return DataAbsent
-	case g.recovery.hasLocalStore || g.splits.isAwaitingParent:
+	case g.getStorageState().hasIntactStore() || g.splits.isAwaitingParent:
 		return DataLoading
 	default:
 		return DataAbsent

@@ -46,7 +46,7 @@ func (j *jointExit) proposeExit() {
 func (j *jointExit) exitEarly() {
 	g := j.group
 	current := g.membership.Load()
-	if j.isEarly || g.leader != 0 || !current.IsJoint() || !current.AdvanceChange().IsVoter(g.replicaID) {
+	if j.isEarly || g.getRole() != roleLeaderless || !current.IsJoint() || !current.AdvanceChange().IsVoter(g.replicaID) {
 		return
 	}
 	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {

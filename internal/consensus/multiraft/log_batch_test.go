@@ -16,7 +16,7 @@ func TestPendingWritesKeepTheDataOfCompactedEntries(t *testing.T) {
 	image.hardState.Commit = image.base.Index
 	g.restartRaft(image)
 	g.admission.admitReplica(0)
-	g.machine = scriptMachine{}
+	g.setStorageState(storageLoaded, scriptMachine{})
 	const entryCount = 8
 	newData := func(offset int) []byte { return bytes.Repeat([]byte{byte(offset)}, 100) }
 	syncWrites(g)

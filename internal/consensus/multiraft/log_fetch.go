@@ -37,7 +37,7 @@ const (
 // mayFetchLog reports whether this replica is a voter whose campaigns keep failing.
 func (e *election) mayFetchLog() bool {
 	g := e.group
-	return g.leader == 0 && e.campaignCount >= minLogFetchCampaignCount && e.canLead() &&
+	return g.getRole() == roleLeaderless && e.campaignCount >= minLogFetchCampaignCount && e.canLead() &&
 		len(g.membership.Load().ListVoters()) >= minLogFetchVoterCount
 }
 
@@ -59,7 +59,7 @@ func (e *election) handleLogRequest(candidate directory.ReplicaID, request logRe
 	g := e.group
 	g.collectReady()
 	last := g.getLastEntry()
-	if g.leader != 0 || request.last.isAtLeast(last) {
+	if g.getRole() != roleLeaderless || request.last.isAtLeast(last) {
 		return
 	}
 	previousIndex := request.commitIndex

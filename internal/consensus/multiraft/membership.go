@@ -298,14 +298,14 @@ func (c *membershipChanges) recordCommitted(membership directory.Membership) {
 // observeMembership handles a committed membership that did not come from the log of this replica.
 func (c *membershipChanges) observeMembership(membership directory.Membership) {
 	g := c.group
-	if g.isDeleted.Load() || membership.Generation <= g.membership.Load().Generation {
+	if g.isDeleted() || membership.Generation <= g.membership.Load().Generation {
 		return
 	}
 	c.recordCommitted(membership)
 	g.fence.observeMembership(membership)
 	isRemoved := membership.HasRemoved(g.replicaID)
 	g.drainUntilApplyPauses()
-	if g.IsAdmitted() && !g.IsLeader() && (g.leader == 0 || isRemoved) {
+	if g.IsAdmitted() && !g.IsLeader() && (g.getRole() == roleLeaderless || isRemoved) {
 		c.commitMembership(membership)
 	}
 	if isRemoved {

@@ -73,7 +73,7 @@ func (r *recovery) expirePartialCopy(now time.Duration) {
 	if r.partial.storeNumber == 0 {
 		return
 	}
-	if g.leader == 0 || g.machine == nil || r.isBehindOffer() || r.isDegraded() {
+	if g.getRole() == roleLeaderless || g.machine == nil || r.isBehindOffer() || r.isDegraded() {
 		r.partial.unusedSince = 0
 		return
 	}

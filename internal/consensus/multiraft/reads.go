@@ -120,7 +120,7 @@ func (t *readTracker) advanceReads(c *Confirmer) {
 	g := t.group
 	// Admission may raise the term, so it is checked before the status is loaded.
 	isAdmitted := g.IsAdmitted()
-	if !isAdmitted && g.isDeleted.Load() {
+	if !isAdmitted && g.isDeleted() {
 		t.expireReads(math.MaxInt64)
 	}
 	if t.refreshStatus() && t.confirmedCount < len(t.reads) {

@@ -39,8 +39,6 @@ type recovery struct {
 
 	// store is the checkpoint store of Group.machine, or nil.
 	store *checkpoint.Store
-	// hasLocalStore is false if the own checkpoint is missing or corrupt.
-	hasLocalStore bool
 	// isUnreadable is the last argument of SetUnreadable for the present Machine.
 	isUnreadable    bool
 	lastStoreNumber uint64
@@ -64,7 +62,7 @@ type recovery struct {
 
 func newRecovery(g *Group) recovery {
 	lastStoreNumber := max(g.storeNumber, getFirstStoreNumber(g.replicaID))
-	return recovery{group: g, hasLocalStore: g.storeNumber != 0, lastStoreNumber: lastStoreNumber}
+	return recovery{group: g, lastStoreNumber: lastStoreNumber}
 }
 
 // getFirstStoreNumber returns a number below those of all checkpoints of replica.
@@ -84,7 +82,8 @@ type DegradableMachine interface {
 
 // isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint, or any Machine on an unreadable one.
 func (r *recovery) isDegraded() bool {
-	return r.group.machine != nil && (!r.hasLocalStore || r.isUnreadable)
+	state := r.group.getStorageState()
+	return state.hasMachine() && (!state.hasIntactStore() || r.isUnreadable)
 }
 
 // SetUnreadable states whether the I/O of the Machine on its checkpoint keeps failing. Meanwhile the replica fetches a
@@ -104,11 +103,13 @@ func (g *Group) SetUnreadable(isUnreadable bool) {
 // once that has arrived, and any other Machine at once. It is safe for concurrent use.
 func (g *Group) ReportCorruption(err error) {
 	g.loop.executor.Post(func() {
-		if g.machine == nil || !g.recovery.hasLocalStore {
+		if g.machine == nil || !g.getStorageState().hasIntactStore() {
 			return
 		}
 		g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
-		g.recovery.hasLocalStore, g.recovery.nextAttemptAt, g.wakeAt = false, 0, 0
+		g.markStoreCorrupt()
+		g.recovery.nextAttemptAt = 0
+		g.wakeAt = 0
 		if _, isDegradable := g.machine.(DegradableMachine); !isDegradable {
 			g.recovery.closeMachine()
 		}
@@ -122,11 +123,14 @@ func (r *recovery) closeMachine() {
 		return
 	}
 	g.wakeAt = 0
-	g.isLoaded.Store(false)
+	if g.getStorageState() == storageLoaded {
+		g.setStorageState(storageUnloaded, nil)
+	} else {
+		g.setStorageState(storageAbsent, nil)
+	}
 	r.store.Close()
 	g.splits.handleMachineClose(r.store)
 	g.truncation.handleMachineClose()
-	g.machine = nil
 	r.store = nil
 	// The next checkpoint must reach the entries that are still in memory.
 	if compacted := g.getCompactedEntry(); compacted.index > g.base.Index {
@@ -171,7 +175,7 @@ func (r *recovery) handleTick(now time.Duration) {
 	case g.machine != nil && !r.isBehindOffer() && !r.isDegraded():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
 	case g.admission.needsFloors() || g.mustKeepKeys(nil):
-	case g.machine == nil && r.hasLocalStore && r.failureCount%2 == 0:
+	case g.getStorageState() == storageUnloaded && r.failureCount%2 == 0:
 		// After an I/O error the own checkpoint and the peers are tried in turn.
 		r.openLocalStore()
 	default:
@@ -192,7 +196,7 @@ func (r *recovery) openLocalStore() {
 
 func (r *recovery) fetchCopy() {
 	g := r.group
-	g.needsCopy.Store(g.machine == nil && !r.hasLocalStore)
+	g.needsCopy.Store(g.machine == nil && g.getStorageState() != storageUnloaded)
 	source := r.selectSource()
 	if source == 0 || !g.IsAdmitted() {
 		r.failureCount++
@@ -208,7 +212,7 @@ func (r *recovery) fetchCopy() {
 		IsResumed:   r.partial.storeNumber != 0,
 		Interrupted: r.partial.interrupted,
 		Class:       r.getCopyClass(),
-		IsCancelled: func() bool { return g.isDeleted.Load() || isCancelled.Load() },
+		IsCancelled: func() bool { return g.isDeleted() || isCancelled.Load() },
 	}
 	if r.isDegraded() {
 		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
@@ -374,7 +378,7 @@ func (r *recovery) finishAttempt(loaded loadedMachine) {
 func (r *recovery) checkReplacement(loaded *loadedMachine) error {
 	g, index := r.group, loaded.metadata.Index
 	switch {
-	case g.isDeleted.Load():
+	case g.isDeleted():
 		return errRemoved
 	case loaded.storeNumber != g.storeNumber && loaded.metadata.Membership.GetEpoch() < g.fence.newestEpoch:
 		return fmt.Errorf("the copied checkpoint at index %d precedes epoch %d", index, g.fence.newestEpoch)
@@ -383,7 +387,7 @@ func (r *recovery) checkReplacement(loaded *loadedMachine) error {
 	case index < g.base.Index:
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
 			codec.ErrCorrupt, index, g.base.Index)
-	case r.isDegraded() && index <= g.applied.index && (g.splits.isBranch() || g.splits.hasUnsavedChildren()):
+	case r.isDegraded() && index <= g.applied.index && (g.getStorageState().isBranch() || g.splits.hasUnsavedChildren()):
 		return fmt.Errorf("the copied checkpoint at index %d may precede a split that is not saved", index)
 	case r.isDegraded() && index >= g.getCompactedEntry().index:
 		// The copy may precede the applied index, because the entries after it are applied again.
@@ -400,7 +404,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	if errors.Is(err, codec.ErrNewerFormat) {
 		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
 	}
-	isInterrupted := errors.Is(err, transfer.ErrInterrupted) && !g.isDeleted.Load()
+	isInterrupted := errors.Is(err, transfer.ErrInterrupted) && !g.isDeleted()
 	if isInterrupted {
 		r.partial = partialCopy{storeNumber: storeNumber, interrupted: r.runningCopy, source: r.copySource}
 	}
@@ -416,7 +420,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 		r.nextAttemptAt += min(time.Duration(r.failureCount-1)*recoveryRetryInterval, maxRepairRetryInterval)
 	}
 	isPowerOfTwo := r.failureCount&(r.failureCount-1) == 0
-	if isPowerOfTwo && !g.isDeleted.Load() {
+	if isPowerOfTwo && !g.isDeleted() {
 		g.logger.Warn("could not load a checkpoint", "failure_count", r.failureCount, "error", err)
 	}
 	switch {
@@ -424,7 +428,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	case storeNumber != g.storeNumber:
 		r.removeStore(storeNumber)
 	case errors.Is(err, codec.ErrCorrupt):
-		r.hasLocalStore = false
+		g.markStoreCorrupt()
 	}
 }
 
@@ -450,18 +454,22 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 		g.writeBase(nil)
 	}
 	*r = recovery{
-		group: g, store: loaded.store, hasLocalStore: true, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
+		group: g, store: loaded.store, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
 		partial: r.partial,
 	}
 	g.truncation.handleMachineLoad()
+	state := storageBranch
+	if loaded.storeNumber != 0 {
+		g.setStorageState(storageUnloaded, nil)
+		state = storageLoaded
+	}
 	if loaded.isLoadDeferred {
 		r.store.Close()
 		r.store = nil
 		r.openLocalStore()
 		return
 	}
-	g.machine = loaded.machine
-	g.isLoaded.Store(true)
+	g.setStorageState(state, loaded.machine)
 	g.needsCopy.Store(false)
 	g.machine.Start()
 }

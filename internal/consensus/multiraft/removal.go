@@ -31,7 +31,7 @@ const discardDelay = 10 * time.Second
 type removal struct {
 	group *Group
 
-	// removedBy is a membership that has removed the replica, or nil. Group.isDeleted follows.
+	// removedBy is a membership that has removed the replica, or nil. admissionDeleted follows.
 	removedBy    *directory.Membership
 	nextNoticeAt time.Duration
 	// discardAt is 0 before the first queryChild.
@@ -64,7 +64,7 @@ func (r *removal) handleTick(now time.Duration) {
 		// so the split or a message can still create this one again, in the same state.
 		r.removedBy = new(directory.Membership)
 		r.deleteReplica()
-	case g.leader != 0 || r.nextNoticeAt == 0:
+	case g.getRole() != roleLeaderless || r.nextNoticeAt == 0:
 		r.nextNoticeAt = now + noticeInterval
 	case now >= r.nextNoticeAt:
 		r.nextNoticeAt = now + noticeInterval
@@ -101,18 +101,17 @@ func (r *removal) recordRemoval(membership *directory.Membership) {
 // a crash in between, the replica has its log and its vote but no checkpoint, and learns of its removal again.
 func (r *removal) deleteReplica() {
 	g := r.group
-	if g.isDeleted.Load() || !g.drainBacklog() {
+	if g.isDeleted() || !g.drainBacklog() {
 		return
 	}
-	isLoading := g.machine == nil && g.recovery.hasLocalStore
+	isLoading := g.getStorageState() == storageUnloaded
 	if isLoading || g.splits.hasUnsavedChildren() || g.mustKeepKeys(r.removedBy) || !g.fence.preserveReplica(r.removedBy) {
 		return
 	}
 	membership := *r.removedBy
-	g.isDeleted.Store(true)
+	g.setAdmissionState(admissionDeleted)
 	g.logger.Info("deleting the removed replica", "generation", membership.Generation)
 	g.recovery.closeMachine()
-	g.admission.isAdmitted.Store(false)
 	g.setLeader(0)
 	g.host.wakeConfirmers(^uint64(0))
 	// Nothing steps the library from here on, so it writes no record after the tombstone.

@@ -34,7 +34,7 @@ func (g *Group) isSettled() bool {
 	membership := g.membership.Load()
 	isChanging := membership.IsChanging() || membership.IsJoint() || g.removal.removedBy != nil
 	hasStorageWork := g.recovery.isPending() || g.truncation.isCheckpointRequested || g.splits.isPending()
-	return !g.isDirty && g.leader != 0 && g.IsRecovered() && !isChanging && !hasStorageWork && !g.hasUnappliedEntries()
+	return !g.isDirty && g.getRole() != roleLeaderless && g.IsRecovered() && !isChanging && !hasStorageWork && !g.hasUnappliedEntries()
 }
 
 // canSkipTick also keeps the node of the leader monitored, as the tick of a follower does.

@@ -49,7 +49,7 @@ func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membershi
 func (g *Group) DeriveSource(cell *directory.Cell, done func(error)) {
 	g.host.createSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
 		g.loop.executor.Post(func() {
-			isDrained := !g.isDeleted.Load() && g.drainBacklog()
+			isDrained := !g.isDeleted() && g.drainBacklog()
 			donor, isLoaded := g.machine.(Donor)
 			if !isDrained || !isLoaded || g.getDataState() != DataLoaded {
 				onWritten(fmt.Errorf("the replica of group %d has not loaded its data", g.id))

@@ -149,7 +149,7 @@ func (c *Child) Install(machine Machine, store *checkpoint.Store, bind func(*Gro
 	childLoop := c.host.getLoop(c.split.Child)
 	install = func() {
 		switch child := childLoop.groupsByID[c.split.Child]; {
-		case child == nil || !child.splits.needsBranch():
+		case child == nil || child.getStorageState() != storageAwaitingBranch:
 			machine.Close()
 			c.host.closeBranch(store)
 			c.Abandon()
@@ -212,6 +212,7 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 				child.admission.voteFloor = entryID{}
 			}
 			child.restartRaft(image)
+			child.setStorageState(storageAwaitingBranch, nil)
 			child.writeBase(nil)
 		}
 		task(child)
@@ -225,22 +226,15 @@ func (l *loop) addChild(id directory.GroupID, image *replicaImage) *Group {
 	return child
 }
 
-// needsBranch reports whether this is a first replica of a child, and has neither a Machine nor a checkpoint.
-func (s *splits) needsBranch() bool {
-	g := s.group
-	return g.replicaID == g.host.getChildReplicaID() && g.machine == nil && g.storeNumber == 0 && g.base.Index == 1
-}
-
 // precedesEpoch reports whether this replica still waits for the Machine from a split of an earlier epoch.
 func (s *splits) precedesEpoch(epoch directory.Epoch) bool {
-	return s.needsBranch() && s.group.base.Membership.GetEpoch() < epoch
+	return s.group.getStorageState() == storageAwaitingBranch && s.group.base.Membership.GetEpoch() < epoch
 }
 
-// isBranch reports whether the Machine was derived from that of the parent, and has no checkpoint yet.
-func (s *splits) isBranch() bool { return s.branchNumber != 0 }
-
 // isPending reports whether this replica or one of its children may be unsaved.
-func (s *splits) isPending() bool { return s.isBranch() || len(s.unsavedChildren) > 0 }
+func (s *splits) isPending() bool {
+	return s.group.getStorageState().isBranch() || len(s.unsavedChildren) > 0
+}
 
 // installBranch starts a derived Machine.
 func (s *splits) installBranch(machine Machine, store *checkpoint.Store, child *Child) {
@@ -282,17 +276,23 @@ func (s *splits) leadFirstTerm() {
 
 // adoptBranchStore follows each checkpoint. The first one of a branch makes its store that of the replica.
 func (s *splits) adoptBranchStore() {
-	if s.isBranch() {
-		g := s.group
-		g.storeNumber = s.branchNumber
-		g.recovery.lastStoreNumber = max(g.recovery.lastStoreNumber, s.branchNumber)
-		s.branchNumber = 0
+	g := s.group
+	switch g.getStorageState() {
+	case storageBranch:
+		g.setStorageState(storageLoaded, g.machine)
+	case storageCorruptBranch:
+		g.setStorageState(storageCorrupt, g.machine)
+	default:
+		return
 	}
+	g.storeNumber = s.branchNumber
+	g.recovery.lastStoreNumber = max(g.recovery.lastStoreNumber, s.branchNumber)
+	s.branchNumber = 0
 }
 
 // handleMachineClose forgets the splits of the closed Machine, and removes store if that is a branch.
 func (s *splits) handleMachineClose(store *checkpoint.Store) {
-	if s.isBranch() {
+	if s.branchNumber != 0 {
 		s.group.host.closeBranch(store)
 		s.group.recovery.removeStore(s.branchNumber)
 	}

@@ -107,7 +107,7 @@ func (t *truncation) handleTick(now time.Duration) {
 	if t.isCheckpointRunning || g.splits.hasUnsavedChildren() {
 		return
 	}
-	isBranch := g.splits.isBranch()
+	isBranch := g.getStorageState().isBranch()
 	// A degraded replica needs the entries that follow the checkpoint that it copies.
 	if g.machine != nil && !isBranch && !g.recovery.isDegraded() {
 		t.compactReplicatedEntries(now)

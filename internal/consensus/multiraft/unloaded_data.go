@@ -36,7 +36,7 @@ func (g *Group) InspectUnloadedData(isSelected func(proposal []byte) bool, inspe
 				data.Proposals = append(data.Proposals, bytes.Clone(entry.Data))
 			}
 		}
-		if !g.recovery.hasLocalStore {
+		if !g.getStorageState().hasIntactStore() {
 			workers.Post(func() { inspect(data, nil) })
 			return
 		}
