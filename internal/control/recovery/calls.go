@@ -78,8 +78,7 @@ func (s *Service) FetchRecoveredDirectory(node directory.NodeID) {
 // that has stored pending more than PendingTimeout ago.
 func (s *Service) AbandonRootEpoch(pending Pending, onAbandoned func()) {
 	s.callNodes([]directory.NodeID{pending.Source}, &call{AbandonEpoch: pending.Epoch}, func(responses map[directory.NodeID][]byte) {
-		// A node that was downgraded answers with a nodeReport.
-		if response, hasResponded := responses[pending.Source]; hasResponded && len(response) == 0 {
+		if _, hasResponded := responses[pending.Source]; hasResponded {
 			onAbandoned()
 		}
 	})

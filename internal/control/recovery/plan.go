@@ -202,8 +202,7 @@ func (s *survey) canObtainData(candidate *replicaReport, membership directory.Me
 		if holder == nil || holder.Data == multiraft.DataAbsent || holder.Data == multiraft.DataUnverified {
 			return false
 		}
-		// A node of an earlier release reports no CommitIndex.
-		return holder == candidate || holder.CommitIndex == 0 || holder.CommitIndex >= candidate.BaseIndex
+		return holder == candidate || holder.CommitIndex >= candidate.BaseIndex
 	})
 }
 

@@ -89,6 +89,12 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 		if isOptional && err != nil && strings.Contains(err.Error(), "nothing to recover") {
 			return nil
 		}
+		if isOptional && pollDeadline == 0 && err != nil && strings.Contains(err.Error(), "recover the root before") {
+			// The root can lose its majority between the two commands, as when a voter on a copied directory restarts.
+			if c.runRecovery(newRootRecovery(), true, gateways) != nil {
+				call = c.GetTimestamp()
+			}
+		}
 		if err == nil && sent.AcceptDataLoss {
 			pollDeadline = c.Scheduler.GetTime() + recoverTimeout
 		}
