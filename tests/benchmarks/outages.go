@@ -180,9 +180,9 @@ func summarizeOutage(report *bench.Report, servingAt time.Duration) string {
 	for _, second := range timeline[:outageSecond] {
 		baselineGoodput += float64(second.Goodput) / outageSecond
 	}
-	// recoverySecond is the first from which every second has the full goodput, and no request of it fails.
+	// recoverySecond is the first from which every second has the full goodput.
 	recoverySecond := outageSecond
-	var lateErrorCount int64
+	var lateErrorCount, postOutageErrorCount int64
 	var errorSecondCount int
 	var worstP99 bench.Milliseconds
 	for index := outageSecond; index < len(timeline); index++ {
@@ -191,10 +191,13 @@ func summarizeOutage(report *bench.Report, servingAt time.Duration) string {
 		if second.ErrorCount > 0 {
 			errorSecondCount++
 		}
+		if time.Duration(index)*time.Second >= servingAt {
+			postOutageErrorCount += second.ErrorCount
+		}
 		if index > outageSecond {
 			lateErrorCount += second.ErrorCount
 		}
-		if second.ErrorCount > 0 || float64(second.Goodput) < fullGoodputShare*baselineGoodput {
+		if float64(second.Goodput) < fullGoodputShare*baselineGoodput {
 			recoverySecond = index + 1
 		}
 	}
@@ -203,8 +206,8 @@ func summarizeOutage(report *bench.Report, servingAt time.Duration) string {
 		recovery = strconv.FormatFloat(max(float64(recoverySecond)-servingAt.Seconds(), 0), 'f', 1, 64)
 	}
 	baselineP99, _ := findRecovery(timeline, outageSecond)
-	return fmt.Sprintf("outage_s=%.1f recovery_s=%s failed_requests=%d failed_after_first_second=%d seconds_with_errors=%d "+
-		"p99_before_ms=%.1f p99_ms=%.1f p99_worst_second_ms=%.1f",
-		servingAt.Seconds()-outageSecond, recovery, report.ErrorCount, lateErrorCount, errorSecondCount,
+	return fmt.Sprintf("outage_s=%.1f recovery_s=%s failed_requests=%d failed_after_first_second=%d failed_after_outage=%d "+
+		"seconds_with_errors=%d p99_before_ms=%.1f p99_ms=%.1f p99_worst_second_ms=%.1f",
+		servingAt.Seconds()-outageSecond, recovery, report.ErrorCount, lateErrorCount, postOutageErrorCount, errorSecondCount,
 		baselineP99, max(report.WriteP99, report.ReadP99), worstP99)
 }

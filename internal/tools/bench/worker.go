@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ const (
 	// An arrival that a worker reaches later than maxSendDelay fails. Otherwise a generator that lacks CPU time would
 	// fall behind until no request had the time to succeed.
 	maxSendDelay = requestTimeout / 2
+	// Such a worker never sleeps, so it yields to the readers of responses after yieldDropCount of those arrivals.
+	yieldDropCount = 64
 )
 
 // worker issues requests on one goroutine, and collects their measurements from any.
@@ -90,6 +93,7 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 	timer := newSleeper(run.options.UsesKernelTimer)
 	defer timer.closeTimer()
 	var lastWakeup time.Duration
+	var droppedCount int
 	for ctx.Err() == nil {
 		arrival := slices.Min(arrivals)
 		if arrival >= run.end {
@@ -104,6 +108,9 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 		index := slices.Index(arrivals, arrival)
 		if now-arrival > maxSendDelay {
 			w.dropRequest(classes[index], arrival, now)
+			if droppedCount++; droppedCount%yieldDropCount == 0 {
+				runtime.Gosched()
+			}
 		} else {
 			w.startRequest(classes[index], arrival, now)
 		}
