@@ -88,7 +88,7 @@ func (r *replica) tickExpiry() {
 	}
 	r.settleRecovery(cluster)
 	if r.leadsExpiries() {
-		r.releaseEndedLeases(cluster.GetLeaseRecoveryVersion())
+		r.releaseEndedLeases(cluster.RecoveryVersion)
 		r.scheduleExpiry()
 		r.repairAttachments()
 	}

@@ -36,8 +36,7 @@ func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Er
 		return nil
 	}
 	cluster := r.manager.cluster.Load()
-	if cluster == nil || cluster.FeatureLevel < directory.FeatureLevelStrictApply ||
-		cluster.RecoveryVersion == 0 && r.cell.GetRecoveryVersion() == 0 && r.cell.FindUnsettledLoss() == 0 {
+	if cluster == nil || cluster.RecoveryVersion == 0 && r.cell.GetRecoveryVersion() == 0 && r.cell.FindUnsettledLoss() == 0 {
 		return nil
 	}
 	if !operation.Type.IsTxn() {
@@ -110,13 +109,13 @@ func (r *replica) mustDelayRelease(id int64) bool {
 }
 
 func (r *replica) awaitsBarrier() bool {
-	return r.cell.FindUnsettledLoss() != 0 && r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
+	return r.cell.FindUnsettledLoss() != 0
 }
 
 // awaitsAnnouncement reports whether some cell may not know of the last recovery of this one. That outlasts
 // awaitsBarrier if the barrier has timed out.
 func (r *replica) awaitsAnnouncement() bool {
-	return r.cell.FindUnannouncedLoss() != 0 && r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
+	return r.cell.FindUnannouncedLoss() != 0
 }
 
 // settleRecovery drives the barrier of a recovered cell, and proposes its completion. After a timeout, a cell of leases

@@ -57,7 +57,7 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 	if !t.isKeyed {
 		arguments = t.buildLegacyVerification(&stored, check.Revision)
 	}
-	arguments.RecoveryVersion = t.cluster.GetLeaseRecoveryVersion()
+	arguments.RecoveryVersion = t.cluster.RecoveryVersion
 	operation := s.newOperation(cutlinev1.OperationReleaseKeys, t.token.Key, &arguments, t.deadline)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {
 		switch {
@@ -128,7 +128,7 @@ func planClosing(rejection *cutlinev1.Error, key []byte) (steps closingSteps, is
 // closeFences runs steps. The lease stays live, and keeps its keys. Each step is idempotent, and the next attempt repeats
 // all of them. done gets a revision above that of every write with those fences.
 func (s *Service) closeFences(steps closingSteps, deadline time.Duration, done func(revision int64, err error)) {
-	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
+	recoveryVersion := s.config.GetDirectory().RecoveryVersion
 	invalidation := lease.Arguments{
 		ID: steps.lease, Action: steps.invalidation, Key: steps.key, LockRevision: steps.rejectionRevision, IsAdministrator: true,
 	}

@@ -22,7 +22,7 @@ func (s *Service) RepairAttachments(
 		return
 	}
 	deadline := s.config.GetElapsed() + releaseTimeout
-	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
+	recoveryVersion := s.config.GetDirectory().RecoveryVersion
 	checks := make([]*cutlinev1.Operation, len(attachments))
 	for index, attachment := range attachments {
 		arguments := lease.Arguments{ID: attachment.ID, Key: attachment.Key, CellKeys: cellKeys, IsAdministrator: true}

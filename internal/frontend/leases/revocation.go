@@ -14,7 +14,7 @@ func (s *Service) RevokeLease(
 	done func(*cutlinev1.WriteResponse, error),
 ) {
 	deadline := s.config.GetElapsed() + timeout
-	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
+	recoveryVersion := s.config.GetDirectory().RecoveryVersion
 	deleteKeys := func(ended lease.Lease) {
 		s.deleteRevokedKeys(s.newRelease(request.Id, ended, recoveryVersion, deadline), done)
 	}

@@ -88,7 +88,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	operations := make([]*cutlinev1.Operation, len(t.uses))
 	for index, use := range t.uses {
 		use.Action = lease.ActionRecordKey
-		use.RecoveryVersion = t.cluster.GetLeaseRecoveryVersion()
+		use.RecoveryVersion = t.cluster.RecoveryVersion
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
 		if !t.isKeyed {
 			t.convertToLegacyAttachment(&use)
@@ -128,7 +128,7 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 		if checkIndex < 0 {
 			checkIndex = len(checks)
 			checks = append(checks, &cutlinev1.LeaseCheck{
-				Lease: use.ID, LiveRevision: liveRevision, RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), IsKeyed: t.isKeyed,
+				Lease: use.ID, LiveRevision: liveRevision, RecoveryVersion: t.cluster.RecoveryVersion, IsKeyed: t.isKeyed,
 			})
 		}
 		check := checks[checkIndex]

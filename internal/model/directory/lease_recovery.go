@@ -2,14 +2,6 @@ package directory
 
 import "github.com/muralto/cutline/internal/model/keyspace"
 
-// GetLeaseRecoveryVersion returns the RecoveryVersion for operations on leases. It is 0 until they may carry one.
-func (d *Directory) GetLeaseRecoveryVersion() uint64 {
-	if d.FeatureLevel < FeatureLevelStrictApply {
-		return 0
-	}
-	return d.RecoveryVersion
-}
-
 // FindLostThrough returns a revision at or above the end of every lost interval of keys, or 0 if they have none.
 func (d *Directory) FindLostThrough(keys keyspace.Range) (lostThrough int64) {
 	first := d.FindCellIndex(keys.Start)
