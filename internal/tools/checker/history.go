@@ -130,11 +130,15 @@ type Operation struct {
 	Repetitions []RowsResult `json:"repetitions,omitempty"`
 	// ExpiresFrom is set for a put with a TTL or a lease. The cluster may delete its row once, from that time.
 	ExpiresFrom Timestamp `json:"expires_from,omitempty"`
+	// IsRetried is set if an attempt with an unknown outcome has preceded the one that got the result.
+	IsRetried bool `json:"is_retried,omitempty"`
 
 	// isExpiry marks the delete that the cluster makes of the row with Value.
 	isExpiry bool
 	// lostRevision is the revision of an acknowledged write in a lost interval.
 	lostRevision int64
+	// effectInterval, unless zero, holds the only revisions at which a write with an unknown outcome can take effect.
+	effectInterval LostInterval
 	// parts holds the writes of a transaction or the rows until Finish.
 	parts []*Operation
 }
@@ -233,6 +237,14 @@ func (h *History) BeginOperation(client string, request *cutlinev1.Operation, no
 		h.beginRows(operation, request)
 	}
 	return operation
+}
+
+// MarkRetried sets IsRetried. It must precede Finish.
+func (o *Operation) MarkRetried() {
+	o.IsRetried = true
+	for _, part := range o.parts {
+		part.IsRetried = true
+	}
 }
 
 // Finish records the final result of the operation.

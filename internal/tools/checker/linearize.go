@@ -248,7 +248,7 @@ func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64, firstLo
 		if isCounter || write.isExpiry || isObserved[write.Value] {
 			effect.Value = write.Value
 		}
-		signature := fmt.Sprint(isObserved[write.Value], formatEvent(effect))
+		signature := fmt.Sprint(isObserved[write.Value], write.effectInterval, formatEvent(effect))
 		current.unknownNumber, current.requiredNumber = index+1, lastNumberByEffect[signature]
 		lastNumberByEffect[signature] = current.unknownNumber
 	}

@@ -207,7 +207,10 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 	surviving := *c.history
 	surviving.Recoveries = c.history.Recoveries[1:]
 	surviving.Operations = convertEvents(c.history.Operations, func(operation *Operation) bool {
-		if slices.ContainsFunc(c.Ranges, func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }) {
+		if index := slices.IndexFunc(c.Ranges, operation.isFailedRetryIn); index >= 0 {
+			operation.effectInterval = c.Ranges[index].LostInterval
+			operation.forgetResult(true)
+		} else if slices.ContainsFunc(c.Ranges, func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }) {
 			if operation.Outcome == OutcomeOK {
 				operation.lostRevision = operation.Revision
 			}
@@ -279,6 +282,16 @@ func (c *recoveryChecker) findLastSurvivingSeal() Timestamp {
 		}
 	}
 	return Timestamp(time.Duration(sealedAt) * time.Microsecond)
+}
+
+// isFailedRetryIn reports whether o is a retried write that was evaluated in lost, and had no effect there. The source
+// may hold an earlier attempt, which the recovery then applies within lost (docs/fault-model.md).
+func (o *Operation) isFailedRetryIn(lost LostRange) bool {
+	// The parts of a failed transaction other than its guard count as refused.
+	isTxnPart := o.Txn != 0 && !o.IsRow
+	hasFailed := o.Outcome == OutcomeConditionFailed || o.Outcome == OutcomeNotFound ||
+		isTxnPart && o.Outcome == OutcomeRefused
+	return o.IsRetried && hasFailed && lost.overlaps(o.Key, o.Key+"\x00") && lost.contains(o.Revision)
 }
 
 // isEvaluatedIn reports whether the response of operation may depend on a write in lost.

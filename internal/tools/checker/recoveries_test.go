@@ -101,6 +101,58 @@ func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
 	}
 }
 
+// A recovery may apply the first attempt of a write whose retry has failed, but only if both are in the lost interval.
+func TestRecoveryAppliesOnlyFailedRetryWithinItsInterval(t *testing.T) {
+	const after, through = 100, 200
+	for _, test := range []struct {
+		name                            string
+		isRetried                       bool
+		failureRevision, effectRevision int64
+		isValid                         bool
+	}{
+		{"first revision of the interval", true, after + 2, after + 1, true},
+		{"last revision of the interval", true, after + 2, through, true},
+		{"no retry", false, after + 2, after + 1, false},
+		{"failure after the interval", true, through + 1, after + 1, false},
+		{"effect before the interval", true, after + 2, after, false},
+		{"effect after the interval", true, after + 2, through + 1, false},
+	} {
+		row := Row{Key: "a", Value: "retried", Revision: test.effectRevision, CreateRevision: test.effectRevision, Version: 1}
+		history := &History{
+			Operations: []*Operation{
+				{Kind: KindPut, Key: "a", Value: "competing", Call: 1, Return: 2, Outcome: OutcomeOK, Revision: after + 1},
+				{
+					Kind: KindPut, Key: "a", Value: "retried", IfRevision: new(int64), IsRetried: test.isRetried,
+					Call: 1, Return: 3, Outcome: OutcomeConditionFailed, Revision: test.failureRevision,
+				},
+				{Kind: KindGet, Key: "a", Call: 5, Return: 6, Outcome: OutcomeOK, Revision: through + 2, Rows: []Row{row}},
+			},
+			Recoveries: []*Recovery{{Call: 4, Ranges: []LostRange{{LostInterval: LostInterval{After: after, Through: through}}}}},
+		}
+		if report := Verify(history, Options{}); (report.ViolationCount == 0) != test.isValid {
+			t.Errorf("%s: expected the validity %t:\n%v", test.name, test.isValid, report)
+		}
+	}
+}
+
+// Only the second row of the batch is in a lost interval, because a later split has divided its keys.
+func TestCountOfBatchIncludesExactlyItsLostRows(t *testing.T) {
+	for storedCount, expectedCount := range map[int64]int{1: 2, 2: 0, 3: 2} {
+		history := &History{
+			Operations: []*Operation{
+				{Kind: KindWriteRows, Key: "a", Call: 1, Return: 2, Outcome: OutcomeOK, Revision: 150, Counter: storedCount},
+				{Kind: KindPut, Key: "a", Value: "first", IsRow: true, Txn: 1, Call: 1, Return: 2, Outcome: OutcomeOK, Revision: 150},
+				{Kind: KindPut, Key: "n", Value: "second", IsRow: true, Txn: 1, Call: 1, Return: 2, Outcome: OutcomeOK, Revision: 150},
+			},
+			Recoveries: []*Recovery{{Call: 3, Ranges: []LostRange{{Start: "m", LostInterval: LostInterval{After: 100, Through: 200}}}}},
+		}
+		// The former and the surviving history both check the count.
+		if report := Verify(history, Options{}); report.Promises[PromiseAtomic].ViolationCount != expectedCount {
+			t.Errorf("with the count %d, expected %d violations of %s:\n%v", storedCount, expectedCount, PromiseAtomic, report)
+		}
+	}
+}
+
 // The former history has no final cut, so the surviving one must check the inclusion of its writes.
 func TestWriteBeforeRecoveryMustReachCutUnlessItIsLost(t *testing.T) {
 	for key, expectedCount := range map[string]int{"lost": 0, "outside": 1} {

@@ -14,6 +14,8 @@ type register struct {
 	createRevision int64
 	// floor is exceeded by the next write, and by revision while that is unknown.
 	floor int64
+	// ceiling, unless 0, is the highest value of revision while that is unknown.
+	ceiling int64
 	// absentFrom is the lowest revision that the delete of an absent key can have.
 	absentFrom int64
 }
@@ -51,6 +53,9 @@ func (r register) applyWrite(write *Operation) (register, bool) {
 		revision = write.Revision
 		isPossible = isPossible && revision > r.floor
 	}
+	r.floor = max(r.floor, write.effectInterval.After)
+	r.ceiling = write.effectInterval.Through
+	isPossible = isPossible && (r.ceiling == 0 || r.floor < r.ceiling)
 	switch write.Kind {
 	case KindDelete:
 		return register{floor: max(r.floor, revision), absentFrom: max(r.floor+1, revision)}, isPossible && r.isPresent
@@ -97,7 +102,7 @@ func (r register) storeValue(value ByteString, revision int64) register {
 
 // bindRevision requires that the key is present at revision.
 func (r register) bindRevision(revision int64) (register, bool) {
-	if r.isRevisionUnknown() && revision > r.floor {
+	if r.isRevisionUnknown() && revision > r.floor && (r.ceiling == 0 || revision <= r.ceiling) {
 		r.revision, r.floor = revision, revision
 		if r.version == 1 {
 			r.createRevision = revision

@@ -75,7 +75,7 @@ func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Oper
 	}
 	c.prepareOperation(operation)
 	record := c.cluster.History.BeginOperation(c.name, operation, c.cluster.GetTimestamp())
-	c.startAttempt(operation, 1, func(result *cutlinev1.Result) {
+	c.runAttempts(operation, 1, record.MarkRetried, func(result *cutlinev1.Result) {
 		record.Finish(result, c.cluster.GetTimestamp())
 		c.highestRevision = max(c.highestRevision, result.Revision)
 		done(record)
@@ -84,6 +84,11 @@ func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Oper
 
 // startAttempt runs attempt number attemptCount. All earlier attempts had an unknown outcome.
 func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, done func(*cutlinev1.Result)) {
+	c.runAttempts(operation, attemptCount, func() {}, done)
+}
+
+// runAttempts is startAttempt, and calls onRetry before each later attempt.
+func (c *Client) runAttempts(operation *cutlinev1.Operation, attemptCount int, onRetry func(), done func(*cutlinev1.Result)) {
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
@@ -106,7 +111,8 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 		case !isUnknown || !operation.Type.IsWrite():
 			done(result)
 		case attemptCount < maxAttemptCount:
-			c.startAttempt(operation, attemptCount+1, done)
+			onRetry()
+			c.runAttempts(operation, attemptCount+1, onRetry, done)
 		default:
 			done(&cutlinev1.Result{Error: ErrTimedOut})
 		}

@@ -20,6 +20,7 @@ func (s *scenario) recoverFromDeposedLeader(hasCompetingPut bool) (result *cutli
 	s.partitionNodes(source)
 	first := s.NewClient("first", source)
 	first.prepareOperation(put)
+	record := s.History.BeginOperation("retry", put, s.GetTimestamp())
 	first.startAttempt(put, maxAttemptCount, func(*cutlinev1.Result) {})
 	s.Scheduler.RunFor(100 * time.Millisecond)
 	source.Kill()
@@ -29,7 +30,9 @@ func (s *scenario) recoverFromDeposedLeader(hasCompetingPut bool) (result *cutli
 		s.waitForPut(failoverTimeout, formatKey(s.cell, "other"), majority...)
 	}
 	result = Await(s.Cluster, func(done func(*cutlinev1.Result)) { s.NewClient("retry", majority...).startAttempt(put, 1, done) })
-	cutPower(majority)
+	record.MarkRetried()
+	record.Finish(result, s.GetTimestamp())
+	startMajority := cutPower(majority)
 	s.Network.Heal()
 	source.Start()
 	s.RecoverGroups(newPrefixRecovery(""), excludeNodes(s.Nodes, majority...)...)
@@ -37,6 +40,8 @@ func (s *scenario) recoverFromDeposedLeader(hasCompetingPut bool) (result *cutli
 		read = s.getKey(key, source)
 		return read.Outcome, read.Error
 	})
+	startMajority()
+	s.Finish(0)
 	return result, read
 }
 
