@@ -24,6 +24,8 @@ type namespaceClient struct {
 	target *namespace.Target
 	// revision is that of the last response, and eventsThrough that of the last event.
 	revision, eventsThrough int64
+	// isDiscontinued is set if the last response has shown a recovery, after which the etcd API sends a purge.
+	isDiscontinued bool
 }
 
 // StartNamespaceLoad adds a client of one etcd namespace in every region to the load of StartLoad. The quota is so
@@ -63,6 +65,8 @@ func (n *namespaceClient) chooseRequest(call *checker.NamespaceCall) *namespace.
 	leases := []namespace.Lease{{ID: 1 + n.random.Int64N(namespaceLeaseCount), TTL: 2}}
 	recentRevision := max(1, n.revision-n.random.Int64N(20))
 	switch percentile := n.random.IntN(100); {
+	case n.isDiscontinued:
+		return &namespace.Request{Kind: namespace.KindPurge}
 	case percentile < 35:
 		put := &pb.PutRequest{Key: n.chooseKey(), Value: n.newValue(), Lease: leases[0].ID * int64(n.random.IntN(2))}
 		call.Value = checker.ByteString(put.Value)
@@ -106,6 +110,7 @@ func (n *namespaceClient) sendRequest(done func()) {
 }
 
 func (n *namespaceClient) recordResponse(call *checker.NamespaceCall, request *namespace.Request, response *namespace.Response) {
+	n.isDiscontinued = response.Status == namespace.StatusDiscontinued
 	if response.Status == namespace.StatusCompacted && request.Kind == namespace.KindReadEvents {
 		n.eventsThrough = response.Revision
 	}

@@ -79,6 +79,18 @@ func (p *staleParent) swapRegions() {
 	p.Scheduler.RunFor(5 * time.Second)
 }
 
+// moveParentToSurvivors moves the voters of the parent to region r01. Those of the child stay in r02.
+func (p *staleParent) moveParentToSurvivors() {
+	operator := p.NewClient("operator", p.lostNodes...)
+	p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion(formatKey(p.cell, "child"), "r02", done) }))
+	p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
+	p.WaitUntil(2*RecoveryTimeout, "the parent is in region r01", func() bool {
+		membership := p.GetMembership(p.cell.ID)
+		return !membership.IsChanging() && len(excludeNodes(p.findNodes(membership.Voters), p.survivors...)) == 0
+	})
+	p.Scheduler.RunFor(10 * time.Second)
+}
+
 func TestStaleParentGivesKeysToChild(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]func(p *staleParent){
@@ -117,14 +129,7 @@ func TestStaleParentGivesKeysToChild(t *testing.T) {
 			p.recoverChild("r02")
 		},
 		"parent has its majority": func(p *staleParent) {
-			operator := p.NewClient("operator", p.lostNodes...)
-			p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion(formatKey(p.cell, "child"), "r02", done) }))
-			p.requireSuccess(Await(p.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
-			p.WaitUntil(2*RecoveryTimeout, "the parent is in region r01", func() bool {
-				membership := p.GetMembership(p.cell.ID)
-				return !membership.IsChanging() && len(excludeNodes(p.findNodes(membership.Voters), p.survivors...)) == 0
-			})
-			p.Scheduler.RunFor(10 * time.Second)
+			p.moveParentToSurvivors()
 			p.swapRegions()
 			p.recoverChild("r02")
 		},
