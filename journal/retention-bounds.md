@@ -15,4 +15,6 @@ backups read them as before. Applying the bounds when a rule is read would have 
 The width is that of the grant at the time of the change, so a bound outlives the grant of its author. Rules of earlier releases do not say who set their retention, and count as the widest.
 The default window is a bound too, because an operator may have chosen it for the audit trail.
 
-Pins are the other way to keep history. They already name their creator, so the root compares the current grants of the creator and the deleter. A creator without a grant counts as the widest.
+Pins are the other way to keep history. The first design compared the current grants of the creator and the deleter, and counted a principal without a grant as the widest.
+A tenant could bypass that in two ways: it granted its own prefix to a creator that had lost its grant, or it revoked a delegate while that one's deletion was on its way to the root.
+Each pin and schedule now records the width at its creation, as a rule does, and the root checks the grant of the deleter again.

@@ -43,3 +43,15 @@ func TestPrefixAdministratorCannotEraseAuditTrail(t *testing.T) {
 	tenant.runCommand("rule", "set", prefix, "--retention", "800h").requireExitCode(t, 0)
 	tenant.runCommand("rule", "delete", prefix).requireExitCode(t, 0)
 }
+
+func TestPrefixAdministratorCannotDeletePinByGrantingItsCreator(t *testing.T) {
+	t.Parallel()
+	const prefix = "policy/acme/"
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	tenant := c.newPrincipal("tenant", c.ListEndpoints(), prefix, "admin")
+	operator := c.newPrincipal("operator", c.ListEndpoints(), "policy/", "admin")
+	operator.runCommand("pin", "create", "audit", "--as-of", "9000-01-01T00:00:00Z", "--prefix", prefix).requireExitCode(t, 0)
+	c.runCommand("grant", "delete", "operator", "policy/").requireExitCode(t, 0)
+	tenant.runCommand("grant", "set", "operator", prefix, "admin").requireExitCode(t, 0)
+	tenant.runCommand("pin", "delete", "audit").requireMessage(t, 1, "wider")
+}

@@ -93,16 +93,34 @@ func (s *State) updateRules(change *PlacementChange) ([]directory.Rule, error) {
 	return rules, nil
 }
 
-// checkDeleter returns an error if a wider administrator than the principal with deleterID, unless that is 0, has created
-// the pin or schedule with name and keys. A creator that no longer administers the keys counts as the widest.
-func (s *State) checkDeleter(deleterID, creatorID uint32, name string, keys keyspace.Range) *cutlinev1.Error {
-	access := &s.Directory.Access
-	deleterName, _ := access.GetName(deleterID)
+// findAdminPrefixBytes returns the length of the prefix of the widest admin grant that the principal with principalID has
+// for keys. That is 0 below directory.FeatureLevelRetentionBounds, so earlier pins count as those of the widest administrator.
+func (s *State) findAdminPrefixBytes(principalID uint32, keys keyspace.Range) int {
+	if s.Directory.FeatureLevel < directory.FeatureLevelRetentionBounds {
+		return 0
+	}
+	return policy.FindAdminPrefixBytes(&s.Directory.Access, principalID, keys.Start)
+}
+
+// pinCreator identifies who has created a pin or a schedule, as Pin.Principal and Pin.AdminPrefixBytes do.
+type pinCreator struct {
+	principalID      uint32
+	adminPrefixBytes int
+}
+
+// checkDeleter returns an error unless the principal with deleterID, if that is not 0, may delete the pin or schedule with
+// name and keys. It uses the grant that creator had at the creation, because the deleter can give creator a narrower one.
+func (s *State) checkDeleter(deleterID uint32, creator pinCreator, name string, keys keyspace.Range) *cutlinev1.Error {
+	// Without a grant, the deleter would count as the widest administrator.
+	if denial := s.checkAuthor(deleterID, directory.AccessAdmin, keys); denial != nil {
+		return denial
+	}
+	deleterName, _ := s.Directory.Access.GetName(deleterID)
 	// A restore creates the pins of all principals.
-	isOwn := creatorID == deleterID || name == QualifyName(deleterName, GetShortName(name))
-	if isOwn || policy.FindAdminPrefixBytes(access, deleterID, keys.Start) <= policy.FindAdminPrefixBytes(access, creatorID, keys.Start) {
+	isOwn := creator.principalID == deleterID || name == QualifyName(deleterName, GetShortName(name))
+	if isOwn || s.findAdminPrefixBytes(deleterID, keys) <= creator.adminPrefixBytes {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"a wider or former administrator has created %q; only a wider one can delete it", GetShortName(name))
+		"%q counts as created by a wider administrator; only such a one can delete it", GetShortName(name))
 }

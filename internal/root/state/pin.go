@@ -39,6 +39,8 @@ type Pin struct {
 	RenewalTTL time.Duration `json:"renewal_ttl,omitempty"`
 	// Principal is the ID of the creator of the pin or its schedule, or 0; see PinRequest.
 	Principal uint32 `json:"principal,omitempty"`
+	// AdminPrefixBytes is the length of the prefix of the admin grant that Principal had at the creation; see checkDeleter.
+	AdminPrefixBytes int `json:"admin_prefix_bytes,omitempty"`
 	// Schedule is the name of the schedule that created the pin, if any.
 	Schedule string `json:"schedule,omitempty"`
 
@@ -227,6 +229,7 @@ func (s *State) createPin(requested *PinRequest) (*Pin, *cutlinev1.Error) {
 		return nil, err
 	}
 	pin := Pin{Name: request.Name, Keys: request.Keys, CreatedAt: s.Time, Principal: request.Principal}
+	pin.AdminPrefixBytes = s.findAdminPrefixBytes(request.Principal, request.Keys)
 	if err := s.resolveSnapshot(request, &pin); err != nil {
 		return nil, err
 	}

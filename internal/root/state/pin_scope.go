@@ -21,7 +21,7 @@ func (s *State) checkScope(change *Change) *cutlinev1.Error {
 	}
 	var name string
 	var actual *PinScope
-	var creatorID uint32
+	var creator pinCreator
 	if change.DeletePin != nil {
 		name = *change.DeletePin
 	} else if change.Retention != nil {
@@ -29,12 +29,12 @@ func (s *State) checkScope(change *Change) *cutlinev1.Error {
 	}
 	if index, isFound := s.findPinIndex(name); isFound {
 		actual = &PinScope{Keys: s.Pins[index].Keys, IsTemporary: s.Pins[index].RenewalTTL != 0}
-		creatorID = s.Pins[index].Principal
+		creator = pinCreator{s.Pins[index].Principal, s.Pins[index].AdminPrefixBytes}
 	} else if change.Retention != nil {
 		name = change.Retention.DeleteSchedule
 		if index, isFound := s.findScheduleIndex(name); isFound {
 			actual = &PinScope{Keys: s.Schedules[index].Keys}
-			creatorID = s.Schedules[index].Principal
+			creator = pinCreator{s.Schedules[index].Principal, s.Schedules[index].AdminPrefixBytes}
 		}
 	}
 	switch expected := change.ExpectedScope; {
@@ -45,6 +45,6 @@ func (s *State) checkScope(change *Change) *cutlinev1.Error {
 	case actual.IsTemporary:
 		return nil
 	default:
-		return s.checkDeleter(expected.DeleterID, creatorID, name, actual.Keys)
+		return s.checkDeleter(expected.DeleterID, creator, name, actual.Keys)
 	}
 }

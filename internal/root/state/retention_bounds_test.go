@@ -145,12 +145,43 @@ func TestPinOfWiderAdministratorCannotBeDeleted(t *testing.T) {
 	}
 }
 
+// The narrower administrator controls the grants inside its prefix, so no change of them may permit a deletion.
+func TestChangeOfGrantsPermitsNoDeletionOfWiderPin(t *testing.T) {
+	for name, grantChanges := range map[string][]Change{
+		"deleter revoked during its request": {tenantA.buildGrantChange("team", levelNone, "t/")},
+		"creator granted the narrower prefix": {
+			clusterAdmin.buildGrantChange("a", levelNone, tenantA.prefix), teamOfA.buildGrantChange("a", levelAdmin, ""),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, creator := newStateWithTeam(t), testAuthor{id: tenantA.id, prefix: teamOfA.prefix}
+			checkChangeCode(t, root, clusterAdmin.buildGrantChange("team", levelAdmin, "other/"), codeOK)
+			checkChangeCode(t, root, creator.buildPinChange("audit"), codeOK)
+			checkChangeCode(t, root, creator.buildScheduleChange("close", time.Hour), codeOK)
+			assertEqual(t, "the number of pins", len(root.Pins), 2)
+			for _, change := range grantChanges {
+				checkChangeCode(t, root, change, codeOK)
+			}
+			scope := &PinScope{Keys: keyspace.NewPrefixRange([]byte(teamOfA.prefix)), DeleterID: teamOfA.id}
+			for _, pin := range root.Pins {
+				checkChangeCode(t, root, Change{DeletePin: &pin.Name, ExpectedScope: scope}, codeDenied)
+			}
+			deletion := &RetentionChange{DeleteSchedule: root.Schedules[0].Name}
+			checkChangeCode(t, root, Change{Retention: deletion, ExpectedScope: scope}, codeDenied)
+		})
+	}
+}
+
 // Stored entries keep their results.
 func TestRetentionHasNoBoundBelowItsFeatureLevel(t *testing.T) {
 	root := newStateWithTenants(t, directory.FeatureLevelRetentionBounds-1)
 	checkChangeCode(t, root, clusterAdmin.buildRetentionChange("", 720), codeOK)
 	checkChangeCode(t, root, tenantA.buildRetentionChange("a/", 2), codeOK)
-	if encoded := encodeJSON(root); bytes.Contains(encoded, []byte(`"retention_settings"`)) || bytes.Contains(encoded, []byte(`"rule"`)) {
-		t.Errorf("the state has a field of a later level: %s", encoded)
+	checkChangeCode(t, root, tenantA.buildPinChange("audit"), codeOK)
+	checkChangeCode(t, root, tenantA.buildScheduleChange("close", time.Hour), codeOK)
+	for _, field := range []string{`"retention_settings"`, `"rule"`, `"admin_prefix_bytes"`} {
+		if encoded := encodeJSON(root); bytes.Contains(encoded, []byte(field)) {
+			t.Errorf("the state has the field %s of a later level: %s", field, encoded)
+		}
 	}
 }

@@ -30,6 +30,8 @@ type Schedule struct {
 	NextTime int64 `json:"next_time"`
 	// Principal is the ID of the creator, or 0. It needs directory.FeatureLevelStrictApply.
 	Principal uint32 `json:"principal,omitempty"`
+	// AdminPrefixBytes becomes Pin.AdminPrefixBytes. The root sets it.
+	AdminPrefixBytes int `json:"admin_prefix_bytes,omitempty"`
 }
 
 // ScheduleRequest describes a schedule to create.
@@ -147,6 +149,7 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 		return nil, newConditionFailed("a pin whose name starts with %q already exists", schedule.getPinPrefix())
 	}
 	schedule.ID, schedule.NextTime = s.Index, request.FirstPin.AsOf
+	schedule.AdminPrefixBytes = s.findAdminPrefixBytes(schedule.Principal, schedule.Keys)
 	schedules := slices.Concat(s.Schedules[:index], []Schedule{schedule}, s.Schedules[index:])
 	// The pins of deleted schedules count until they expire.
 	pinCount := s.countPins(s.isOfDeletedSchedule)
@@ -171,7 +174,7 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 func (s *State) newScheduledPin(schedule *Schedule, planned *PlannedPin) Pin {
 	return Pin{
 		Name: planned.Name, AsOf: planned.AsOf, Keys: schedule.Keys, Schedule: schedule.Name, Principal: schedule.Principal,
-		CreatedAt: s.Time, ExpiresAt: planned.AsOf + schedule.TTL.Microseconds(),
+		AdminPrefixBytes: schedule.AdminPrefixBytes, CreatedAt: s.Time, ExpiresAt: planned.AsOf + schedule.TTL.Microseconds(),
 		// A pin for a period that began within a gap is planned after it, and could otherwise expire at once.
 		ExpiryDelay: s.sumGapsAfter(planned.AsOf),
 	}
