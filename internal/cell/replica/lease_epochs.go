@@ -12,7 +12,9 @@ import (
 //
 //  1. Each carries the recovery version that its node knew before it asked. If the cell of the lease may have been
 //     recovered since, the answer may be that of an earlier epoch, and the leader of the keys refuses it.
-//  2. Until the recovery barrier (package leases) is complete, a recovered cell lets no lock change hands.
+//  2. Until the recovery barrier (package leases) is complete, a recovered cell lets no lock change hands. It also
+//     refuses the write of any lease that was checked before the recovery, because it may have lost the end of that
+//     lease or the invalidation of its tokens.
 //  3. A recovered cell confirms no renewal of an earlier lease until the cells of its keys apply rule 1. The earlier
 //     epoch may still run in a partition with them, where it ends that lease one TTL after the last renewal that it has.
 
@@ -46,8 +48,14 @@ func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Er
 		if err := r.checkRecoveryVersion(cluster, check.Lease, check.RecoveryVersion); err != nil {
 			return err
 		}
-		if check.IsLock && r.cell.FindUnsettledLoss() != 0 {
+		if r.cell.FindUnsettledLoss() == 0 {
+			continue
+		}
+		if check.IsLock || r.findCurrentDirectory() == nil {
 			return r.newUnsettledError()
+		}
+		if check.RecoveryVersion < cluster.RecoveryVersion {
+			return r.newEarlierCheckError(check.Lease, check.RecoveryVersion, cluster.RecoveryVersion)
 		}
 	}
 	return nil
@@ -73,13 +81,17 @@ func (r *replica) checkLeaseCommandEpoch(
 	return nil
 }
 
-// checkRecoveryVersion applies rule 1. Its error is OVERLOADED, because the gateway would repeat an
-// UNAVAILABLE attempt unchanged.
+// checkRecoveryVersion applies rule 1.
 func (r *replica) checkRecoveryVersion(cluster *directory.Directory, id int64, version uint64) *cutlinev1.Error {
 	latest := max(cluster.RecoveryVersion, r.cell.GetRecoveryVersion())
 	if version >= latest || latest == cluster.RecoveryVersion && findEpoch(cluster, lease.BuildKey(id)) == 0 {
 		return nil
 	}
+	return r.newEarlierCheckError(id, version, latest)
+}
+
+// newEarlierCheckError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
+func (r *replica) newEarlierCheckError(id int64, version, latest uint64) *cutlinev1.Error {
 	return newOverloadedError("lease %s was checked by a node with recovery version %d; cell %d has version %d",
 		cutlinev1.FormatLeaseID(id), version, r.id, latest)
 }

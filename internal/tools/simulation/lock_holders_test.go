@@ -131,6 +131,43 @@ func TestDelayedWriteIsFencedAfterItsLeaseIsLost(t *testing.T) {
 	})
 }
 
+// The cell of the write has learned that the holder is fenced, and its recovery loses that. The cells of the lease and
+// of the lock are intact, and a partition delays the barrier.
+func TestDelayedWriteIsFencedAfterItsCellIsRecovered(t *testing.T) {
+	for _, endsLease := range []bool{false, true} {
+		t.Run(fmt.Sprint("endsLease=", endsLease), func(t *testing.T) {
+			options := recoveryOptions
+			options.RegionCount, options.CellsPerRegion, options.seedCount = 5, 1, 1
+			runSeeds(t, options, func(s *scenario) {
+				s.MirrorPrefix("r02", "r01")
+				store, survivor := s.newRegionalLeaseStore(4), s.newLeaseStore(s.ListRegionNodes(1)...)
+				first, second := store.requireLease(time.Hour), store.requireLease(time.Hour)
+				lock, key := formatLeasedKey(s.FindCell([]byte("r04")), "lock"), formatLeasedKey(s.FindCell([]byte("r02")), "fenced")
+				s.requireSuccess(store.acquireLock(lock, first))
+				s.Scheduler.RunFor(time.Second)
+				s.blockLinks(s.ListRegionNodes(2), s.ListRegionNodes(1))
+				delayed := store.delayFencedPut(key, first)
+				checkedAt := s.Scheduler.GetTime()
+				if endsLease {
+					s.requireSuccess(store.RevokeLease(first))
+				} else {
+					store.deleteLockKey(lock)
+				}
+				s.requireSuccess(store.acquireLock(lock, second))
+				s.partitionNodes(store.nodes...)
+				for _, victim := range s.ListRegionNodes(2) {
+					victim.Destroy()
+				}
+				s.RecoverGroups(newPrefixRecovery("r02"), s.ListRegionNodes(1)...)
+				s.Scheduler.RunFor(failoverTimeout)
+				s.require(s.Scheduler.GetTime()-checkedAt < cutlinev1.MaxTimeout, "the delayed write would have timed out")
+				_, err := survivor.executeUnrecorded(delayed)
+				s.require(err != nil && survivor.isAbsent(key), "the delayed write of the former holder was applied")
+			})
+		})
+	}
+}
+
 func TestLostLockWaitsForRegionOfItsHolder(t *testing.T) {
 	options := recoveryOptions
 	options.RegionCount, options.CellsPerRegion, options.seedCount = 5, 1, 1
