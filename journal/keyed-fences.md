@@ -39,8 +39,8 @@ lease stale, which suggested starvation. 256 workers of one lease finished 20 su
 The earlier apply rules must stay, because released logs replay with them. `TestLeaseCommandsOf14cca3bReplayUnchanged` pins a digest of 40,000 random
 commands, which was computed before the change. Only the code of nodes that proposed them could go.
 
-A leader of 14cca3b names the former holder only in its message. An upgraded node does not parse that, so its takeover from a live lease waits
-until the leader is upgraded. The end of a lease needs no takeover.
+A leader of 14cca3b names the former holder only in its message. At first an upgraded node did not parse that, so each takeover from a live lease
+failed until the leader was upgraded. `RestoreRejectionFields` now reads it, only from errors without a reason.
 
 The first draft invalidated a token as soon as its key was deleted. The result then depended on the cache of the node, and the fixture of 14cca3b has
 such a token as valid. An open fence now verifies its token until it is closed.

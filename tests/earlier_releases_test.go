@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -80,6 +82,42 @@ func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
 
 	requireNoError(t, c.StopNode(names[0]))
 	runBinaryAt(t, previousPath, c.getNode(names[0]).Command[1:]...).requireMessage(t, 1, "release")
+}
+
+// Each node takes the locks from the leases that have used them through the previous node.
+func TestEarlierReleaseSharesLocksWithUpgradedNode(t *testing.T) {
+	t.Parallel()
+	previousPath, linkPath := getReleasePath(t, previousRelease), filepath.Join(t.TempDir(), "cutline")
+	installBinary(t, linkPath, previousPath)
+	c, ctx := startCluster(t, devcluster.Config{Binary: linkPath}), t.Context()
+	upgraded := c.listNames()[0]
+	requireNoError(t, c.StopNode(upgraded))
+	// The put makes another node lead the cell of the locks.
+	_, err := c.client.Put(ctx, "lock/leader", nil)
+	requireNoError(t, err)
+	installBinary(t, linkPath, binaryPath)
+	c.restartNodes(upgraded)
+	// 14cca3b records the first lock of a lease in one table, and the second in another.
+	keys := []string{"lock/first \"\n\xff", "lock/second"}
+	tokens := map[string]client.FencingToken{}
+	for _, endpoint := range slices.Repeat(c.ListEndpoints(), 3) {
+		store, err := client.New(client.Config{Endpoints: []string{endpoint}})
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = store.Close() })
+		granted, err := store.GrantLease(ctx, time.Hour)
+		requireNoError(t, err)
+		for _, key := range keys {
+			revision, err := store.Put(ctx, key, nil, client.WithLease(granted.ID), client.IfRevision(tokens[key].Revision))
+			requireNoError(t, err)
+			if former, exists := tokens[key]; exists {
+				_, err = store.Put(ctx, "data", nil, client.WithFence(former))
+				requireErrorClass(t, "a put of the former holder", err, client.ErrConditionFailed)
+			}
+			tokens[key] = client.FencingToken{Lease: granted.ID, Key: key, Revision: revision}
+			_, err = store.Put(ctx, "data", nil, client.WithFence(tokens[key]))
+			requireNoError(t, err)
+		}
+	}
 }
 
 func TestEarlierReleaseClients(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// OversizedResponseMessage starts the error of a transaction whose response exceeds cutlinev1.MaxTxnBytes.
-const OversizedResponseMessage = "the response of the transaction would have"
-
 // transaction evaluates a TxnRequest without changing the cell. Its records and rows
 // alias the request and the table.
 type transaction struct {
@@ -152,7 +149,7 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlin
 		return nil, failure
 	}
 	if size := response.SizeVT(); size > cutlinev1.MaxTxnBytes {
-		return nil, newInvalidError("%s %d bytes; the limit is %d", OversizedResponseMessage, size, cutlinev1.MaxTxnBytes)
+		return nil, newInvalidError("the response of the transaction would have %d bytes; the limit is %d", size, cutlinev1.MaxTxnBytes)
 	}
 	return response, nil
 }

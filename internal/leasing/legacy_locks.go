@@ -60,6 +60,24 @@ func (l *legacyLocks) describeRejection(rejection Rejection, failure *cutlinev1.
 	}
 }
 
+// RestoreRejectionFields sets the reason, the lease and the key of a rejection by a leader of 14cca3b, which has them only
+// in its message.
+func RestoreRejectionFields(failure *cutlinev1.Error) {
+	if failure.Reason != cutlinev1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		return
+	}
+	var id uint64
+	var key string
+	if _, err := fmt.Sscanf(failure.Message, lockHolderMessage+"%x %q", &id, &key); err == nil {
+		failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER
+		failure.Lease = int64(id)
+		failure.Key = []byte(key)
+	} else if _, err := fmt.Sscanf(failure.Message, verifiedKeyMessage+"%x", &id); err == nil {
+		failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_LEGACY_VERIFIED_KEY
+		failure.Lease = int64(id)
+	}
+}
+
 // isLegacyLockCommand reports whether a command without a keyed action relies on the legacy rules.
 func isLegacyLockCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) bool {
 	isCheck := operationType == cutlinev1.OperationAttachToLease && (arguments.IsFence || arguments.Legacy.TracksLocks)

@@ -124,6 +124,8 @@ const (
 	// These two precede ERROR_REASON_OPEN_FENCE, in a cell that has not been migrated.
 	ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER  ErrorReason = 6
 	ErrorReason_ERROR_REASON_LEGACY_VERIFIED_KEY ErrorReason = 7
+	// With UNAVAILABLE: the unread responses of the other streams of the connection exceed its share.
+	ErrorReason_ERROR_REASON_UNREAD_STREAMS ErrorReason = 8
 	// With PERMISSION_DENIED: the change would shorten or remove a retention that a wider administrator has set.
 	ErrorReason_ERROR_REASON_RETENTION_BOUND ErrorReason = 16
 )
@@ -139,6 +141,7 @@ var (
 		5:  "ERROR_REASON_KEYED_FENCES_REQUIRED",
 		6:  "ERROR_REASON_LEGACY_LOCK_HOLDER",
 		7:  "ERROR_REASON_LEGACY_VERIFIED_KEY",
+		8:  "ERROR_REASON_UNREAD_STREAMS",
 		16: "ERROR_REASON_RETENTION_BOUND",
 	}
 	ErrorReason_value = map[string]int32{
@@ -150,6 +153,7 @@ var (
 		"ERROR_REASON_KEYED_FENCES_REQUIRED": 5,
 		"ERROR_REASON_LEGACY_LOCK_HOLDER":    6,
 		"ERROR_REASON_LEGACY_VERIFIED_KEY":   7,
+		"ERROR_REASON_UNREAD_STREAMS":        8,
 		"ERROR_REASON_RETENTION_BOUND":       16,
 	}
 )
@@ -3579,7 +3583,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xc3\x02\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xe4\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_LEASE_NOT_FOUND\x10\x01\x12\x1e\n" +
@@ -3588,7 +3592,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x17ERROR_REASON_OPEN_FENCE\x10\x04\x12&\n" +
 	"\"ERROR_REASON_KEYED_FENCES_REQUIRED\x10\x05\x12#\n" +
 	"\x1fERROR_REASON_LEGACY_LOCK_HOLDER\x10\x06\x12$\n" +
-	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a\x12 \n" +
+	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a\x12\x1f\n" +
+	"\x1bERROR_REASON_UNREAD_STREAMS\x10\b\x12 \n" +
 	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10*\x8b\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +

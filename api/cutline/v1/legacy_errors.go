@@ -6,6 +6,7 @@ import "strings"
 const (
 	leaseNotFoundMessage = "the lease does not exist, or has ended: "
 	foreignLeaseMessage  = "the lease belongs to another principal: "
+	unreadStreamsMessage = "the unread responses of the streams of this connection exceed its share"
 )
 
 // findReason returns e.Reason, or the reason that an error of 14cca3b would have.
@@ -17,6 +18,8 @@ func (e *Error) findReason() ErrorReason {
 		return ErrorReason_ERROR_REASON_LEASE_NOT_FOUND
 	case strings.HasPrefix(e.GetMessage(), foreignLeaseMessage):
 		return ErrorReason_ERROR_REASON_FOREIGN_LEASE
+	case strings.HasPrefix(e.GetMessage(), unreadStreamsMessage):
+		return ErrorReason_ERROR_REASON_UNREAD_STREAMS
 	default:
 		return ErrorReason_ERROR_REASON_UNSPECIFIED
 	}

@@ -353,8 +353,8 @@ func (o *TxnOperation) validateWrites(index int) ([]*TxnOperation, *Error) {
 	return []*TxnOperation{o}, nil
 }
 
-// DuplicateKeyMessage starts the error of a transaction that may write a key twice.
-const DuplicateKeyMessage = "transaction writes a key more than once"
+// duplicateKeyMessage starts the error of a transaction that may write a key twice.
+const duplicateKeyMessage = "transaction writes a key more than once"
 
 // checkDistinctKeys fails if two writes could give a key two versions at one revision.
 func checkDistinctKeys(first, second *TxnOperation) *Error {
@@ -362,7 +362,7 @@ func checkDistinctKeys(first, second *TxnOperation) *Error {
 		first, second = second, first
 	}
 	if key := second.getAccess().Key; second.GetDelete() == nil && first.getAccess().Contains(key) {
-		return newInvalid("%s: %q", DuplicateKeyMessage, key)
+		return newInvalid("%s: %q", duplicateKeyMessage, key)
 	}
 	return nil
 }

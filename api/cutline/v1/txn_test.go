@@ -44,9 +44,9 @@ func TestTxnValidation(t *testing.T) {
 		{[]*TxnOperation{newTxnPut("a", MaxValueBytes), newTxnPut("b", MaxValueBytes)}, "the limit is 2097152"},
 		{[]*TxnOperation{newTxnPut("a", MaxValueBytes+1)}, "value has 1048577 bytes"},
 		{[]*TxnOperation{newTxnPut("", 1)}, "key has 0 bytes"},
-		{[]*TxnOperation{newTxnPut("a", 1), newTxnPut("a", 1)}, DuplicateKeyMessage},
-		{[]*TxnOperation{newTxnPut("b", 1), newTxnDelete("a", "c")}, DuplicateKeyMessage},
-		{[]*TxnOperation{nestTxn(newTxnPuts(1), nil), nestTxn(nil, []*TxnOperation{newTxnDelete("0", "")})}, DuplicateKeyMessage},
+		{[]*TxnOperation{newTxnPut("a", 1), newTxnPut("a", 1)}, duplicateKeyMessage},
+		{[]*TxnOperation{newTxnPut("b", 1), newTxnDelete("a", "c")}, duplicateKeyMessage},
+		{[]*TxnOperation{nestTxn(newTxnPuts(1), nil), nestTxn(nil, []*TxnOperation{newTxnDelete("0", "")})}, duplicateKeyMessage},
 	} {
 		operation, err := (&TxnRequest{Success: test.success}).BuildOperation()
 		if (err == nil) != (test.expectedMessage == "") || !strings.Contains(err.GetMessage(), test.expectedMessage) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -117,6 +118,7 @@ func newClosingSteps(id int64, key []byte, rejectionRevision int64) closingSteps
 
 // planClosing returns the steps for which the cell of key asks with rejection, if any.
 func planClosing(rejection *cutlinev1.Error, key []byte) (steps closingSteps, isRequired bool) {
+	leasing.RestoreRejectionFields(rejection)
 	steps = newClosingSteps(rejection.Lease, key, rejection.Revision)
 	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE {
 		return steps, true

@@ -42,8 +42,7 @@ func (t *leasedTxn) buildLegacyVerification(stored *lease.Lease, liveRevision in
 	}
 }
 
-// selectLegacyActions reports whether rejection asks to close a fence in a cell that has not been migrated. A leader of
-// 14cca3b names no lease, so the put then waits for another leader, another node, or the end of the former lease.
+// selectLegacyActions reports whether rejection asks to close a fence in a cell that has not been migrated.
 func (s *closingSteps) selectLegacyActions(rejection *cutlinev1.Error) bool {
 	switch rejection.Reason {
 	case cutlinev1.ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER:

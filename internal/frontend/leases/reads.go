@@ -21,9 +21,6 @@ func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64
 	now := s.config.Gateway.GetClusterTime()
 	expiresAt := row.ExpiresAt + cell.MeasureOutage(revision, now)
 	remaining := min(max(expiresAt-cmp.Or(now, revision), 0), stored.TTL)
-	if stored.EndRevision != 0 {
-		expiresAt, remaining = stored.EndRevision, 0
-	}
 	return &cutlinev1.Lease{
 		Id:          row.Lease,
 		TtlMs:       uint64(stored.TTL / microsecondsPerMillisecond),
@@ -52,7 +49,7 @@ func (s *Service) VisitLeaseKeys(
 	done func(*cutlinev1.Lease, error),
 ) {
 	deadline := s.config.GetElapsed() + timeout
-	s.readLeases(keyspace.NewKeyRange(lease.BuildKey(id)), caller.SeesEndedLeases, deadline, func(result *cutlinev1.Result) {
+	s.readLeases(keyspace.NewKeyRange(lease.BuildKey(id)), false, deadline, func(result *cutlinev1.Result) {
 		if result.Error == nil && len(result.Rows) == 0 {
 			result.Error = cutlinev1.NewLeaseNotFoundError(id)
 		}
@@ -139,7 +136,7 @@ func (s *Service) ListLeases(
 		return
 	}
 	keys := lease.Keys.Intersect(keyspace.Range{Start: request.PageToken})
-	s.readLeases(keys, caller.SeesEndedLeases, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
+	s.readLeases(keys, false, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error)
 			return

@@ -51,8 +51,6 @@ type Caller struct {
 	IsFirstAttempt bool
 	// LeaseRegion is the value of cutlinev1.LeaseRegionHeader, or empty.
 	LeaseRegion string
-	// SeesEndedLeases makes reads return an ended lease, with no remaining time, until its keys are deleted.
-	SeesEndedLeases bool
 	// LeaseEndRevision is the value of cutlinev1.LeaseEndRevisionHeader, or 0.
 	LeaseEndRevision int64
 	// SkipsRange, unless it is nil, selects the ranges that VisitLeaseKeys omits.
