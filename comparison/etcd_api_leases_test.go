@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -116,4 +117,27 @@ func TestEtcdctlLocksAndElects(t *testing.T) {
 	requireNoError(t, election.Proclaim(c.ctx, "proclaimed"))
 	requireLeader("proclaimed")
 	requireNoError(t, election.Resign(c.ctx))
+}
+
+// The expiry needs several steps, and no client of the namespace drives them.
+func TestEtcdLeaseWithManyKeysExpiresAtOneRevision(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	const batchCount, batchSize = 250, 100
+	session := requireValue(concurrency.NewSession(c.etcd, concurrency.WithTTL(5)))
+	var revision int64
+	for batchIndex := range batchCount {
+		var puts []clientv3.Op
+		for index := range batchSize {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint(batchIndex*batchSize+index), "", clientv3.WithLease(session.Lease())))
+		}
+		revision = requireValue(c.etcd.Txn(c.ctx).Then(puts...).Commit()).Header.Revision
+	}
+	session.Orphan()
+	requireNoError(t, waitUntil(c.ctx, func() bool {
+		return errors.Is(getError(c.native.Get(c.ctx, c.getPrefix()+"keys/9999")), client.ErrNotFound)
+	}))
+	events := (<-c.etcd.Watch(c.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1))).Events
+	if len(events) != batchCount*batchSize || events[len(events)-1].Kv.ModRevision != revision+1 {
+		t.Fatalf("the watch has %d events; expected %d at revision %d", len(events), batchCount*batchSize, revision+1)
+	}
 }

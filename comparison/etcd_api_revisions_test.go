@@ -177,7 +177,11 @@ func TestEtcdAPIWatchDeliversLargeRevisionAtomically(t *testing.T) {
 		}
 	}
 	live := startWatches(0)
-	revision := requireValue(c.etcd.Delete(c.ctx, prefix, clientv3.WithPrefix())).Header.Revision
+	deletion := requireValue(c.etcd.Delete(c.ctx, prefix, clientv3.WithPrefix()))
+	if deletion.Deleted != rowCount {
+		t.Errorf("the call has deleted %d keys; expected %d", deletion.Deleted, rowCount)
+	}
+	revision := deletion.Header.Revision
 	for index, watch := range append(live, startWatches(revision)...) {
 		response := <-watch
 		keys := map[string]bool{}

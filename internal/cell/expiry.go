@@ -171,12 +171,16 @@ func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
 		c.table.Find(key, &current)
 		c.updateIndex(key, &current.Expiry, &record.Expiry{})
 	}
+	namespaceKeyCount := 0
 	for _, key := range batch.keys {
 		if stored, isLease := c.findLease(key); isLease {
 			stored.IsExpired = true
 			c.endLease(&stored, observer)
 		} else if namespace.IsLeaseKey(key) {
-			c.expireNamespaceLease(key, observer)
+			// The leases beyond this budget stay due for the next command.
+			if namespaceKeyCount < namespace.MaxAtomicKeyCount {
+				namespaceKeyCount += c.expireNamespaceLease(key, observer)
+			}
 		} else {
 			c.deleteKey(key, 0, true, observer)
 		}

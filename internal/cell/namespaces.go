@@ -43,21 +43,25 @@ func (r namespaceRows) IsBeforeLoss(revision int64) bool {
 // namespaceStore implements namespace.Store for one command.
 type namespaceStore struct {
 	namespaceRows
-	observer  Observer
-	principal uint32
-	// isExpiry marks the tombstones as expired.
-	isExpiry bool
+	observer Observer
+	author   int64
 }
 
 func (s *namespaceStore) GetRevision() int64 { return s.cell.revision }
 
 func (s *namespaceStore) AdvanceRevision() { s.cell.revision++ }
 
+func (s *namespaceStore) GetAuthor() int64 { return s.author }
+
+func (s *namespaceStore) SetAuthor(author int64) { s.author = author }
+
+func (s *namespaceStore) getPrincipal() uint32 { return uint32(max(s.author, 0)) }
+
 func (s *namespaceStore) PutRow(key, value []byte, ttl int64) {
 	c := s.cell
 	var current record.Record
 	entry := c.table.Find(key, &current)
-	c.startVersion(key, &current, s.principal)
+	c.startVersion(key, &current, s.getPrincipal())
 	c.version.Value = value
 	if ttl != 0 {
 		c.expiry.markUsed(c.revision)
@@ -70,7 +74,7 @@ func (s *namespaceStore) PutRow(key, value []byte, ttl int64) {
 func (s *namespaceStore) DeleteRow(key []byte) {
 	var current record.Record
 	if s.FindRow(key, &current) {
-		s.cell.deleteKey(key, s.principal, s.isExpiry, s.observer)
+		s.cell.deleteKey(key, s.getPrincipal(), s.author == namespace.ExpiryAuthor, s.observer)
 	}
 }
 
@@ -99,14 +103,14 @@ func (l *lastVersions) HandleVersion(version *record.Record) {
 
 // applyNamespaceWrite executes a write of an etcd namespace, and stores its response for retries.
 func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
-	store := &namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, principal: write.principal}
+	store := &namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: int64(write.principal)}
 	response := namespace.Apply(store, write.key, write.value)
 	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnExecuted}, response)
 }
 
-// expireNamespaceLease ends the lease whose row has key.
-func (c *Cell) expireNamespaceLease(key []byte, observer Observer) {
-	namespace.ExpireLease(&namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, isExpiry: true}, key)
+// expireNamespaceLease is namespace.ExpireLease.
+func (c *Cell) expireNamespaceLease(key []byte, observer Observer) (deletedCount int) {
+	return namespace.ExpireLease(&namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: namespace.ExpiryAuthor}, key)
 }
 
 func (c *Cell) readNamespace(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {

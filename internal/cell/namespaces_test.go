@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ type namespaceHarness struct {
 	result       *cutlinev1.Result
 	// lastRevisions holds the revision of the last version of each row.
 	lastRevisions map[string]int64
+	// principal is that of the next write, and lastPrincipal that of the last version of a key.
+	principal, lastPrincipal uint32
 }
 
 func newNamespaceHarness(t testing.TB, quotaBytes int64) *namespaceHarness {
@@ -41,6 +44,9 @@ func (h *namespaceHarness) HandleVersion(version *record.Record) {
 		h.t.Fatalf("row %q has a second version at revision %d", version.Key, version.Revision)
 	}
 	h.lastRevisions[string(version.Key)] = version.Revision
+	if strings.Contains(string(version.Key), namespace.KeySection) {
+		h.lastPrincipal = version.Principal
+	}
 }
 
 func (h *namespaceHarness) HandleOutcome(_ *RequestKey, outcome Outcome) {
@@ -59,6 +65,7 @@ func (h *namespaceHarness) requireStatus(expected namespace.Status, request *nam
 	h.operation = request.BuildOperation(&h.target)
 	if h.operation.Type.IsWrite() {
 		h.requestCount++
+		h.operation.Principal = h.principal
 		h.operation.RequestId = fmt.Appendf(nil, "%016d", h.requestCount)
 		h.operation.Deadline = h.now + time.Minute.Microseconds()
 		h.applyEntry(encodeEntry(h.now, h.operation))
@@ -299,4 +306,93 @@ func BenchmarkNamespacePut(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// formatResults reads the remaining rows of each result, as the etcd API does.
+func (h *namespaceHarness) formatResults(response *namespace.Response) (formatted []string) {
+	for _, result := range response.Results {
+		var rows []*mvccpb.KeyValue
+		var keyCount int64
+		for page := result.Page; ; page = h.execute(&namespace.Request{Kind: namespace.KindScan, Scan: *page.Remainder}).Results[0].Page {
+			rows = append(rows, page.DecodeRows()...)
+			if keyCount += page.KeyCount; page.Remainder == nil {
+				break
+			}
+		}
+		if result.DeletedCount == namespace.UnknownCount {
+			result.DeletedCount = keyCount
+		}
+		formatted = append(formatted, fmt.Sprint(result.Revision, result.DeletedCount, rows))
+	}
+	return formatted
+}
+
+func (h *namespaceHarness) formatContent(firstEventRevision int64) string {
+	events := newEventRead(firstEventRevision)
+	events.Scan.WithValues = true
+	return fmt.Sprint(h.formatResults(h.execute(newEtcdRange(0))), h.execute(events).DecodeEvents())
+}
+
+// One namespace applies each deletion key by key, and the other at once.
+func TestNamespaceStepsChangeNoResult(t *testing.T) {
+	stepped, atomic := newNamespaceHarness(t, 1<<30), newNamespaceHarness(t, 1<<30)
+	stepped.target.StepKeyCount = 1
+	random := rand.New(rand.NewPCG(1, 2))
+	drawKey := func() string { return fmt.Sprint(random.IntN(10)) }
+	stepCount := 0
+	for index := range 1500 {
+		request := newEtcdTxn()
+		for range 1 + random.IntN(6) {
+			operation := newEtcdPut(drawKey(), fmt.Sprint(index), random.Int64N(2))
+			operation.GetRequestPut().PrevKv = random.IntN(2) == 0
+			if kind := random.IntN(10); kind == 0 {
+				operation = newEtcdDelete(drawKey())
+				operation.GetRequestDeleteRange().PrevKv = random.IntN(2) == 0
+			} else if kind < 3 {
+				operation = newEtcdRange(0).Txn.Success[0]
+			}
+			request.Txn.Success = append(request.Txn.Success, operation)
+		}
+		if index%20 == 19 {
+			request = &namespace.Request{Kind: namespace.KindRevokeLease, Leases: []namespace.Lease{{ID: 1}}}
+		} else if index%20 == 0 {
+			request = newEtcdGrant(1, 60)
+		}
+		revision := atomic.describe().Revision
+		contentBefore := atomic.formatContent(revision)
+		expected, actual := atomic.execute(request), stepped.execute(request)
+		for isPending := actual.IsPending; isPending; stepCount++ {
+			if content := stepped.formatContent(revision); content != contentBefore {
+				t.Fatalf("during request %d, the namespace shows %s; expected %s", index, content, contentBefore)
+			}
+			stepped.requireStatus(namespace.StatusPending, newEtcdTxn(newEtcdPut("other", "", 0)))
+			isPending = stepped.execute(&namespace.Request{Kind: namespace.KindPurge}).IsPending
+		}
+		actualText := fmt.Sprint(stepped.formatResults(actual), stepped.formatContent(revision), stepped.describe(), stepped.countRows())
+		expectedText := fmt.Sprint(atomic.formatResults(expected), atomic.formatContent(revision), atomic.describe(), atomic.countRows())
+		if actualText != expectedText {
+			t.Fatalf("request %d, %+v, gives\n%s\nexpected\n%s", index, request, actualText, expectedText)
+		}
+	}
+	if stepCount < 500 {
+		t.Fatalf("the requests have taken %d further steps; expected at least 500", stepCount)
+	}
+}
+
+func TestRecoveredNamespaceCompletesPendingWrite(t *testing.T) {
+	h := newNamespaceHarness(t, 1<<20)
+	h.target.StepKeyCount = 1
+	h.execute(newEtcdTxn(newEtcdPut("b", "1", 0), newEtcdPut("c", "1", 0), newEtcdPut("d", "1", 0)))
+	h.principal = 7
+	if !h.execute(newEtcdTxn(newEtcdDelete("b"), newEtcdPut("a", "2", 0))).IsPending {
+		t.Fatal("the deletion has taken one step")
+	}
+	h.applyEntry(EncodeLossEntry(h.now + 1000))
+	h.now += 2000
+	h.principal = 8
+	if h.execute(&namespace.Request{Kind: namespace.KindPurge}); h.lastPrincipal != 7 {
+		t.Errorf("the last step has principal %d; expected that of its transaction", h.lastPrincipal)
+	}
+	revision := h.execute(newEtcdTxn(newEtcdPut("e", "3", 0))).Revision
+	h.requireKeys(0, fmt.Sprint("a=2@3 e=3@", revision))
 }

@@ -1,10 +1,7 @@
 package namespace
 
 import (
-	"bytes"
 	"cmp"
-
-	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // rowOverheadBytes approximates the memory of a row beyond its key and its value.
@@ -27,15 +24,17 @@ func (e *editor) exceedsQuota(addedBytes int64) bool {
 
 // getNextPosition returns the position of the next change, which is also the snapshot of all changes so far.
 func (e *editor) getNextPosition() Position {
-	return Position{Revision: e.state.revision + 1, Index: e.changeCount}
+	return Position{Revision: e.state.revision + 1, Index: e.state.changeIndex}
 }
 
 // finishRevision raises the revision if a key has changed.
 func (e *editor) finishRevision() {
-	if e.changeCount > 0 {
+	if e.hasChanges {
 		e.state.revision++
-		e.changeCount = 0
 	}
+	e.hasChanges = false
+	e.state.changeIndex = 0
+	e.state.author = 0
 }
 
 // putKey writes key in the next revision. value must not alias the cell.
@@ -54,20 +53,6 @@ func (e *editor) deleteKey(key []byte) {
 	e.changeKey(key, &current, &version{position: e.getNextPosition()})
 }
 
-// deleteRange returns the number of keys that it has deleted in the next revision.
-func (e *editor) deleteRange(keys keyspace.Range) int64 {
-	var deletedKeys [][]byte
-	for key, current := range e.scanCurrentVersions(keys) {
-		if current.exists() {
-			deletedKeys = append(deletedKeys, bytes.Clone(key))
-		}
-	}
-	for _, key := range deletedKeys {
-		e.deleteKey(key)
-	}
-	return int64(len(deletedKeys))
-}
-
 // changeKey moves current to the history, records the event of next, and stores next.
 func (e *editor) changeKey(key []byte, current, next *version) {
 	if current.exists() {
@@ -78,7 +63,8 @@ func (e *editor) changeKey(key []byte, current, next *version) {
 	}
 	e.putHistoryRow(e.buildEventKey(next.position), key)
 	e.storeVersion(key, current, next)
-	e.changeCount++
+	e.state.changeIndex++
+	e.hasChanges = true
 }
 
 func (e *editor) putHistoryRow(key, value []byte) {

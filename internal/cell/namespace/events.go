@@ -11,7 +11,7 @@ import (
 // that its revision replaced.
 func (v *view) readEvents(scan *Scan, response *Response) {
 	response.NextEvent = v.getCurrentSnapshot()
-	events := v.buildRange(eventSection, keyspace.Range{Start: scan.Snapshot.appendKey(nil)})
+	events := v.buildRange(eventSection, keyspace.Range{Start: scan.Snapshot.appendKey(nil), End: response.NextEvent.appendKey(nil)})
 	for row := range v.rows.ScanRows(events) {
 		position := parsePositionKey(v.getSuffix(eventSection, row))
 		if v.visitedCount >= v.maxVisitedCount || len(v.encodedRows) >= v.maxBytes {

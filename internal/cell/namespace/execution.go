@@ -35,6 +35,9 @@ func (v *view) executeRead(request *Request, response *Response) Status {
 	case KindReadEvents:
 		v.readEvents(scan, response)
 	case KindReadLease:
+		if scan.RowLimit > 0 && v.isPending() {
+			return StatusPending // Attachments have no history.
+		}
 		id := request.Leases[0].ID
 		response.Leases = []Lease{v.findLease(id)}
 		if scan.RowLimit > 0 {
@@ -53,6 +56,7 @@ func (v *view) encodeResponse(response *Response) []byte {
 		*response = Response{Status: response.Status}
 	}
 	response.Revision, response.Floor = v.state.revision, v.state.floor
+	response.IsPending = v.isPending()
 	return response.encode(len(v.encodedRows))
 }
 
@@ -85,6 +89,14 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 	}
 	if status := e.checkPhase(); status != StatusOK {
 		return status
+	}
+	switch {
+	case e.isPending() && request.Kind == KindPurge:
+		e.executeNextStep()
+		response.HasMore = e.isPending()
+		return StatusOK
+	case e.isPending() && (request.Kind == KindTxn || request.Kind == KindRevokeLease):
+		return StatusPending
 	}
 	initialHistoryBytes := e.state.historyBytes
 	status := e.executeOpenWrite(request, response)

@@ -79,6 +79,8 @@ func (e *editor) writeLease(id, ttlSeconds, remainingMicroseconds int64) {
 
 func (e *editor) grantLease(granted Lease) Status {
 	switch {
+	case granted.ID == e.state.endingLease:
+		return StatusPending
 	case e.hasLease(granted.ID):
 		return StatusLeaseExists
 	case e.exceedsQuota(leaseBytes):
@@ -93,7 +95,10 @@ func (e *editor) grantLease(granted Lease) Status {
 func (e *editor) renewLeases(requested []Lease) []Lease {
 	renewed := make([]Lease, len(requested))
 	for index, lease := range requested {
-		renewed[index] = Lease{ID: lease.ID, TTL: e.findLease(lease.ID).TTL}
+		renewed[index] = Lease{ID: lease.ID}
+		if lease.ID != e.state.endingLease {
+			renewed[index].TTL = e.findLease(lease.ID).TTL
+		}
 		if ttl := renewed[index].TTL; ttl != 0 && e.found.Revision != e.store.GetRevision() {
 			e.writeLease(lease.ID, ttl, ttl*microsecondsPerSecond)
 		}
@@ -101,28 +106,33 @@ func (e *editor) renewLeases(requested []Lease) []Lease {
 	return renewed
 }
 
-// revokeLease deletes a lease and its keys, at one revision.
 func (e *editor) revokeLease(id int64) Status {
 	if !e.hasLease(id) {
 		return StatusLeaseNotFound
 	}
-	e.store.DeleteRow(e.buildLeaseKey(leaseSection, id, nil))
-	e.state.leaseCount--
-	e.deleteAttachedKeys(id)
+	e.endLease(id)
 	return StatusOK
 }
 
-func (e *editor) deleteAttachedKeys(id int64) {
+// endLease deletes the keys of a lease at one revision, and then its row, if it has one. Until the last step that row stays,
+// so that an expiry is repeated.
+func (e *editor) endLease(id int64) {
 	for hasMore := true; hasMore; {
-		keys, nextKey := e.listAttachedKeys(id, nil, PageBytes)
+		keys, nextKey := e.listAttachedKeys(id, nil, PageBytes/8)
 		hasMore = nextKey != nil
 		for index, key := range keys {
 			keys[index] = bytes.Clone(key)
 		}
-		for _, key := range keys {
-			e.deleteKey(key)
+		if len(e.deleteKeys(keys)) > 0 {
+			e.state.endingLease = id
+			return
 		}
 	}
+	if e.hasLease(id) {
+		e.store.DeleteRow(e.buildLeaseKey(leaseSection, id, nil))
+		e.state.leaseCount--
+	}
+	e.state.endingLease = 0
 	e.finishRevision()
 }
 
@@ -133,17 +143,22 @@ func IsLeaseKey(key []byte) bool {
 	return prefix != nil && isInSection && len(suffix) == leaseIDBytes
 }
 
-// ExpireLease ends the lease whose row has key, which must not alias the cell. It takes revisions of the cell for itself.
-func ExpireLease(store Store, key []byte) {
+// ExpireLease executes one step towards the end of the lease whose row has key, which must not alias the cell. The row stays
+// due until the last step. It takes revisions of the cell for itself, and returns the number of deleted keys.
+func ExpireLease(store Store, key []byte) (deletedCount int) {
 	store.AdvanceRevision()
+	defer store.AdvanceRevision()
 	e := newEditor(store, &Target{Prefix: keyspace.FindNamespacePrefix(key)})
 	defer e.releaseEditor()
-	if e.state.phase == phaseOpen {
-		e.revokeLease(int64(binary.BigEndian.Uint64(key[len(key)-leaseIDBytes:])))
-		e.saveState()
-	} else {
+	switch {
+	case e.state.phase != phaseOpen:
 		// A restore or a load may still be adding the keys of the lease. editor.reopen deletes them.
 		store.DeleteRow(key)
+	case e.isPending():
+		e.executeNextStep()
+	default:
+		e.revokeLease(int64(binary.BigEndian.Uint64(key[len(key)-leaseIDBytes:])))
 	}
-	store.AdvanceRevision()
+	e.saveState()
+	return e.step.deletedCount
 }

@@ -11,6 +11,7 @@
 //	e/POSITION                  the key of the change at POSITION
 //	l/LEASE                     the TTL of a lease; the row has the deadline of the lease
 //	a/LEASE KEY                 the attachment of a key to a lease
+//	pending                     the remaining operations of a write that is applied in steps
 //
 // The revision of a namespace counts its changes of keys, from 1. Each such revision takes at least one revision of the
 // cell, so it never exceeds the revision of the cell. After a recovery or a restore, the revision of the cell is above
@@ -40,6 +41,9 @@ const (
 	leaseIDBytes = 8
 )
 
+// ExpiryAuthor stands for the principal of an expiry.
+const ExpiryAuthor = -1
+
 // Rows is the cell as a read sees it. Records alias the cell, and are valid until it changes.
 type Rows interface {
 	FindRow(key []byte, found *record.Record) bool
@@ -58,6 +62,9 @@ type Store interface {
 	// GetRevision returns the revision of the cell, in microseconds.
 	GetRevision() int64
 	AdvanceRevision()
+	// GetAuthor returns the principal of the following changes, or ExpiryAuthor.
+	GetAuthor() int64
+	SetAuthor(author int64)
 	// PutRow copies key and value, which must not alias the cell. ttl is in microseconds, or 0 for a permanent row.
 	PutRow(key, value []byte, ttl int64)
 	// DeleteRow ignores an absent key.

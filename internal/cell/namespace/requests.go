@@ -31,9 +31,9 @@ const (
 	KindGrantLease
 	KindRevokeLease
 	KindRenewLeases
-	// KindCompact raises the floor to Revision. Like KindPurge, it sets HasMore if a KindPurge would free more memory.
+	// KindCompact raises the floor to Revision. Like KindPurge, it sets HasMore if a KindPurge has work to do.
 	KindCompact
-	// KindPurge removes compacted events. Like every write, it first reopens a discontinued namespace.
+	// KindPurge executes a step of a pending write, or else removes compacted events. Like every write, it first reopens a discontinued namespace.
 	KindPurge
 	// KindLoad adds Rows and Leases to a namespace that has had no other write. KindFinishLoad opens it, above the
 	// after_revision of its operation. Both can be repeated.
@@ -63,6 +63,8 @@ type Target struct {
 	QuotaBytes int64
 	// CreatedAt is the cluster time of the creation, or 0 for a namespace from a backup.
 	CreatedAt int64
+	// StepKeyCount is the number of keys that a write deletes at once, or 0 for MaxAtomicKeyCount.
+	StepKeyCount int
 }
 
 // Request is a read or a write of a namespace.
@@ -90,6 +92,11 @@ func (r *Request) GetOperationType() cutlinev1.OperationType {
 	return cutlinev1.OperationShrinkNamespace
 }
 
+// ChangesKeys reports whether r is a write that may raise the revision.
+func (r *Request) ChangesKeys() bool {
+	return r.Kind == KindRevokeLease || r.Kind == KindTxn && r.GetOperationType().IsWrite()
+}
+
 func isPut(operation *pb.RequestOp) bool    { return operation.GetRequestPut() != nil }
 func isDelete(operation *pb.RequestOp) bool { return operation.GetRequestDeleteRange() != nil }
 
@@ -105,7 +112,7 @@ func hasOperation(request *pb.TxnRequest, matches func(*pb.RequestOp) bool) bool
 func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 	const fixedBytes = 64
 	buffer := append(make([]byte, 0, fixedBytes+proto.Size(r.Txn)), byte(r.Kind))
-	buffer = codec.AppendInt(codec.AppendInt(buffer, target.QuotaBytes), target.CreatedAt)
+	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, target.QuotaBytes), target.CreatedAt), uint64(target.StepKeyCount))
 	buffer = appendLeases(r.Scan.appendTo(codec.AppendInt(buffer, r.Revision)), r.Leases)
 	buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
 	for _, row := range r.Rows {
@@ -133,6 +140,7 @@ func decodeRequest(prefix, encoded []byte) (request Request, target Target, isVa
 	reader := codec.NewReader(encoded)
 	request.Kind = Kind(reader.ReadUint())
 	target = Target{Prefix: prefix, QuotaBytes: reader.ReadInt(), CreatedAt: reader.ReadInt()}
+	target.StepKeyCount = int(min(reader.ReadUint(), MaxAtomicKeyCount))
 	request.Revision = reader.ReadInt()
 	request.Scan = readScan(reader)
 	request.Leases = readLeases(reader)

@@ -27,13 +27,18 @@ const (
 	StatusLoading
 	StatusOpen
 	StatusDestroyed
+	// StatusPending refuses a request that must wait for the steps of an earlier write.
+	StatusPending
 )
 
-// Response is the result of a Request. See Kind for the fields after Floor.
+// Response is the result of a Request. See Kind for the fields after IsPending.
 type Response struct {
 	Status Status
 	// Revision and Floor are those of the namespace after the request. Floor is its oldest readable revision, or negative.
 	Revision, Floor int64
+	// IsPending is set while a write is applied in steps, which then has the next revision. That is the write of this
+	// response if it is a KindTxn that writes, or a KindRevokeLease, and has StatusOK.
+	IsPending bool
 
 	// LiveBytes counts against the quota, and HistoryBytes is compacted to stay within it. Only KindDescribe sets them.
 	LiveBytes, HistoryBytes int64
@@ -61,7 +66,7 @@ func (r *Response) encode(capacity int) []byte {
 	for _, field := range r.listIntegers() {
 		buffer = codec.AppendInt(buffer, *field)
 	}
-	buffer = codec.AppendUint(codec.AppendBool(buffer, r.HasMore), uint64(len(r.Outcomes)))
+	buffer = codec.AppendUint(codec.AppendBool(codec.AppendBool(buffer, r.IsPending), r.HasMore), uint64(len(r.Outcomes)))
 	for _, isMet := range r.Outcomes {
 		buffer = codec.AppendBool(buffer, isMet)
 	}
@@ -84,6 +89,7 @@ func DecodeResponse(result *cutlinev1.Result) (*Response, error) {
 	for _, field := range response.listIntegers() {
 		*field = reader.ReadInt()
 	}
+	response.IsPending = reader.ReadBool()
 	response.HasMore = reader.ReadBool()
 	for range reader.ReadCount() {
 		response.Outcomes = append(response.Outcomes, reader.ReadBool())

@@ -40,10 +40,15 @@ type state struct {
 	// keyBytes and historyBytes approximate the memory of the current and of the earlier versions.
 	keyBytes, historyBytes int64
 	leaseCount             int64
+	// changeIndex is the Position.Index of the next change. Between commands, it is 0 unless a write is applied in steps.
+	// endingLease is the lease whose keys those steps delete, or 0, and author the Store.GetAuthor of their write.
+	changeIndex, endingLease, author int64
 }
 
-func (s *state) listFields() [6]*int64 {
-	return [...]*int64{&s.revision, &s.floor, &s.purgedRevision, &s.keyBytes, &s.historyBytes, &s.leaseCount}
+func (s *state) listFields() [9]*int64 {
+	return [...]*int64{
+		&s.revision, &s.floor, &s.purgedRevision, &s.keyBytes, &s.historyBytes, &s.leaseCount, &s.changeIndex, &s.endingLease, &s.author,
+	}
 }
 
 // getLiveBytes returns the size that counts against the quota.
@@ -107,8 +112,11 @@ type editor struct {
 	view
 	store      Store
 	quotaBytes int64
-	// changeCount is the number of keys that the next revision has changed so far.
-	changeCount uint32
+	step       stepBudget
+	// hasChanges is set once the next revision has changed a key.
+	hasChanges bool
+	// hasPendingRow is set in a later step of a transaction.
+	hasPendingRow bool
 	// savedState is the value of the state row, if isStored.
 	savedState state
 	value      []byte
@@ -141,6 +149,8 @@ func newEditor(store Store, target *Target) *editor {
 	created.quotaBytes = target.QuotaBytes
 	created.loadState(target.CreatedAt)
 	created.savedState = created.state
+	created.hasChanges = created.isPending()
+	created.startStep(target.StepKeyCount)
 	return created
 }
 
@@ -158,10 +168,19 @@ func (e *editor) saveState() {
 	e.isStored = true
 }
 
-// reopen continues the namespace from the revision of the cell, and compacts all earlier revisions. It also ends each
+// reopen completes a pending write, continues the namespace from the revision of the cell, and compacts all earlier revisions. It also ends each
 // lease that has keys but no row: a restore skips expired rows, and an expiry deletes no key while rows still arrive.
 func (e *editor) reopen() {
 	e.state.phase = phaseOpen
+	initialStep := e.step
+	defer func() { e.step = initialStep }()
+	e.step = stepBudget{maxDeletedCount: math.MaxInt32, maxHistoryBytes: math.MaxInt64}
+	if e.isPending() {
+		initialBudget := e.budget
+		e.executeNextStep()
+		e.budget = initialBudget
+		e.finishCellRevision()
+	}
 	e.state.revision = e.store.GetRevision()
 	e.state.floor = e.state.revision
 	e.state.purgedRevision = e.state.revision - 1
@@ -174,7 +193,7 @@ func (e *editor) reopen() {
 	for start := []byte{}; e.findFirstRow(e.buildRange(attachmentSection, keyspace.Range{Start: start}), &attachment); {
 		id := binary.BigEndian.Uint64(e.getSuffix(attachmentSection, &attachment))
 		if !e.hasLease(int64(id)) {
-			e.deleteAttachedKeys(int64(id))
+			e.endLease(int64(id))
 			e.finishCellRevision()
 		}
 		if id == math.MaxUint64 {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // OperationResult is that of a range, a put or a delete of a transaction.
@@ -45,7 +47,7 @@ func (v *view) evaluateComparison(comparison *pb.Compare) bool {
 	hasKeys := false
 	for key, current := range v.scanCurrentVersions(ConvertRange(comparison.Key, comparison.RangeEnd)) {
 		v.visitedCount++
-		if !current.exists() {
+		if current = v.selectVersion(key, current, v.getCurrentSnapshot()); !current.exists() {
 			continue
 		}
 		hasKeys = true
@@ -119,17 +121,7 @@ func (e *editor) writeTxn(request *pb.TxnRequest, response *Response) Status {
 	if status := e.checkOperations(operations); status != StatusOK {
 		return status
 	}
-	executeOperations := func() {
-		for _, operation := range operations {
-			response.Results = append(response.Results, e.executeOperation(operation))
-		}
-	}
-	if mayChangeKeyTwice(operations) {
-		e.store.CoalesceWrites(executeOperations)
-	} else {
-		executeOperations()
-	}
-	e.finishRevision()
+	response.Results = e.executeOperations(operations)
 	return StatusOK
 }
 
@@ -206,29 +198,36 @@ func writesKey(operation *pb.RequestOp, key []byte) bool {
 	return operation.GetRequestPut() != nil && bytes.Equal(operation.GetRequestPut().Key, key)
 }
 
-func (e *editor) executeOperation(operation *pb.RequestOp) (result OperationResult) {
-	switch kind := operation.Request.(type) {
-	case *pb.RequestOp_RequestRange:
-		result.Page = e.scanPage(newRangeScan(kind.RequestRange, e.getNextPosition()))
-	case *pb.RequestOp_RequestPut:
-		put := kind.RequestPut
-		if put.PrevKv {
-			result.Page = e.scanPreviousRows(put.Key, nil)
-		}
-		e.executePut(put)
-	case *pb.RequestOp_RequestDeleteRange:
-		deletion := kind.RequestDeleteRange
-		if deletion.PrevKv {
-			result.Page = e.scanPreviousRows(deletion.Key, deletion.RangeEnd)
-		}
-		result.DeletedCount = e.deleteRange(ConvertRange(deletion.Key, deletion.RangeEnd))
+// newOperationScan returns the rows that operation returns from snapshot, the state before it, or nil if it returns none.
+func newOperationScan(operation *pb.RequestOp, snapshot Position) *Scan {
+	var keys keyspace.Range
+	switch put, deletion := operation.GetRequestPut(), operation.GetRequestDeleteRange(); {
+	case operation.GetRequestRange() != nil:
+		return new(newRangeScan(operation.GetRequestRange(), snapshot))
+	case put.GetPrevKv():
+		keys = keyspace.NewKeyRange(put.Key)
+	case deletion.GetPrevKv():
+		keys = ConvertRange(deletion.Key, deletion.RangeEnd)
+	default:
+		return nil
 	}
-	result.Revision = e.state.revision + int64(min(e.changeCount, 1))
-	return result
+	return &Scan{Keys: keys, Snapshot: snapshot, RowLimit: NoRowLimit, WithValues: true}
 }
 
-func (e *editor) scanPreviousRows(key, rangeEnd []byte) Page {
-	return e.scanPage(Scan{Keys: ConvertRange(key, rangeEnd), Snapshot: e.getNextPosition(), RowLimit: NoRowLimit, WithValues: true})
+// executeOperation returns a nextKey if operation is a deletion that needs a further step.
+func (e *editor) executeOperation(operation *pb.RequestOp) (result OperationResult, nextKey []byte) {
+	if scan := newOperationScan(operation, e.getNextPosition()); scan != nil {
+		result.Page = e.scanPage(*scan)
+	}
+	if put := operation.GetRequestPut(); put != nil {
+		e.executePut(put)
+	} else if deletion := operation.GetRequestDeleteRange(); deletion != nil {
+		result.DeletedCount, nextKey = e.deleteRange(ConvertRange(deletion.Key, deletion.RangeEnd))
+	}
+	if result.Revision = e.state.revision; e.hasChanges {
+		result.Revision++
+	}
+	return result, nextKey
 }
 
 func (e *editor) executePut(put *pb.PutRequest) {

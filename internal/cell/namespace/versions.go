@@ -12,14 +12,18 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// Position identifies a change of one key: its revision, and its index among the changes of that revision. As a
-// snapshot, it stands for the state before that change.
+// Position identifies a change of one key. As a snapshot, it stands for the state before that change.
 type Position struct {
 	Revision int64
-	Index    uint32
+	// Index orders the changes of a revision. It is the number of their operation, shifted by operationShift, plus the
+	// number of earlier changes of that operation.
+	Index int64
 }
 
-const positionBytes = 12
+const (
+	positionBytes  = 16
+	operationShift = 32
+)
 
 func (p Position) isBefore(other Position) bool {
 	return p.Revision < other.Revision || p.Revision == other.Revision && p.Index < other.Index
@@ -27,19 +31,19 @@ func (p Position) isBefore(other Position) bool {
 
 // appendKey appends an encoding that sorts as the positions do.
 func (p Position) appendKey(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(p.Revision)), p.Index)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(p.Revision)), uint64(p.Index))
 }
 
 func parsePositionKey(encoded []byte) Position {
-	return Position{Revision: int64(binary.BigEndian.Uint64(encoded)), Index: binary.BigEndian.Uint32(encoded[8:])}
+	return Position{Revision: int64(binary.BigEndian.Uint64(encoded)), Index: int64(binary.BigEndian.Uint64(encoded[8:]))}
 }
 
 func (p Position) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendInt(buffer, p.Revision), uint64(p.Index))
+	return codec.AppendInt(codec.AppendInt(buffer, p.Revision), p.Index)
 }
 
 func readPosition(reader *codec.Reader) Position {
-	return Position{Revision: reader.ReadInt(), Index: uint32(reader.ReadUint())}
+	return Position{Revision: reader.ReadInt(), Index: reader.ReadInt()}
 }
 
 // version is one state of a key. Its zero value is that of a key that has never existed.

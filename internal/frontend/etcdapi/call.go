@@ -106,6 +106,10 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 	if err != nil {
 		return nil, 0, err
 	}
+	if response.IsPending && request.Kind != namespace.KindPurge {
+		// Every call does so, because the node of that write may have failed.
+		c.startSteps()
+	}
 	if response.Status == namespace.StatusDiscontinued && request.Kind != namespace.KindPurge {
 		if _, _, err := c.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge}); err != nil {
 			return nil, 0, rpctypes.ErrGRPCNoLeader
@@ -138,6 +142,17 @@ func (c *call) executeWithBackoff(ctx context.Context, operation *cutlinev1.Oper
 // of a grant, so the response needs the grant again.
 func (c *call) executeRequest(request *namespace.Request) (*namespace.Response, error) {
 	response, sizeBytes, err := c.sendRequest(c.ctx, request)
+	for response != nil && response.Status == namespace.StatusPending {
+		if !c.awaitRevision(response.Revision + 1) {
+			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		response, sizeBytes, err = c.sendRequest(c.ctx, request)
+	}
+	if err == nil && response.IsPending && request.ChangesKeys() {
+		if response.Revision++; !c.awaitRevision(response.Revision) {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+	}
 	if response == nil {
 		return nil, err
 	}

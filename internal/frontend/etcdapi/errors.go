@@ -30,6 +30,7 @@ var statusErrors = map[namespace.Status]error{
 	namespace.StatusLeaseExists:    rpctypes.ErrGRPCLeaseExist,
 	namespace.StatusNoSpace:        rpctypes.ErrGRPCNoSpace,
 	namespace.StatusTooLarge:       rpctypes.ErrGRPCRequestTooLarge,
+	namespace.StatusPending:        rpctypes.ErrGRPCRequestTooManyRequests,
 	namespace.StatusDiscontinued:   rpctypes.ErrGRPCNoLeader,
 	namespace.StatusLoading:        status.Error(codes.FailedPrecondition, "cutline: the keys of the namespace are still being loaded"),
 	namespace.StatusDestroyed:      status.Error(codes.NotFound, "cutline: the namespace has been deleted"),

@@ -63,8 +63,8 @@ type Service struct {
 	// tails holds the tail of each namespace with watches, by its ID.
 	tailsMutex sync.RWMutex
 	tails      map[uint64]*tail
-	// purges holds the ID of each namespace whose compaction this node completes in the background.
-	purges sync.Map
+	// steps holds, by the ID of its namespace, a channel for each run of call.startSteps, which closes it at its end.
+	steps sync.Map
 }
 
 // Register adds the services to server. gRPC answers all other methods with UNIMPLEMENTED.

@@ -73,7 +73,7 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 }
 
 func isWrite(request *pb.TxnRequest) bool {
-	return (&namespace.Request{Kind: namespace.KindTxn, Txn: request}).GetOperationType().IsWrite()
+	return (&namespace.Request{Kind: namespace.KindTxn, Txn: request}).ChangesKeys()
 }
 
 func (s *Service) startTxn(ctx context.Context, request *pb.TxnRequest) (*call, *namespace.Response, error) {
@@ -126,6 +126,9 @@ func (c *call) buildOperationResponse(operation *pb.RequestOp, executed *namespa
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: response}}, nil
 	case *pb.RequestOp_RequestDeleteRange:
 		response := &pb.DeleteRangeResponse{Header: rows.Header, Deleted: result.DeletedCount, PrevKvs: rows.Kvs}
+		if result.DeletedCount == namespace.UnknownCount {
+			response.Deleted = rows.Count
+		}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, nil
 	default:
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rows}}, nil
@@ -139,23 +142,9 @@ func (s *Service) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 		return nil, err
 	}
 	if response.HasMore && request.Physical {
-		started.purgeEvents()
+		started.executeSteps()
 	} else if response.HasMore {
-		if _, isRunning := s.purges.LoadOrStore(started.selected.ID, true); !isRunning {
-			go func() {
-				defer s.purges.Delete(started.selected.ID)
-				started.detachCall(s.stopping).purgeEvents()
-			}()
-		}
+		started.startSteps()
 	}
 	return &pb.CompactionResponse{Header: started.newHeader(response.Revision)}, nil
-}
-
-// purgeEvents ends at the first failure, because later writes purge what remains.
-func (c *call) purgeEvents() {
-	for {
-		if response, _, err := c.sendRequest(c.ctx, &namespace.Request{Kind: namespace.KindPurge}); err != nil || !response.HasMore {
-			return
-		}
-	}
 }

@@ -26,12 +26,16 @@ type namespaceClient struct {
 	revision, eventsThrough int64
 	// isDiscontinued is set if the last response has shown a recovery, after which the etcd API sends a purge.
 	isDiscontinued bool
+	// isPending is that of the last response.
+	isPending bool
 }
 
 // StartNamespaceLoad adds a client of one etcd namespace in every region to the load of StartLoad. The quota is so
-// small that writes purge the history.
+// small that writes purge the history, and each deletion of several keys takes several steps.
 func (c *Cluster) StartNamespaceLoad() {
-	target := &namespace.Target{Prefix: keyspace.BuildNamespacePrefix("r00", 1), QuotaBytes: 8 << 10, CreatedAt: c.GetTrueTime()}
+	target := &namespace.Target{
+		Prefix: keyspace.BuildNamespacePrefix("r00", 1), QuotaBytes: 8 << 10, CreatedAt: c.GetTrueTime(), StepKeyCount: 1,
+	}
 	for regionIndex := range c.config.RegionCount {
 		client := &namespaceClient{
 			Client: c.NewClient(fmt.Sprintf("etcd-%d", regionIndex), c.ListRegionNodes(regionIndex)...),
@@ -65,7 +69,7 @@ func (n *namespaceClient) chooseRequest(call *checker.NamespaceCall) *namespace.
 	leases := []namespace.Lease{{ID: 1 + n.random.Int64N(namespaceLeaseCount), TTL: 2}}
 	recentRevision := max(1, n.revision-n.random.Int64N(20))
 	switch percentile := n.random.IntN(100); {
-	case n.isDiscontinued:
+	case n.isDiscontinued || n.isPending && percentile%2 == 0:
 		return &namespace.Request{Kind: namespace.KindPurge}
 	case percentile < 35:
 		put := &pb.PutRequest{Key: n.chooseKey(), Value: n.newValue(), Lease: leases[0].ID * int64(n.random.IntN(2))}
@@ -111,6 +115,7 @@ func (n *namespaceClient) sendRequest(done func()) {
 
 func (n *namespaceClient) recordResponse(call *checker.NamespaceCall, request *namespace.Request, response *namespace.Response) {
 	n.isDiscontinued = response.Status == namespace.StatusDiscontinued
+	n.isPending = response.IsPending
 	if response.Status == namespace.StatusCompacted && request.Kind == namespace.KindReadEvents {
 		n.eventsThrough = response.Revision
 	}
@@ -126,6 +131,9 @@ func (n *namespaceClient) recordResponse(call *checker.NamespaceCall, request *n
 		call.States = map[int64][]*mvccpb.KeyValue{}
 		for index, operation := range namespace.SelectBranch(request.Txn, response.Outcomes[0]) {
 			result := &response.Results[index]
+			if result.Page.Remainder != nil {
+				continue // The write is pending, and others read its revision.
+			}
 			if read := operation.GetRequestRange(); read != nil && read.Revision != 0 {
 				call.States[read.Revision] = result.Page.DecodeRows()
 			} else if read != nil {
