@@ -26,8 +26,18 @@ A request ID was hashed with the principal's number, which a recovery of the roo
 | Switch at a deadline that the root records | Rejected. A node that is cut off does not learn it. |
 | The record of each new principal says that it is scoped by name | Chosen. A node that knows the principal knows its scope. |
 
-Earlier principals keep the number for good. That is safe unless the source of a recovery precedes the end of the upgrade. The refusal for 65 s after a recovery therefore remains only
-below `FeatureLevelBoundIdentities`. With the hash of the number, `TestRetryUnderLostPrincipalIDAppliesOnce` counts the increment twice.
+Earlier principals keep the number for good. With the hash of the number for all, `TestRetryUnderLostPrincipalIDAppliesOnce` counts the increment twice.
+
+A recovery whose survivors precede the end of the upgrade can still lose such a principal, which a cut-off node keeps serving.
+
+| Option | Result |
+| --- | --- |
+| Refuse its writes for 65 s after the recovery, below the level | Failed in all three cases of `TestRetryAfterRecoveryDuringUpgradeAppliesOnce`: the cut-off node outlasts the 65 s, and the level ends the refusal early. |
+| Retry with each former ID | Rejected. Only the cut-off node knows it. |
+| Record in the root which nodes have the epoch | Rejected. 14cca3b would drop that state. |
+| Let the advertisement of the level prove that a node has the epoch | Chosen. The recovery discards earlier advertisements, no principal is created until the level is enabled, and the 65 s start then. |
+
+The root cannot tell a recovery during the upgrade from an old one, so any recovered cluster pays that wait once.
 
 ## The region of a grant
 

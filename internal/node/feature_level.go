@@ -23,7 +23,9 @@ func (n *Node) checkFeatureLevel(current *directory.Directory) error {
 func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	update := state.FeatureLevelUpdate{Node: n.endpoint.GetNodeID(), Level: n.getSupportedFeatureLevel()}
 	self := current.GetNode(update.Node)
-	if self != nil && self.FeatureLevel != update.Level {
+	// A recovered root relies on this node having adopted its epoch; see Directory.RetryBarrier.
+	hasEpoch := current.Root.GetEpoch() == n.GetDirectory().Root.GetEpoch()
+	if self != nil && hasEpoch && self.FeatureLevel != update.Level {
 		// The next sync repeats an update that has failed.
 		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
 	}

@@ -3,6 +3,7 @@ package root
 import (
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -28,4 +29,12 @@ func (c *Client) changeDirectory(change state.Change, timeout time.Duration, don
 		return reader.ReadUint(), reader.Finish()
 	}
 	startCall(c, nil, timeout, newChange(change), decodeVersion, done)
+}
+
+// checkNewPrincipals is state.State.CheckNewPrincipals for a leader, which may not have applied its recovery yet.
+func (m *machine) checkNewPrincipals(change *state.AccessChange) *cutlinev1.Error {
+	if !m.hasCaughtUp {
+		return newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID())
+	}
+	return m.state.CheckNewPrincipals(change)
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -37,22 +38,28 @@ func hashRequestID(requestID []byte, principalID uint32, name string) {
 	}
 }
 
-// CheckRetryDeadline covers a recovery of the root during a rolling upgrade, when new principals are still scoped by
-// ID. It refuses a write with deadline if an earlier attempt may have had an ID that the recovery has lost.
+// CheckRetryDeadline covers a recovery of the root from below directory.FeatureLevelBoundIdentities. It refuses a write
+// with deadline if an earlier attempt may have had the scope of a principal that the recovery has lost.
 // deadline is 0 for a write without a request ID.
 func (c *Caller) CheckRetryDeadline(rights *Rights, deadline int64) *cutlinev1.Error {
 	if deadline == 0 || directory.GetEpochOfID(rights.GetPrincipalID()) == 0 {
 		return nil
 	}
 	current := c.guard.getDirectory()
-	if current == nil || current.RootRecovery == nil || current.FeatureLevel >= directory.FeatureLevelBoundIdentities {
+	if current == nil || current.RootRecovery == nil {
 		return nil
 	}
-	recoveredAt, maxLead := current.RootRecovery.LostThrough, cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew
-	if recoveredAt != 0 && deadline > recoveredAt+maxLead {
+	barrier := current.RetryBarrier
+	if !rights.principal.IsScopedByName {
+		// A root leader of 14cca3b has created the principal, without waiting for cut-off nodes.
+		barrier = cmp.Or(current.RootRecovery.LostThrough, directory.PendingRetryBarrier)
+	}
+	maxLead := cutlinev1.MaxTimeout.Microseconds() + clock.MaxSkew
+	if barrier == 0 || deadline > maxLead && deadline-maxLead > barrier {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"deadline %d is at most %v after a recovery of the root, so the write may repeat one under an earlier ID of %v; "+
-			"a new write with a later deadline is accepted", deadline, time.Duration(maxLead)*time.Microsecond, rights.identity)
+		"deadline %d is at most %v after a recovery of the root or the upgrade of a recovered root, so the write may repeat "+
+			"one under an earlier ID of %v; a new write with a later deadline is accepted",
+		deadline, time.Duration(maxLead)*time.Microsecond, rights.identity)
 }

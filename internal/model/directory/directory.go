@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -105,9 +106,15 @@ type Directory struct {
 	// RecoveryVersion is the Version that recorded the last recovery of any group, or 0.
 	RecoveryVersion uint64    `json:"recovery_version,omitempty"`
 	RootRecovery    *Recovery `json:"root_recovery,omitempty"`
+	// RetryBarrier is 0 unless the root was recovered below FeatureLevelBoundIdentities, which it needs. It is then a time
+	// after which no node admits a write of a principal that the recovery has lost, or PendingRetryBarrier.
+	RetryBarrier int64 `json:"retry_barrier,omitempty"`
 	// LostCuts holds the cut numbers that recoveries of the root have skipped, in order.
 	LostCuts []LostInterval `json:"lost_cuts,omitempty"`
 }
+
+// PendingRetryBarrier is Directory.RetryBarrier until the root has recorded its time.
+const PendingRetryBarrier = math.MaxInt64
 
 // Clone returns a copy whose fields and slice elements may be replaced.
 func (d *Directory) Clone() *Directory {

@@ -84,6 +84,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	}
 	if now != 0 {
 		s.recordRecoveryTime()
+		s.recordRetryBarrier()
 	}
 	switch {
 	case entryType == entryTimeGap:

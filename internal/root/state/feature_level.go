@@ -36,6 +36,10 @@ func (s *State) updateFeatureLevel(update *FeatureLevelUpdate) *cutlinev1.Error 
 func (s *State) raiseFeatureLevel() {
 	if common := s.Directory.FindCommonFeatureLevel(); common > s.Directory.FeatureLevel {
 		s.Directory = s.Directory.Clone()
+		const level = directory.FeatureLevelBoundIdentities
+		if s.Directory.Root.GetEpoch() > 0 && s.Directory.FeatureLevel < level && common >= level {
+			s.Directory.RetryBarrier = directory.PendingRetryBarrier
+		}
 		s.Directory.FeatureLevel = common
 		s.Directory.Version++
 	}

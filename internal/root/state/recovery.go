@@ -172,8 +172,10 @@ func (s *State) BuildEpochEntries(
 	}
 	newest := tentative.Directory.Clone()
 	newest.Access = s.Directory.Access
+	accessLevel := s.Directory.FeatureLevel
 	if surveyed.Version > s.Directory.Version && continuesDirectory(surveyed, s.Directory) {
 		newest = surveyed.Clone()
+		accessLevel = surveyed.FeatureLevel
 	}
 	for _, other := range []*directory.Directory{surveyed, tentative.Directory} {
 		if other.Access.Version > newest.Access.Version {
@@ -181,6 +183,9 @@ func (s *State) BuildEpochEntries(
 		}
 	}
 	newest.FeatureLevel = max(newest.FeatureLevel, surveyed.FeatureLevel)
+	if accessLevel < directory.FeatureLevelBoundIdentities {
+		resetAdvertisedLevels(newest)
+	}
 	entries = append(entries, s.buildExpiryRemovals(entries, heldPins)...)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
 	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
