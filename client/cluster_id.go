@@ -27,8 +27,8 @@ func newClusterBinding(config Config, store *certificates.Store) (*clusterBindin
 	binding := new(clusterBinding)
 	if clusterID != "" {
 		binding.id.Store(&clusterID)
-	} else if config.TLS.NeedsClusterID(config.Endpoints) {
-		return nil, newInvalidError("endpoints outside loopback need TLS or the ID of their cluster: " +
+	} else if certificates.NeedsClusterID(config.Endpoints...) {
+		return nil, newInvalidError("endpoints outside loopback need the ID of their cluster, unless the certificate names it: " +
 			"set Config.ClusterID, --cluster-id or $CUTLINE_CLUSTER_ID to the ID that `cutline status` prints")
 	}
 	return binding, nil

@@ -2,7 +2,7 @@
 # Usage: deploy/make-bundles.sh NODE_LIST
 # Each line of NODE_LIST is NAME REGION ZONE HOST. For each, this issues a certificate with the
 # authority in certs/, and writes bundles/NAME with all files of the node. The cutline on PATH
-# must be built for the nodes. See docs/deployment.md.
+# must be built for the nodes. Once the cluster exists, set CUTLINE_CLUSTER_ID. See docs/deployment.md.
 set -eu
 node_list=${1:?usage: $0 NODE_LIST}
 deploy_directory=$(dirname "$0")
@@ -26,6 +26,7 @@ echo "$nodes" | while read -r name region zone host; do
 	cp -p "certs/node-$name.key" "$bundle/node.key"
 	sed -e "s/^name = .*/name = \"$name\"/" -e "s/^region = .*/region = \"$region\"/" -e "s/^zone = .*/zone = \"$zone\"/" \
 		-e "s/^advertise-host = .*/advertise-host = \"$host\"/" -e "s/^# join = .*/join = [$join_list]/" \
+		-e "${CUTLINE_CLUSTER_ID:+s/^# cluster-id = .*/cluster-id = \"$CUTLINE_CLUSTER_ID\"/}" \
 		"$deploy_directory/cutline.toml" >"$bundle/cutline.toml"
 	echo "$bundle"
 done

@@ -38,10 +38,18 @@ run_generator() {
 		--process-count "$(list_hosts generator | wc -l)" --process-index "$process_index" "$@"
 }
 
+# export_cluster_id waits until the cluster exists. Commands outside loopback need its ID.
+export_cluster_id() {
+	if [ -n "${CUTLINE_CLUSTER_ID:-}" ]; then return; fi
+	CUTLINE_CLUSTER_ID=$("$CUTLINE" status --output json --timeout 120s | sed 's/.*"cluster_id":"\([^"]*\)".*/\1/')
+	export CUTLINE_CLUSTER_ID
+}
+
 load_keys() {
 	if [ "$HOST" = "$(list_hosts generator | sed -n 1p)" ]; then
 		"$CUTLINE" init --workload "$WORKLOAD" --keys "${KEYS:?}" --cells "${CELLS:?}" --retention "${RETENTION:-2m}" --timeout 120s
 	fi
+	export_cluster_id
 	for _ in $(seq 120); do
 		if "$CUTLINE" cut latest >/dev/null 2>&1; then break; fi
 		sleep 1
@@ -113,6 +121,7 @@ CUTLINE_ENDPOINTS=$(awk -v region="$region" '$2 == "server" { print ($3 != regio
 export CUTLINE_ENDPOINTS CUTLINE_TLS_CA=$CERTS/ca.crt CUTLINE_TLS_CERT=$CERTS/client-admin.crt CUTLINE_TLS_KEY=$CERTS/client-admin.key
 
 case $command/$role in
+run/generator | check/* | verify/* | cli/*) export_cluster_id ;;&
 start/server) start_server "$@" ;;
 stop/server) kill "$@" "$(cat "$OUTPUT_DIRECTORY/server.pid")" ;;
 load/generator) load_keys ;;

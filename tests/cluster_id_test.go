@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/platform/certificates/certtest"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -159,7 +162,7 @@ func TestClusterOutsideLoopbackNeedsItsID(t *testing.T) {
 	// The first join endpoint stands for a stopped node of the intended cluster, and c has reused the second.
 	runBinary(t, "server", "--name", "added", "--region", "r00", "--zone", "added", "--data-dir", t.TempDir(),
 		"--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
-		"--join", formatAddress(port+3)+","+endpoint).requireMessage(t, 2, "needs TLS or cluster-id")
+		"--join", formatAddress(port+3)+","+endpoint).requireMessage(t, 2, "needs cluster-id")
 	requireEqual(t, "node count", len(c.getStatus().Nodes), replicaCount)
 }
 
@@ -201,6 +204,7 @@ func TestCertificateNamesItsCluster(t *testing.T) {
 	c, port := startCluster(t, devcluster.Config{UsesTLS: true}), reservePorts(t)
 	app := c.newPrincipal("app", c.ListEndpoints(), "", "write")
 	c.runCerts("client", "app", "--cluster-id", "other")
+	c.runCerts("client", "app") // A renewal keeps the cluster.
 	app.runCommand("--timeout", "1s", "put", "key", "value").requireMessage(t, 5, `expected "other"`)
 	app.runCommand("--cluster-id", c.initialStatus.ClusterId, "get", "key").requireMessage(t, 2, "is a certificate of cluster")
 
@@ -221,4 +225,96 @@ func TestCertificateNamesItsCluster(t *testing.T) {
 	runBinary(t, append(listTLSArguments(files), "server", "--name", "added", "--region", "r00", "--zone", "added",
 		"--data-dir", t.TempDir(), "--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
 		"--join", c.ListEndpoints()[0], "--cluster-id", c.initialStatus.ClusterId)...).requireMessage(t, 2, "is a certificate of cluster")
+}
+
+func TestTLSOutsideLoopbackNeedsClusterID(t *testing.T) {
+	t.Parallel()
+	c, port := startCluster(t, devcluster.Config{UsesTLS: true}), reservePorts(t)
+	c.runCerts("node", c.listNames()[0], "--host", "0.0.0.0")
+	runAsAdmin := func(arguments ...string) commandResult {
+		return runBinary(t, slices.Concat(listTLSArguments(c.GetAdminFiles()), arguments)...)
+	}
+	endpoint, clusterID := replaceLoopback(c.ListEndpoints()[0]), c.initialStatus.ClusterId
+	if status := runAsAdmin("--endpoints", endpoint, "status").requireExitCode(t, 0); !strings.Contains(status.stdout, clusterID) {
+		t.Fatalf("the status lacks the cluster ID: %v", status)
+	}
+	runAsAdmin("--endpoints", endpoint, "put", "key", "value").requireMessage(t, 2, "--cluster-id")
+	runAsAdmin("--endpoints", endpoint, "--cluster-id", clusterID, "get", "key").requireExitCode(t, 3)
+
+	c.runCerts("node", "added")
+	files := devcluster.GetAuthority(c.directory).GetFiles(certificates.Identity{Role: certificates.RoleNode, Name: "added"})
+	runBinary(t, append(listTLSArguments(files), "server", "--name", "added", "--region", "r00", "--zone", "added",
+		"--data-dir", t.TempDir(), "--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+		"--join", endpoint)...).requireMessage(t, 2, "needs cluster-id")
+	requireEqual(t, "node count", len(c.getStatus().Nodes), replicaCount)
+}
+
+func TestRestoredClusterRefusesCertificatesOfSource(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{UsesTLS: true, BasePort: reservePorts(t)}
+	source := startCluster(t, config)
+	app := source.newPrincipal("app", source.ListEndpoints(), "", "write")
+	source.runWrite("put", "key", "source")
+	directory := source.createBackup()
+	source.killNodes(source.listNames()...)
+
+	// The target has the authority and the addresses of the source.
+	config.Directory = t.TempDir()
+	requireNoError(t, os.CopyFS(string(devcluster.GetAuthority(config.Directory)), os.DirFS(string(devcluster.GetAuthority(source.directory)))))
+	target := startRestoreTarget(t, config)
+	source.runCommand("restore", directory).requireMessage(t, 2, "certs client admin --cluster-id "+target.initialStatus.ClusterId)
+	target.requireUnstartedRestore()
+	target.runCommand("restore", directory).requireExitCode(t, 0)
+
+	app.runCommand("--timeout", "1s", "put", "key", "app").requireMessage(t, 5, "names no cluster")
+	source.runCommand("--timeout", "1s", "scan", "key").requireMessage(t, 5, "names no cluster")
+	store, err := certificates.Load(app.files)
+	requireNoError(t, err)
+	channel, err := grpc.NewClient("passthrough:///"+target.ListEndpoints()[0], store.NewDialOption())
+	requireNoError(t, err)
+	_, err = cutlinev1.NewStoreClient(channel).Put(t.Context(), &cutlinev1.PutRequest{Key: []byte("key")})
+	requireEqual(t, "error code", cutlinev1.FindError(err).GetCode(), cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	requireNoError(t, channel.Close())
+	target.requireValues(map[string]string{"key": "source"})
+	target.newPrincipal("app", target.ListEndpoints()).runCommand("put", "key", "app").requireExitCode(t, 0)
+}
+
+func TestFoundingNodesWithTLSOutsideLoopbackNeedNoClusterID(t *testing.T) {
+	t.Parallel()
+	authority := certtest.NewAuthority(t)
+	adminFiles := authority.IssueFiles(certificates.RoleClient, "admin")
+	store, err := certificates.Load(adminFiles)
+	requireNoError(t, err)
+	ports := []int{reservePorts(t), reservePorts(t), reservePorts(t)}
+	var endpoints []string
+	for _, port := range ports {
+		endpoints = append(endpoints, replaceLoopback(formatAddress(port)))
+	}
+	var identities []*cutlinev1.NodeIdentity
+	var services []cutlinev1.ClusterClient
+	for index, port := range ports {
+		identity := certificates.Identity{Role: certificates.RoleNode, Name: fmt.Sprint("n", index)}
+		_, err := authority.Issue(identity, []string{"0.0.0.0"}, time.Hour)
+		requireNoError(t, err)
+		founder := exec.CommandContext(t.Context(), binaryPath, append(listTLSArguments(authority.GetFiles(identity)),
+			"server", "--name", identity.Name, "--region", "r", "--zone", identity.Name, "--data-dir", t.TempDir(),
+			"--listen", formatAddress(port), "--peer-listen", formatAddress(port+1), "--join", strings.Join(endpoints, ","))...)
+		requireNoError(t, founder.Start())
+		t.Cleanup(func() { _ = founder.Wait() }) // The end of the context has killed it.
+		channel, err := grpc.NewClient("passthrough:///"+formatAddress(port), store.NewDialOption())
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = channel.Close() })
+		services = append(services, cutlinev1.NewClusterClient(channel))
+		description, err := services[index].DescribeNode(newContext(t, waitTimeout), new(cutlinev1.DescribeNodeRequest), grpc.WaitForReady(true))
+		requireNoError(t, err)
+		identities = append(identities, description.Identity)
+	}
+	// An init is interrupted before its last node.
+	initial, err := provision.Plan{}.BuildDirectory("founded", identities)
+	requireNoError(t, err)
+	for _, service := range services[:2] {
+		_, err = service.Bootstrap(t.Context(), &cutlinev1.BootstrapRequest{Directory: initial.Encode()})
+		requireNoError(t, err)
+	}
+	requireNoError(t, provision.WaitUntilReady(newContext(t, waitTimeout), endpoints, adminFiles))
 }

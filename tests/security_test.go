@@ -35,7 +35,11 @@ func (c *testCluster) runCerts(arguments ...string) jsonObject {
 // connects to endpoints.
 func (c *testCluster) newPrincipal(name string, endpoints []string, grants ...string) principal {
 	c.t.Helper()
-	issued := c.runCerts("client", name)
+	arguments := []string{"client", name}
+	if c.initialStatus.Restoring {
+		arguments = append(arguments, "--cluster-id", c.initialStatus.ClusterId)
+	}
+	issued := c.runCerts(arguments...)
 	files := client.TLSFiles{
 		CAFile: getField[string](c.t, issued, "ca_file"), CertFile: getField[string](c.t, issued, "cert_file"), KeyFile: getField[string](c.t, issued, "key_file"),
 	}

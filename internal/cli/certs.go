@@ -86,11 +86,13 @@ func newIssueCommand(options *globalOptions, authority *certificates.Authority, 
 				return newUsageError("%v", err)
 			}
 		}
-		settings := certificates.IssueOptions{RevokesPrevious: *revokesPrevious}
 		// $CUTLINE_CLUSTER_ID names the cluster of other commands, which need not be that of the holder.
 		if command.Flags().Changed("cluster-id") {
-			settings.ClusterID = options.clusterID
+			if err := authority.SetClusterID(identity, options.clusterID); err != nil {
+				return newUsageError("%v", err)
+			}
 		}
+		settings := certificates.IssueOptions{RevokesPrevious: *revokesPrevious}
 		issued, err := authority.IssueWithOptions(identity, hosts, *lifetime, settings)
 		if err != nil {
 			return newUsageError("%v", err)

@@ -125,7 +125,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	flags.StringSliceVar(&options.endpoints, "endpoints", nil,
 		"client addresses of nodes, as `HOST:PORT,...` (default $"+endpointsVariable+" or "+defaultEndpoint+")")
 	flags.StringVar(&options.clusterID, "cluster-id", "",
-		"use or join only the cluster with this `ID` (default $"+clusterIDVariable+"); required outside loopback without TLS")
+		"use or join only the cluster with this `ID` (default $"+clusterIDVariable+"); required outside loopback, unless the certificate names it")
 	flags.DurationVar(&options.timeout, "timeout", cutlinev1.DefaultTimeout, "limit of a request, or of the time without progress")
 	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json; for list and scan also csv")
 	options.addTLSFlags(flags)

@@ -12,6 +12,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
@@ -26,8 +27,8 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Use: "status", Short: "Show the nodes, the cells and the root", Args: cobra.ExactArgs(0),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			// The result names its cluster, and is how an operator learns the ID that the other commands require.
-			if options.clusterID == "" && options.tls.NeedsClusterID(options.endpoints) {
-				options.clusterID, err = provision.FetchClusterID(command.Context(), options.endpoints, options.timeout)
+			if options.clusterID == "" && certificates.NeedsClusterID(options.endpoints...) {
+				options.clusterID, err = provision.FetchClusterID(command.Context(), options.endpoints, options.tls, options.timeout)
 			}
 			if err != nil {
 				return err

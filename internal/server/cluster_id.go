@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 // clusterQueryTimeout covers a TLS handshake and a call to another region.
@@ -47,14 +48,14 @@ func (e *enrollment) identifyCluster(ctx context.Context, endpoints []string) (c
 				endpoints[firstIndex], clusterID, endpoints[index], otherID)
 		}
 	}
-	if e.options.TLS.NeedsClusterID(endpoints) && !slices.Contains(isFounder, true) {
-		return "", newInvalid("a join outside loopback needs TLS or cluster-id; the join endpoint %s belongs to cluster %q",
+	if certificates.NeedsClusterID(endpoints...) && !slices.Contains(isFounder, true) {
+		return "", newInvalid("a join outside loopback needs cluster-id; the join endpoint %s belongs to cluster %q",
 			endpoints[firstIndex], clusterID)
 	}
 	return clusterID, nil
 }
 
-// queryCluster returns "" if endpoint does not answer, or serves no cluster. isFounder is set without TLS if `init` has
+// queryCluster returns "" if endpoint does not answer, or serves no cluster. isFounder is set if `init` has
 // created that cluster with the disk of this node, which may not have received the directory yet.
 func (e *enrollment) queryCluster(ctx context.Context, endpoint string) (clusterID string, isFounder bool) {
 	connection, err := e.openChannel(endpoint)
@@ -64,15 +65,14 @@ func (e *enrollment) queryCluster(ctx context.Context, endpoint string) (cluster
 	defer func() { _ = connection.Close() }() // It fails only if it is called twice.
 	ctx, cancel := context.WithTimeout(ctx, clusterQueryTimeout)
 	defer cancel()
-	service := cutlinev1.NewClusterClient(connection)
-	if e.options.TLS.IsSet() {
-		// A node may not call DescribeNode. A join without an identity fails, and only its response headers matter.
-		var header metadata.MD
-		ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
-		_, _ = service.Join(ctx, new(cutlinev1.JoinRequest), grpc.Header(&header))
+	// Under TLS, a node whose name is not in the cluster is denied, and gets only the header.
+	var header metadata.MD
+	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
+	description, err := cutlinev1.NewClusterClient(connection).DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest),
+		grpc.Header(&header), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
+	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		return strings.Join(header.Get(cutlinev1.ClusterIDHeader), ""), false
 	}
-	description, _ := service.DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
 	initial, err := directory.Decode(description.GetInitialDirectory())
 	return description.GetClusterId(), err == nil && initial.FindNodeByDisk(e.diskID) != nil
 }

@@ -51,11 +51,16 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 		descriptions = append(descriptions, described.description)
 		identities = append(identities, described.description.GetIdentity())
 	}
+	if statedID, err := getStatedClusterID(plan.TLS); err != nil || statedID != "" {
+		return cmp.Or(err, newInvalid("%s is a certificate of cluster %q, so a new cluster would refuse it; "+
+			"issue one with `cutline certs client admin --cluster-id ''`", plan.TLS.CertFile, statedID))
+	}
 	initial, err := plan.BuildDirectory(rand.Text(), identities)
 	if err != nil {
 		return err
 	}
 	initial.CreatedAt = computeCreationTime(descriptions)
+	initial.RequiresClusterID = initial.FeatureLevel >= directory.FeatureLevelBoundIdentities
 	if plan.IsForRestore {
 		if initial.FeatureLevel < directory.FeatureLevelRestoredClusters {
 			return newInvalid("the nodes support feature level %d, and a restore needs level %d; upgrade all nodes",

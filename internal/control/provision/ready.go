@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
@@ -16,6 +18,8 @@ func WaitUntilReady(ctx context.Context, endpoints []string, files certificates.
 		return err
 	}
 	defer closeNodes(nodes)
+	// The empty header accepts any cluster. The caller has just created it, or added the endpoints to it.
+	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
 	err = callNodes(ctx, nodes, func(ctx context.Context, checked *node) error {
 		return checked.retryCall(ctx, "wait for a cut", checked.checkLatestCut)
 	})

@@ -143,11 +143,10 @@ func (c *Caller) GetRights() *Rights {
 		rights.failure = errNoRules
 		return rights
 	}
-	if c.clusterID != "" && c.clusterID != current.ClusterID {
-		// The caller has no identity here. The code lets it try its other endpoints.
+	if failure := c.checkCertificateCluster(current); failure != nil {
+		// The caller has no identity here.
 		rights := newRights(certificates.Identity{}, 0, new(directory.Access))
-		rights.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the node belongs to cluster %q; the certificate names %.64q", current.ClusterID, c.clusterID)
+		rights.failure = failure
 		return rights
 	}
 	// Below directory.FeatureLevelStrictApply, two epochs can have the same version.

@@ -60,7 +60,7 @@ var permissions = map[string]permission{
 	cutlinev1.Bulk_GetKeyLease_FullMethodName:    requireKey(access.Read, (*cutlinev1.GetKeyLeaseRequest).GetKey),
 	cutlinev1.Bulk_RestoreLease_FullMethodName:   require(checkRestoreLease).markEffect(),
 	cutlinev1.Bulk_GetRestore_FullMethodName:     anyGrant,
-	cutlinev1.Bulk_UpdateRestore_FullMethodName:  requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Bulk_UpdateRestore_FullMethodName:  require(checkUpdateRestore).markEffect(),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix).markEffect(),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix).markEffect(),
@@ -81,7 +81,7 @@ var permissions = map[string]permission{
 	cutlinev1.Namespaces_ListNamespaces_FullMethodName: anyGrant,
 
 	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
-	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Cluster_DescribeNode_FullMethodName: require(checkDescribeNode),
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
@@ -208,6 +208,22 @@ func (p permission) markRenewal() permission {
 // filterResponse adapts a filter of one type of response.
 func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any, any) any {
 	return func(rights *access.Rights, _, response any) any { return filter(rights, response.(Response)) }
+}
+
+// checkDescribeNode lets a member find out whether its disk is in the initial directory.
+func checkDescribeNode(call *checkedCall, _ *cutlinev1.DescribeNodeRequest) *cutlinev1.Error {
+	if call.server.getCaller(call.ctx).IsMember() {
+		return nil
+	}
+	return call.CheckRange(access.Admin, keyspace.Range{})
+}
+
+// checkUpdateRestore refuses, before the first row, a certificate that the restored cluster would refuse.
+func checkUpdateRestore(call *checkedCall, _ *cutlinev1.UpdateRestoreRequest) *cutlinev1.Error {
+	if denial := call.CheckRange(access.Admin, keyspace.Range{}); denial != nil {
+		return denial
+	}
+	return call.server.getCaller(call.ctx).CheckRestoringCertificate()
 }
 
 func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {

@@ -114,8 +114,6 @@ func (a Authority) addAuthority(trusted []*x509.Certificate, generations generat
 type IssueOptions struct {
 	// RevokesPrevious records in the list of authorities that all earlier certificates of the identity are revoked.
 	RevokesPrevious bool
-	// ClusterID, unless it is empty, is the only cluster in which the certificate is valid.
-	ClusterID string
 }
 
 // Issue creates or replaces the certificate and the key of identity. The certificate of a
@@ -135,13 +133,11 @@ func (a Authority) IssueWithOptions(
 		Subject:  pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, BasicConstraintsValid: true,
 	}
-	if options.ClusterID != "" {
-		stated, err := encodeClusterID(options.ClusterID)
-		if err != nil {
-			return nil, err
-		}
-		template.URIs = append(template.URIs, stated)
+	clusterURIs, err := a.readClusterURIs(identity)
+	if err != nil {
+		return nil, err
 	}
+	template.URIs = clusterURIs
 	if identity.Role == RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		incarnation, err := a.readIncarnation(identity.Name)

@@ -2,17 +2,20 @@ package certificates
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
 	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// A certificate identifies its cluster by its authority. If one authority serves several clusters, the certificate
-// names one of them in the URI cutline:cluster:ID.
+// An authority can serve several clusters. A certificate names one of them in the URI cutline:cluster:ID.
 const clusterPrefix = "cluster:"
 
 var clusterIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -50,10 +53,40 @@ func (s *Store) SelectClusterID(configuredID string) (string, error) {
 	}
 }
 
-// NeedsClusterID reports whether only an ID can identify the cluster at endpoints: TLS is off, and some endpoint is
-// outside loopback, where the address of a dead node can pass to a node of another cluster.
-func (f Files) NeedsClusterID(endpoints []string) bool {
-	return !f.IsSet() && slices.ContainsFunc(endpoints, func(endpoint string) bool {
+// getClusterFile is separate from the files of identity, because those are moved to their holder.
+func (a Authority) getClusterFile(identity Identity) string {
+	return strings.TrimSuffix(a.GetFiles(identity).CertFile, ".crt") + ".cluster"
+}
+
+// SetClusterID makes all further certificates of identity name clusterID, or no cluster if that is empty.
+func (a Authority) SetClusterID(identity Identity, clusterID string) error {
+	if err := cutlinev1.ValidatePrincipal(identity.Name); err != nil {
+		return err
+	}
+	if _, err := encodeClusterID(clusterID); err != nil && clusterID != "" {
+		return err
+	}
+	return replaceFile(a.getClusterFile(identity), fmt.Appendln(nil, clusterID), 0o644)
+}
+
+// readClusterURIs returns the URI for the value of SetClusterID, if there is one.
+func (a Authority) readClusterURIs(identity Identity) ([]*url.URL, error) {
+	content, err := readFile(a.getClusterFile(identity))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	clusterID := strings.TrimSpace(content)
+	if clusterID == "" {
+		return nil, nil
+	}
+	stated, err := encodeClusterID(clusterID)
+	return []*url.URL{stated}, err
+}
+
+// NeedsClusterID reports whether one of endpoints is outside loopback, where the address of a dead node can pass to a
+// node of another cluster. That cluster can have the same authority.
+func NeedsClusterID(endpoints ...string) bool {
+	return slices.ContainsFunc(endpoints, func(endpoint string) bool {
 		host, _, _ := net.SplitHostPort(endpoint)
 		address, _ := netip.ParseAddr(host)
 		return host != "" && host != "localhost" && !address.IsLoopback()

@@ -124,6 +124,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err == nil || errors.Is(err, provision.ErrAlreadyInitialized) {
 		err = provision.WaitUntilReady(startCtx, c.ListEndpoints(), c.config.Plan.TLS)
 	}
+	if err == nil && c.config.UsesTLS && c.config.Plan.IsForRestore {
+		err = c.bindAdminCertificate(startCtx)
+	}
 	switch {
 	case startCtx.Err() != nil && ctx.Err() == nil:
 		return context.Cause(startCtx)

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
@@ -49,6 +51,20 @@ func (c *Cluster) issueCertificates(nodes []Node) error {
 		}
 	}
 	return nil
+}
+
+// bindAdminCertificate makes the certificate of the administrator name the cluster, as a restore requires.
+func (c *Cluster) bindAdminCertificate(ctx context.Context) error {
+	clusterID, err := provision.FetchClusterID(ctx, c.ListEndpoints(), c.GetAdminFiles(), 0)
+	if err != nil {
+		return err
+	}
+	authority := GetAuthority(c.config.Directory)
+	if err := authority.SetClusterID(adminIdentity, clusterID); err != nil {
+		return err
+	}
+	_, err = authority.Issue(adminIdentity, nil, certificates.DefaultLifetime)
+	return err
 }
 
 func listSecurityArguments(config Config, node Node) []string {
