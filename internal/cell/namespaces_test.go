@@ -268,6 +268,41 @@ func TestNamespaceLoadAndDestructionAreFinal(t *testing.T) {
 	}
 }
 
+func TestRepeatedNamespaceLoadCountsOnceAgainstQuota(t *testing.T) {
+	h := newNamespaceHarness(t, 1500)
+	load := &namespace.Request{
+		Kind: namespace.KindLoad, Leases: []namespace.Lease{{ID: 5, TTL: 60, Deadline: h.now + 1e6}},
+		Rows: []*mvccpb.KeyValue{{Key: []byte("a"), Value: make([]byte, 900), CreateRevision: 1, ModRevision: 1, Version: 1}},
+	}
+	h.execute(load)
+	h.execute(load)
+	load.Rows[0].Key = []byte("b")
+	h.requireStatus(namespace.StatusNoSpace, load)
+}
+
+// The record of the namespace may already be open, so etcd calls reach the cell too.
+func TestNamespaceStaysClosedAfterLossOfItsLoad(t *testing.T) {
+	for _, hasSurvivingLoad := range []bool{false, true} {
+		h := newNamespaceHarness(t, 1<<20)
+		h.target.IsConverted = true
+		load := &namespace.Request{Kind: namespace.KindLoad}
+		if hasSurvivingLoad {
+			h.execute(load)
+		}
+		h.now += time.Minute.Microseconds()
+		h.applyEntry(EncodeLossEntry(h.now - 1))
+		for _, request := range []*namespace.Request{
+			load, {Kind: namespace.KindFinishLoad}, {Kind: namespace.KindPurge}, newEtcdTxn(newEtcdPut("a", "", 0)), newEtcdRange(0),
+		} {
+			h.requireStatus(namespace.StatusTruncated, request)
+		}
+		h.execute(&namespace.Request{Kind: namespace.KindDestroy})
+		h.now += time.Minute.Microseconds()
+		h.applyEntry(EncodeLossEntry(h.now - 1))
+		h.requireStatus(namespace.StatusDestroyed, load)
+	}
+}
+
 // A malformed request must fail in the same way on each replica, and never stop one.
 func FuzzNamespaceRequest(f *testing.F) {
 	target := newNamespaceHarness(f, 1<<20).target

@@ -11,7 +11,7 @@ func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCou
 	defer e.releaseEditor()
 	v := &e.view
 	v.budget = budget{maxVisitedCount: maxVisitedRows, maxBytes: PageBytes, mayExceed: true}
-	v.loadState(target.CreatedAt)
+	v.loadState(&target)
 	response := Response{Status: v.checkPhase()}
 	if response.Status == StatusOK {
 		response.Status = v.executeRead(&request, &response)
@@ -77,7 +77,7 @@ func Apply(store Store, prefix, encoded []byte) []byte {
 
 // executeWrite handles the kinds that change the phase, and passes the others to executeOpenWrite.
 func (e *editor) executeWrite(request *Request, response *Response) Status {
-	isLoadable := !e.isStored || e.state.phase == phaseLoading
+	isLoadable := !e.isStored && e.state.phase != phaseTruncated || e.state.phase == phaseLoading
 	switch {
 	case request.Kind == KindDestroy:
 		response.HasMore = e.destroyRows()

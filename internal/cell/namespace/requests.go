@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -65,6 +66,16 @@ type Target struct {
 	CreatedAt int64
 	// StepKeyCount is the number of keys that a write deletes at once, or 0 for MaxAtomicKeyCount.
 	StepKeyCount int
+	// IsConverted is set if the namespace starts with KindLoad, and not empty.
+	IsConverted bool
+}
+
+// NewTarget returns the Target of the namespace with record.
+func NewTarget(record *directory.Namespace) Target {
+	return Target{
+		Prefix: record.GetPrefix(), QuotaBytes: record.QuotaBytes, CreatedAt: record.CreatedAt,
+		IsConverted: record.State == directory.NamespaceLoading || record.LoadedAt != 0,
+	}
 }
 
 // Request is a read or a write of a namespace.
@@ -113,6 +124,7 @@ func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 	const fixedBytes = 64
 	buffer := append(make([]byte, 0, fixedBytes+proto.Size(r.Txn)), byte(r.Kind))
 	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, target.QuotaBytes), target.CreatedAt), uint64(target.StepKeyCount))
+	buffer = codec.AppendBool(buffer, target.IsConverted)
 	buffer = appendLeases(r.Scan.appendTo(codec.AppendInt(buffer, r.Revision)), r.Leases)
 	buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
 	for _, row := range r.Rows {
@@ -141,6 +153,7 @@ func decodeRequest(prefix, encoded []byte) (request Request, target Target, isVa
 	request.Kind = Kind(reader.ReadUint())
 	target = Target{Prefix: prefix, QuotaBytes: reader.ReadInt(), CreatedAt: reader.ReadInt()}
 	target.StepKeyCount = int(min(reader.ReadUint(), MaxAtomicKeyCount))
+	target.IsConverted = reader.ReadBool()
 	request.Revision = reader.ReadInt()
 	request.Scan = readScan(reader)
 	request.Leases = readLeases(reader)

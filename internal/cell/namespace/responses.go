@@ -29,6 +29,8 @@ const (
 	StatusDestroyed
 	// StatusPending refuses a request that must wait for the steps of an earlier write.
 	StatusPending
+	// StatusTruncated refuses all but KindDestroy once a recovery may have lost rows of a KindLoad.
+	StatusTruncated
 )
 
 // Response is the result of a Request. See Kind for the fields after IsPending.

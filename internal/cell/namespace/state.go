@@ -24,6 +24,9 @@ const (
 	// phaseDiscontinued follows a recovery or a restore, until the next write reopens the namespace. It is derived from
 	// the state row, and never stored.
 	phaseDiscontinued
+	// phaseTruncated follows a recovery or a restore of a conversion that had not ended. Loaded rows may be lost, so it
+	// accepts only KindDestroy. It is never stored either.
+	phaseTruncated
 )
 
 // noFloor is the floor before the first compaction, which etcd permits at revision 0.
@@ -68,14 +71,14 @@ type view struct {
 	found record.Record
 }
 
-// loadState reads the state row. createdAt is that of Target.
-func (v *view) loadState(createdAt int64) {
+// loadState reads the state row.
+func (v *view) loadState(target *Target) {
 	v.state = state{revision: 1, floor: noFloor}
 	v.isStored = v.rows.FindRow(v.buildKey(stateSection, nil), &v.found)
 	if !v.isStored {
 		// The namespace may have had writes in its source cluster, or in a lost interval.
-		if createdAt <= v.rows.GetLostThrough() {
-			v.state.phase = phaseDiscontinued
+		if target.CreatedAt <= v.rows.GetLostThrough() {
+			v.state.phase = selectPhaseAfterLoss(target.IsConverted)
 		}
 		return
 	}
@@ -85,9 +88,16 @@ func (v *view) loadState(createdAt int64) {
 		*field = reader.ReadInt()
 	}
 	isRestored := v.found.SourceRevision != 0
-	if v.state.phase == phaseOpen && (isRestored || v.rows.IsBeforeLoss(v.found.Revision)) {
-		v.state.phase = phaseDiscontinued
+	if v.state.phase != phaseDestroyed && (isRestored || v.rows.IsBeforeLoss(v.found.Revision)) {
+		v.state.phase = selectPhaseAfterLoss(v.state.phase == phaseLoading)
 	}
+}
+
+func selectPhaseAfterLoss(wasLoading bool) phase {
+	if wasLoading {
+		return phaseTruncated
+	}
+	return phaseDiscontinued
 }
 
 // checkPhase returns the status of an ordinary request.
@@ -99,6 +109,8 @@ func (v *view) checkPhase() Status {
 		return StatusDestroyed
 	case phaseDiscontinued:
 		return StatusDiscontinued
+	case phaseTruncated:
+		return StatusTruncated
 	default:
 		return StatusOK
 	}
@@ -147,7 +159,7 @@ func newEditor(store Store, target *Target) *editor {
 	created := takeEditor(store, target.Prefix)
 	created.store = store
 	created.quotaBytes = target.QuotaBytes
-	created.loadState(target.CreatedAt)
+	created.loadState(target)
 	created.savedState = created.state
 	created.hasChanges = created.isPending()
 	created.startStep(target.StepKeyCount)
@@ -220,11 +232,7 @@ func (e *editor) loadRows(request *Request) Status {
 			return StatusTooLarge
 		}
 	}
-	addedBytes := int64(len(request.Leases)) * leaseBytes
-	for _, row := range request.Rows {
-		addedBytes += e.measureVersion(row.Key, &version{value: row.Value, lease: row.Lease})
-	}
-	if e.exceedsQuota(addedBytes) {
+	if e.exceedsQuota(e.measureLoad(request)) {
 		return StatusNoSpace
 	}
 	e.state.phase = phaseLoading
@@ -243,6 +251,21 @@ func (e *editor) loadRows(request *Request) Status {
 		}
 	}
 	return StatusOK
+}
+
+// measureLoad returns the size of the keys and the leases of a KindLoad that no earlier attempt has stored.
+func (e *editor) measureLoad(request *Request) (addedBytes int64) {
+	for _, lease := range request.Leases {
+		if !e.hasLease(lease.ID) {
+			addedBytes += leaseBytes
+		}
+	}
+	for _, row := range request.Rows {
+		if current := e.findCurrentVersion(row.Key); !current.exists() {
+			addedBytes += e.measureVersion(row.Key, &version{value: row.Value, lease: row.Lease})
+		}
+	}
+	return addedBytes
 }
 
 // destroyRows deletes some rows, and reports whether more remain.

@@ -62,7 +62,7 @@ func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) 
 	}
 	started := &call{
 		service: s, ctx: ctx, selected: selected, memberID: member.ID,
-		target: namespace.Target{Prefix: selected.GetPrefix(), QuotaBytes: selected.QuotaBytes, CreatedAt: selected.CreatedAt},
+		target: namespace.NewTarget(selected),
 	}
 	if err := started.checkAccess(level); err != nil {
 		return nil, err

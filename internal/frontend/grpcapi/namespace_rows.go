@@ -21,8 +21,7 @@ type namespaceRows struct {
 }
 
 func newNamespaceRows(backend *storeBackend, record *directory.Namespace) *namespaceRows {
-	target := namespace.Target{Prefix: record.GetPrefix(), QuotaBytes: record.QuotaBytes, CreatedAt: record.CreatedAt}
-	return &namespaceRows{backend: backend, target: target, afterRevision: record.SourceTime}
+	return &namespaceRows{backend: backend, target: namespace.NewTarget(record), afterRevision: record.SourceTime}
 }
 
 // executeUnguarded executes operation without the grants of the caller, within the timeout of ctx.
@@ -127,6 +126,8 @@ func (r *namespaceRows) convertStatus(status namespace.Status) error {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the keys exceed the quota of %d bytes", r.target.QuotaBytes)
 	case namespace.StatusDestroyed:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the namespace was deleted")
+	case namespace.StatusTruncated:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "a recovery of the cell may have lost loaded keys")
 	default:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 			"the cell has refused the rows or the leases, with status %d", status)

@@ -1,0 +1,139 @@
+package tests
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+)
+
+// largestEtcdValue leaves room for a short key within etcd's limit of a request.
+var largestEtcdValue = strings.Repeat("x", namespace.MaxRequestBytes-100)
+
+// watchNamespace watches key in the namespace with name, through the node or region nodeName.
+func (c *testCluster) watchNamespace(nodeName, name, key string, startRevision int64) etcdpb.Watch_WatchClient {
+	ctx := metadata.AppendToOutgoingContext(newContext(c.t, 2*waitTimeout), cutlinev1.NamespaceHeader, name)
+	return startEtcdWatch(ctx, c.t, c.openNodeChannel(nodeName), key, startRevision)
+}
+
+// requireCompactedThrough checks that no read or watch accepts a revision from 1 through lastRevision+1, and that the
+// next write is above those.
+func (c *testCluster) requireCompactedThrough(name string, lastRevision int64) {
+	c.t.Helper()
+	store := c.openAsAdministrator(name)
+	for revision := int64(1); revision <= lastRevision+1; revision++ {
+		response, err := c.watchNamespace(c.listNames()[0], name, "key", revision).Recv()
+		requireNoError(c.t, err)
+		if !response.Canceled || response.CompactRevision <= lastRevision {
+			c.t.Fatalf("the watch from revision %d has the response %.500v; expected a compaction", revision, response)
+		}
+		_, err = store.Range(newContext(c.t, waitTimeout), &etcdpb.RangeRequest{Key: []byte("key"), Revision: revision})
+		requireEqual(c.t, fmt.Sprint("the error of a read at revision ", revision), rpctypes.Error(err), rpctypes.ErrCompacted)
+	}
+	revision := store.putValue("key", "new")
+	if revision <= lastRevision {
+		c.t.Fatalf("the first write has revision %d; expected one above %d", revision, lastRevision)
+	}
+	response, err := c.watchNamespace(c.listNames()[0], name, "key", revision).Recv()
+	requireNoError(c.t, err)
+	requireEqual(c.t, "the number of events from the first write on", len(response.Events), 1)
+}
+
+func TestRestoredNamespaceCompactsRevisionsOfSource(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, devcluster.Config{})
+	source.runNamespaceCommand("create", "empty")
+	source.openAsAdministrator("default").putValue("key", "kept")
+	backup := filepath.Join(t.TempDir(), "backup")
+	source.runCommand("backup", backup, "--as-of", fmt.Sprint(source.runWrite("put", "native", "value"))).requireExitCode(t, 0)
+	target := startRestoreTarget(t, devcluster.Config{})
+	target.runCommand("restore", backup).requireExitCode(t, 0)
+	target.openAsAdministrator("default").requireContent("key=kept")
+	for _, name := range []string{"default", "empty"} {
+		target.requireCompactedThrough(name, source.openAsAdministrator(name).putValue("key", "lost"))
+	}
+}
+
+// startMirroredRegion returns a cluster whose namespaces in r02 have a mirror in r01.
+func startMirroredRegion(t *testing.T) *testCluster {
+	c := startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{CellCount: 3}})
+	c.runNamespaceCommand("create", "acme", "--region", "r02")
+	c.runCommand("rule", "set", mirroredNamespacePrefix, "--region", "r02", "--mirror", "r01", "--wait").requireExitCode(t, 0)
+	return c
+}
+
+const mirroredNamespacePrefix = cutlinev1.NamespaceKeyPrefix + "r02/"
+
+// loseWrites runs write while r02 is partitioned, and then recovers the namespaces of r02 from their mirror.
+func (c *testCluster) loseWrites(write func()) {
+	c.waitForCompleteCut()
+	requireNoError(c.t, c.Partition("r02"))
+	write()
+	c.killNodes(c.listNames()[6:]...)
+	requireNoError(c.t, c.Heal())
+	c.recoverGroups("--prefix", mirroredNamespacePrefix)
+}
+
+func TestRecoveredNamespaceCompactsLostRevisions(t *testing.T) {
+	t.Parallel()
+	c := startMirroredRegion(t)
+	c.runNamespaceCommand("create", "empty", "--region", "r02")
+	c.openAsAdministrator("acme").putValue("key", largestEtcdValue)
+	lostRevisions := map[string]int64{}
+	c.loseWrites(func() {
+		for _, name := range []string{"acme", "empty"} {
+			lostRevisions[name] = c.openNamespace("r02", name, c.GetAdminFiles()).putValue("key", "lost")
+		}
+	})
+	c.openAsAdministrator("acme").requireContent("key=" + largestEtcdValue)
+	for name, revision := range lostRevisions {
+		c.requireCompactedThrough(name, revision)
+	}
+}
+
+func TestConversionThatRecoveryHasTruncatedStaysClosed(t *testing.T) {
+	t.Parallel()
+	c := startMirroredRegion(t)
+	revision := c.runWrite("put", "source/key", "value")
+	buildLoad := func(prefix []byte, key string) *cutlinev1.LoadNamespaceRequest {
+		row := &cutlinev1.Row{Key: []byte(key), Revision: revision, CreateRevision: revision, Version: 1}
+		return &cutlinev1.LoadNamespaceRequest{Prefix: prefix, Rows: []*cutlinev1.Row{row}}
+	}
+	prefixes := map[string][]byte{}
+	for _, name := range []string{"partial", "absent"} {
+		created, err := c.client.CreateNamespace(t.Context(), name, client.NamespaceSettings{Region: "r02", SourcePrefix: new("source/")})
+		requireNoError(t, err)
+		prefixes[name] = created.Prefix
+	}
+	requireNoError(t, c.client.LoadNamespace(t.Context(), buildLoad(prefixes["partial"], "kept")))
+	c.loseWrites(func() {
+		for _, prefix := range prefixes {
+			requireNoError(t, c.newClient("r02").LoadNamespace(t.Context(), buildLoad(prefix, "lost")))
+		}
+	})
+	// A list reopens each recovered namespace whose rows are complete.
+	c.formatNamespaces()
+	for name, prefix := range prefixes {
+		err := c.client.LoadNamespace(t.Context(), &cutlinev1.LoadNamespaceRequest{Prefix: prefix, IsLast: true})
+		if err == nil {
+			t.Errorf("namespace %q has opened with the rows %v", name, c.openAsAdministrator(name).listRows())
+			continue
+		}
+		c.openAsAdministrator(name).requireRefusal(codes.FailedPrecondition, "")
+		c.runCommand("namespace", "create", name, "--from-prefix", "source/").requireMessage(t, 2, "delete it")
+		c.runNamespaceCommand("delete", name)
+		c.runNamespaceCommand("create", name, "--from-prefix", "source/")
+		c.openAsAdministrator(name).requireContent("source/key=value")
+	}
+}
