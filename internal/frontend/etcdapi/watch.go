@@ -22,6 +22,9 @@ const (
 	progressInterval = 5 * time.Second
 	// invalidWatchID marks the response to a watch that was not created, and the progress of all watches.
 	invalidWatchID = -1
+	// catchUpPauseFactor is the length of watchStream.catchUpPause as a multiple of the last read, up to maxCatchUpPause.
+	catchUpPauseFactor = 3
+	maxCatchUpPause    = 500 * time.Millisecond
 )
 
 // watchStream serves one Watch call, on the goroutine of that call.
@@ -42,6 +45,10 @@ type watchStream struct {
 	nextID int64
 	// progressRevision is the least revision that answers the pending progress requests, or 0.
 	progressRevision int64
+	// catchUpPause, unless nil, delays the next read of the lagging watches until catchUpPauseEnd. A new lagging watch sets it.
+	// clientv3 resumes its watches one at a time, so without the pause each would wait for a read that the next one repeats.
+	catchUpPause    <-chan time.Time
+	catchUpPauseEnd time.Time
 }
 
 type watch struct {
@@ -81,16 +88,20 @@ func (w *watchStream) serveStream() (err error) {
 		if w.subscription != nil {
 			batches = w.subscription.wake
 		}
-		if w.lagging.getCount() > 0 {
+		var readyCatchUp <-chan struct{}
+		if w.lagging.getCount() > 0 && w.catchUpPause == nil {
 			sendSignal(catchUp)
+			readyCatchUp = catchUp
 		}
 		select {
 		case first := <-requests:
 			err = w.handleRequests(drainRequests(first, requests))
 		case <-batches:
 			err = w.deliverBatches()
-		case <-catchUp:
-			err = w.advanceLaggingWatches()
+		case <-readyCatchUp:
+			err = w.runCatchUpStep()
+		case <-w.catchUpPause:
+			w.catchUpPause = nil
 		case <-progressTicker.C:
 			err = w.notifyProgress()
 		case <-w.service.stopping.Done():
@@ -102,6 +113,13 @@ func (w *watchStream) serveStream() (err error) {
 			err = w.answerProgressRequests()
 		}
 	}
+	return err
+}
+
+func (w *watchStream) runCatchUpStep() error {
+	start := time.Now()
+	err := w.advanceLaggingWatches()
+	w.catchUpPauseEnd = time.Now().Add(min(catchUpPauseFactor*time.Since(start), maxCatchUpPause))
 	return err
 }
 
@@ -182,6 +200,9 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest, described *nam
 	w.byID[added.id] = added
 	if added.nextRevision <= w.revision {
 		w.lagging.addWatch(added)
+		if remaining := time.Until(w.catchUpPauseEnd); remaining > 0 && w.catchUpPause == nil {
+			w.catchUpPause = time.After(remaining)
+		}
 	} else {
 		w.current.addWatch(added)
 	}

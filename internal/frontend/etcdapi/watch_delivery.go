@@ -115,9 +115,6 @@ func countFragmentEvents(events []*mvccpb.Event) int {
 
 // advanceLaggingWatches sends the next batch to the lagging watches, and makes those current that have caught up.
 func (w *watchStream) advanceLaggingWatches() error {
-	if w.lagging.getCount() == 0 {
-		return nil
-	}
 	query := w.lagging.buildQuery()
 	query.maxBytes = maxSharedRevisionBytes
 	batch, response, err := w.readEvents(query)

@@ -1,0 +1,136 @@
+package etcdapi
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// fakeStore implements namespace.Store without deadlines.
+type fakeStore struct {
+	// rows is sorted by key.
+	rows     []record.Record
+	revision int64
+}
+
+func (s *fakeStore) findIndex(key []byte) (index int, exists bool) {
+	return slices.BinarySearchFunc(s.rows, key, func(row record.Record, key []byte) int { return bytes.Compare(row.Key, key) })
+}
+
+func (s *fakeStore) FindRow(key []byte, found *record.Record) bool {
+	index, exists := s.findIndex(key)
+	if exists {
+		*found = s.rows[index]
+	}
+	return exists
+}
+
+func (s *fakeStore) ScanRows(keys keyspace.Range) iter.Seq[*record.Record] {
+	return func(yield func(*record.Record) bool) {
+		index, _ := s.findIndex(keys.Start)
+		for index < len(s.rows) && keys.Contains(s.rows[index].Key) && yield(&s.rows[index]) {
+			index++
+		}
+	}
+}
+
+func (s *fakeStore) PutRow(key, value []byte, _ int64) {
+	s.DeleteRow(key)
+	index, _ := s.findIndex(key)
+	s.rows = slices.Insert(s.rows, index, record.Record{Key: bytes.Clone(key), Value: bytes.Clone(value), Revision: s.revision})
+}
+
+func (s *fakeStore) DeleteRow(key []byte) {
+	if index, exists := s.findIndex(key); exists {
+		s.rows = slices.Delete(s.rows, index, index+1)
+	}
+}
+
+func (*fakeStore) GetDeadline(*record.Record) int64 { return 0 }
+func (*fakeStore) GetLostThrough() int64            { return 0 }
+func (*fakeStore) IsBeforeLoss(int64) bool          { return false }
+func (s *fakeStore) GetRevision() int64             { return s.revision }
+func (s *fakeStore) AdvanceRevision()               { s.revision++ }
+func (*fakeStore) CoalesceWrites(write func())      { write() }
+
+// fakeBackend serves one namespace to any caller.
+type fakeBackend struct {
+	Backend
+	// intercept, unless nil, precedes each request, and can refuse it.
+	intercept func(namespace.Kind) error
+
+	mutex sync.Mutex
+	store fakeStore
+}
+
+func newFakeService(t *testing.T) (*Service, *fakeBackend) {
+	backend := new(fakeBackend)
+	return &Service{backend: backend, stopping: t.Context(), tails: map[uint64]*tail{}}, backend
+}
+
+func (*fakeBackend) DescribeMember() (Member, error)                                  { return Member{ID: 1}, nil }
+func (*fakeBackend) MayReachLeader([]byte) bool                                       { return true }
+func (*fakeBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel) error { return nil }
+func (*fakeBackend) AdmitCall(context.Context) error                                  { return nil }
+func (*fakeBackend) ChargeBytes(context.Context, int)                                 {}
+func (*fakeBackend) WaitForLimit(context.Context)                                     {}
+func (*fakeBackend) WatchKey(context.Context, []byte, func())                         {}
+
+func (*fakeBackend) SelectNamespace(context.Context) (*directory.Namespace, error) {
+	return &directory.Namespace{Region: "r00", ID: 1, QuotaBytes: 1 << 30, CreatedAt: 1, State: directory.NamespaceOpen}, nil
+}
+
+func (b *fakeBackend) Execute(_ context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	if b.intercept != nil {
+		if err := b.intercept(namespace.Kind(operation.Value[0])); err != nil {
+			return nil, err
+		}
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var response []byte
+	if operation.Type.IsWrite() {
+		b.store.AdvanceRevision()
+		response = namespace.Apply(&b.store, operation.Key, operation.Value)
+	} else {
+		response, _ = namespace.Read(&b.store, operation.Key, operation.Value)
+	}
+	return &cutlinev1.Result{Row: &cutlinev1.Row{Value: response}}, nil
+}
+
+// fakeWatchServer receives requests until ctx ends.
+type fakeWatchServer struct {
+	grpc.ServerStream
+	ctx            context.Context
+	requests       chan *pb.WatchRequest
+	handleResponse func(*pb.WatchResponse)
+}
+
+func (s *fakeWatchServer) Context() context.Context { return s.ctx }
+
+func (s *fakeWatchServer) Send(response *pb.WatchResponse) error {
+	s.handleResponse(response)
+	return nil
+}
+
+func (s *fakeWatchServer) Recv() (*pb.WatchRequest, error) {
+	select {
+	case request := <-s.requests:
+		return request, nil
+	case <-s.ctx.Done():
+		return nil, io.EOF
+	}
+}

@@ -1,0 +1,137 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+)
+
+var errUnavailable = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell has no leader")
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "k/%04d", index) }
+
+func putKeys(t *testing.T, service *Service, keyCount, valueBytes int) {
+	t.Helper()
+	value := make([]byte, valueBytes)
+	for index := range keyCount {
+		if _, err := service.Put(t.Context(), &pb.PutRequest{Key: formatKey(index), Value: value}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func newWatchRequest(key []byte) *pb.WatchRequest {
+	creation := &pb.WatchCreateRequest{Key: key, StartRevision: 1}
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: creation}}
+}
+
+func TestOversizedPageEndsEarlyWithMore(t *testing.T) {
+	const valueBytes = 1 << 20
+	const keyCount = maxResponseBytes/valueBytes + 20
+	service, _ := newFakeService(t)
+	putKeys(t, service, keyCount, valueBytes)
+	request := &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")}
+	if _, err := service.Range(t.Context(), request); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("the range without a limit ended with %v", err)
+	}
+	request.Limit = 10_000
+	rowCount := 0
+	for hasMore := true; hasMore; {
+		page, err := service.Range(t.Context(), request)
+		if err != nil || page.Count != int64(keyCount-rowCount) {
+			t.Fatalf("the page after %d rows has the count %d and the error %v", rowCount, page.GetCount(), err)
+		}
+		for _, row := range page.Kvs {
+			if string(row.Key) != string(formatKey(rowCount)) {
+				t.Fatalf("row %d has the key %q", rowCount, row.Key)
+			}
+			rowCount++
+		}
+		request.Key = append(formatKey(rowCount-1), 0)
+		hasMore = page.More
+	}
+	if heldBytes := service.heldBytes.Load(); rowCount != keyCount || heldBytes != 0 {
+		t.Errorf("the pages have %d of %d rows, and leave heldBytes at %d", rowCount, keyCount, heldBytes)
+	}
+}
+
+func TestErrorsStateWhetherCallHadEffect(t *testing.T) {
+	service, backend := newFakeService(t)
+	putKeys(t, service, 3, namespace.PageBytes)
+	backend.intercept = func(kind namespace.Kind) error {
+		if kind == namespace.KindScan {
+			return errUnavailable
+		}
+		return nil
+	}
+	read := &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")}
+	if _, err := service.Range(t.Context(), read); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("a range whose second page is unavailable ended with %v", err)
+	}
+	deletion := &pb.DeleteRangeRequest{Key: read.Key, RangeEnd: read.RangeEnd, PrevKv: true}
+	if _, err := service.DeleteRange(t.Context(), deletion); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Errorf("a deletion whose previous rows are unavailable ended with %v", err)
+	}
+	if response, err := service.Range(t.Context(), read); err != nil || response.Count != 0 {
+		t.Errorf("after the deletion, the range has the count %d and the error %v", response.GetCount(), err)
+	}
+}
+
+func TestWatchEndsWithNoLeaderOnlyOnRequest(t *testing.T) {
+	service, backend := newFakeService(t)
+	backend.intercept = func(namespace.Kind) error { return errUnavailable }
+	for value, expectsNoLeader := range map[string]bool{"": false, rpctypes.MetadataHasLeader: true} {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(rpctypes.MetadataRequireLeaderKey, value))
+		stream := &fakeWatchServer{ctx: ctx, requests: make(chan *pb.WatchRequest, 1)}
+		stream.requests <- newWatchRequest([]byte("key"))
+		err := service.Watch(stream)
+		if status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) != expectsNoLeader {
+			t.Errorf("with the metadata value %q, the stream ended with %v", value, err)
+		}
+	}
+}
+
+// After a failover, clientv3 sends each creation only after the response to the previous one.
+func TestSequentiallyResumedWatchesShareReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const (
+			watchCount    = 1000
+			roundTripTime = 100 * time.Microsecond
+			readTime      = 10 * time.Millisecond
+		)
+		service, backend := newFakeService(t)
+		putKeys(t, service, watchCount, 1)
+		backend.intercept = func(kind namespace.Kind) error {
+			if kind == namespace.KindReadEvents {
+				time.Sleep(readTime)
+			}
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*watchCount*roundTripTime)
+		defer cancel()
+		stream := &fakeWatchServer{ctx: ctx, requests: make(chan *pb.WatchRequest, 1)}
+		eventCount := 0
+		stream.handleResponse = func(response *pb.WatchResponse) {
+			eventCount += len(response.Events)
+			if next := int(response.WatchId) + 1; response.Created && next < watchCount {
+				time.AfterFunc(roundTripTime, func() { stream.requests <- newWatchRequest(formatKey(next)) })
+			}
+		}
+		stream.requests <- newWatchRequest(formatKey(0))
+		if err := service.Watch(stream); eventCount != watchCount {
+			t.Fatalf("the stream ended with %v after %d events; expected %d", err, eventCount, watchCount)
+		}
+	})
+}
