@@ -18,6 +18,8 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -175,6 +177,29 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 	return request
 }
 
+// clearIgnoreOptions clears ignore_value and ignore_lease of each put whose key an earlier operation of its branch may delete,
+// because etcd 3.7.4 panics at such a put. It returns deletedRanges with those of request.
+func clearIgnoreOptions(request *pb.TxnRequest, deletedRanges []keyspace.Range) (allRanges []keyspace.Range) {
+	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
+		ranges := slices.Clone(deletedRanges)
+		for _, operation := range branch {
+			switch kind := operation.Request.(type) {
+			case *pb.RequestOp_RequestTxn:
+				ranges = clearIgnoreOptions(kind.RequestTxn, ranges)
+			case *pb.RequestOp_RequestDeleteRange:
+				ranges = append(ranges, namespace.ConvertRange(kind.RequestDeleteRange.Key, kind.RequestDeleteRange.RangeEnd))
+			case *pb.RequestOp_RequestPut:
+				if slices.ContainsFunc(ranges, func(keys keyspace.Range) bool { return keys.Contains(kind.RequestPut.Key) }) {
+					kind.RequestPut.IgnoreValue = false
+					kind.RequestPut.IgnoreLease = false
+				}
+			}
+		}
+		allRanges = append(allRanges, ranges...)
+	}
+	return allRanges
+}
+
 func (g *requestGenerator) drawRequest() proto.Message {
 	g.prefix = fmt.Sprintf("g/%d/", 1+g.IntN(2))
 	if g.allowsCompaction && g.IntN(40) == 0 {
@@ -188,7 +213,9 @@ func (g *requestGenerator) drawRequest() proto.Message {
 	case kind < 3:
 		return g.drawDelete()
 	case kind < 7:
-		return g.drawTxn(0)
+		request := g.drawTxn(0)
+		clearIgnoreOptions(request, nil)
+		return request
 	}
 	request := g.drawRange()
 	if request.Revision = g.drawRevision(3); g.IntN(3) == 0 {

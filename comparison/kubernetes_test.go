@@ -218,8 +218,33 @@ func TestKubernetesRunsThroughNodeKill(t *testing.T) {
 	}
 	requireNoError(t, c.KillNode(c.ListNodes()[0].Name))
 	requireNoError(t, group.Wait())
-	server.waitUntil("the Event has expired", func() error {
-		names, err := server.listNames("events")
+	server.waitUntilEventHasExpired()
+}
+
+// The default namespace is in r00, which has no majority of the root.
+func TestKubernetesStartsAndRunsWhileItsRegionIsCutOff(t *testing.T) {
+	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
+	c := startCluster(t, devcluster.Config{RegionCount: 3})
+	requireValue(c.etcd.Put(c.ctx, "key", ""))
+	requireNoError(t, c.Partition("r00"))
+	server := startAPIServer(t, binary, "5s", c.ListEndpoints("r00"))
+	server.waitUntil("the Endpoints exist", func() error {
+		return getError(server.sendRequest(namespacePath+"endpoints/kubernetes", ""))
+	})
+	requireNoError(t, server.createObject("events", "event"))
+	for index := range 200 {
+		name := fmt.Sprint("object-", index)
+		requireNoError(t, server.createObject("configmaps", name))
+		if !requireValue(server.listNames("configmaps"))[name] {
+			t.Fatalf("the list lacks %s", name)
+		}
+	}
+	server.waitUntilEventHasExpired()
+}
+
+func (s *apiServer) waitUntilEventHasExpired() {
+	s.waitUntil("the Event has expired", func() error {
+		names, err := s.listNames("events")
 		if names["event"] {
 			return errors.New("it still exists")
 		}
