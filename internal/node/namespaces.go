@@ -93,8 +93,8 @@ func listConfirmingNodes(current *directory.Directory, change state.NamespaceCha
 	return slices.DeleteFunc(nodes, isElsewhere), homeConfirmationTimeout
 }
 
-// RefreshDirectory calls done after a fetch from the root that has started after this call. Concurrent calls share
-// fetches. done runs once, on any goroutine.
+// RefreshDirectory calls done once the directory has every namespace that was acknowledged before this call, or with an
+// error. Concurrent calls share fetches. done runs once, on any goroutine.
 func (n *Node) RefreshDirectory(done func(error)) {
 	n.controlLoop.Post(func() {
 		n.namespaces.refreshWaiters = append(n.namespaces.refreshWaiters, done)
@@ -109,7 +109,7 @@ func (n *Node) startRefresh() {
 	}
 	n.namespaces.isRefreshing = true
 	n.namespaces.refreshWaiters = nil
-	n.fetchDirectory(refreshTimeout, func(err error) {
+	n.fetchConfirmedDirectory(func(err error) {
 		for _, done := range waiters {
 			done(err)
 		}
@@ -117,6 +117,31 @@ func (n *Node) startRefresh() {
 		n.controlLoop.PostAfter(minConfirmationDelay, func() {
 			n.namespaces.isRefreshing = false
 			n.startRefresh()
+		})
+	})
+}
+
+// fetchConfirmedDirectory is fetchDirectory, whose root replica may lag, and then waits for the version that a majority
+// of the root confirms. The first fetch also works without that majority. done runs on controlLoop.
+func (n *Node) fetchConfirmedDirectory(done func(error)) {
+	deadline := n.clock.GetElapsed() + refreshTimeout
+	n.fetchDirectory(refreshTimeout, func(err error) {
+		if err != nil || n.GetDirectory().FeatureLevel < directory.FeatureLevelNamespaces {
+			done(err)
+			return
+		}
+		n.Root.GetDirectoryVersion(deadline-n.clock.GetElapsed(), func(version uint64, err error) {
+			if err != nil || n.GetDirectory().Version >= version {
+				n.controlLoop.Post(func() { done(err) })
+				return
+			}
+			n.confirmDirectory(n.endpoint.GetNodeID(), version, minConfirmationDelay, deadline, func(bool) {
+				if n.GetDirectory().Version < version {
+					const unavailable = cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+					err = cutlinev1.Errorf(unavailable, "this node has not received directory version %d", version)
+				}
+				done(err)
+			})
 		})
 	})
 }

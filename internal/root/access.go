@@ -24,10 +24,6 @@ func (c *Client) ChangeNamespace(change state.NamespaceChange, timeout time.Dura
 }
 
 func (c *Client) changeDirectory(change state.Change, timeout time.Duration, done func(version uint64, err error)) {
-	decodeVersion := func(body []byte) (uint64, error) {
-		reader := codec.NewReader(body)
-		return reader.ReadUint(), reader.Finish()
-	}
 	startCall(c, nil, timeout, newChange(change), decodeVersion, done)
 }
 
@@ -37,4 +33,9 @@ func (m *machine) checkNewPrincipals(change *state.AccessChange) *cutlinev1.Erro
 		return newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID())
 	}
 	return m.state.CheckNewPrincipals(change)
+}
+
+func decodeVersion(body []byte) (uint64, error) {
+	reader := codec.NewReader(body)
+	return reader.ReadUint(), reader.Finish()
 }

@@ -203,6 +203,11 @@ func (c *Client) UpdateMembership(group directory.GroupID, membership directory.
 	c.applyChange(nil, state.Change{UpdateMembership: &state.MembershipUpdate{Group: group, Membership: membership}}, timeout, done)
 }
 
+// GetDirectoryVersion returns a version of the directory that has every change that was acknowledged before the call.
+func (c *Client) GetDirectoryVersion(timeout time.Duration, done func(uint64, error)) {
+	startCall(c, nil, timeout, newRead(callGetDirectoryVersion, nil), decodeVersion, done)
+}
+
 type syncResult struct {
 	directory *directory.Directory
 	retention *cut.Retention

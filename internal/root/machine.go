@@ -250,6 +250,8 @@ func (m *machine) handleRequest(incoming *request) {
 		m.group.ConfirmRead(func(err error) { m.serveGetSettings(incoming, err == nil) })
 	case callListRules:
 		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
+	case callGetDirectoryVersion:
+		m.confirmRead(incoming, func() { incoming.sendBody(codec.AppendUint(nil, m.state.Directory.Version)) })
 	case callSync:
 		m.serveSync(incoming, codec.NewReader(argument))
 	case callPrepare, callCommit:

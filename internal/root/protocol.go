@@ -35,6 +35,8 @@ const (
 	callListPinSchedules
 	// callGetSettings returns a GetSettingsResponse, which is provisional unless it is confirmed.
 	callGetSettings
+	// callGetDirectoryVersion returns the confirmed version of the directory. It needs directory.FeatureLevelNamespaces.
+	callGetDirectoryVersion
 )
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a

@@ -38,7 +38,7 @@ func (n *namespaceService) LoadNamespace(
 	case err != nil:
 		return nil, err
 	case loading == nil:
-		// The root replica that this node has asked may lag.
+		// A recovery of the root can have lost the record, which a returning node restores.
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no namespace has the prefix %q", request.Prefix)
 	case loading.State == directory.NamespaceDeleting:
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "namespace %q is being deleted", loading.Name)

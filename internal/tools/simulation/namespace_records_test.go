@@ -54,3 +54,30 @@ func TestConcurrentCreationsOfNamespaceReportTheirOwnResults(t *testing.T) {
 		s.require(successCount > roundCount/2, "only %d of %d creations have reported their success", successCount, roundCount)
 	})
 }
+
+// A node answers NOT_FOUND after a refresh, and etcd's client does not retry that. Here its region has just been cut off,
+// so its root replica lacks the creation and still has a leader.
+func TestRefreshShowsEveryAcknowledgedNamespace(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 3}, seedCount: 2}, func(s *scenario) {
+		s.StopLoad()
+		for round, isIsolated := range []bool{false, true} {
+			s.waitForHealth()
+			creator, reader := s.FindLeader(rootID), s.findRemoteNode()
+			created, err := creator.running.NewNamespace()
+			s.requireSuccess(err)
+			created.Name, created.State = fmt.Sprint("round-", round), directory.NamespaceOpen
+			if isIsolated {
+				s.partitionNodes(s.ListRegionNodes(reader.RegionIndex)...)
+			}
+			isCreated, isRefreshed := false, false
+			change := state.NamespaceChange{Create: &created, HomeRegion: creator.Identity.Region}
+			creator.running.Root.ChangeNamespace(change, cutlinev1.DefaultTimeout, func(_ uint64, err error) { isCreated = err == nil })
+			s.stepUntil(cutlinev1.DefaultTimeout, "the namespace exists", func() bool { return isCreated })
+			reader.running.RefreshDirectory(func(refreshErr error) { isRefreshed, err = true, refreshErr })
+			s.stepUntil(cutlinev1.DefaultTimeout, "the refresh has ended", func() bool { return isRefreshed })
+			isFound := reader.running.GetDirectory().FindNamespace(created.Name) != nil
+			s.require(isFound && err == nil || isIsolated && err != nil, "round %d: found=%t after the result %v", round, isFound, err)
+			s.Network.Heal()
+		}
+	})
+}
