@@ -30,6 +30,7 @@ import (
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/aggregator"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
 
@@ -272,14 +273,16 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		ReadSplits:          replica.ReadSplits,
-		WasRestored:         disk.identity.WasRestored,
-		RecordSource:        n.recordSource,
-		MustKeepKeys:        n.mustKeepKeys,
-		ObserveDerivation:   config.ObserveDerivation,
-		IsSourceRecorded:    disk.sources.hasSource,
-		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
-		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
+		ReadSplits:           replica.ReadSplits,
+		CopyPlanner:          history.CopyPlanner{SkipsCompression: config.UsesTLS},
+		AcquireAncestorFiles: n.acquireAncestorFiles,
+		WasRestored:          disk.identity.WasRestored,
+		RecordSource:         n.recordSource,
+		MustKeepKeys:         n.mustKeepKeys,
+		ObserveDerivation:    config.ObserveDerivation,
+		IsSourceRecorded:     disk.sources.hasSource,
+		MinAppendLimitBytes:  tuning.MinAppendLimitBytes,
+		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,

@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 const (
@@ -135,4 +136,13 @@ func (n *Node) saveHints() {
 		return
 	}
 	n.savedHints = hints
+}
+
+// acquireAncestorFiles implements multiraft.Config.AcquireAncestorFiles.
+func (n *Node) acquireAncestorFiles(id directory.GroupID) *checkpoint.Version {
+	child := n.GetDirectory().FindCellByID(id)
+	if child == nil {
+		return nil
+	}
+	return n.Replicas.AcquireAncestorFiles(child)
 }

@@ -61,6 +61,7 @@ var scenarios = map[string]scenario{
 	"cold-start":      newOutageScenario(restartAllNodes),
 	"rolling-restart": newOutageScenario(restartEachNode),
 	"zone-loss":       newOutageScenario(restartZone),
+	"long-outage":     measureLongOutage,
 
 	"slow-cpu":    newSlowNodeScenario(newPeriodicStop(70*time.Millisecond, 110*time.Millisecond)),
 	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
@@ -105,7 +106,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
 	flag.IntVar(&s.basePort, "base-port", 0, "the first of three consecutive ports for each node; 0 selects free ports")
 	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of the scenarios that do not always have three")
-	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start and 1m for zone-loss")
+	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start, 1m for zone-loss and 5m for long-outage")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")

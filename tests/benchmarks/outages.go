@@ -49,19 +49,25 @@ func restartZone(ctx context.Context, e *environment) error {
 // restartEachNode stops each node as soon as `cutline node safe-to-stop` would permit that.
 func restartEachNode(ctx context.Context, e *environment) error {
 	for _, node := range e.cluster.ListNodes() {
-		for {
-			if response, _ := e.client.CheckStop(ctx, node.Name); response.GetSafe() {
-				break
-			}
-			if !sleepUntil(ctx, time.Now().Add(stopCheckInterval)) {
-				return fmt.Errorf("wait until node %s is safe to stop: %w", node.Name, ctx.Err())
-			}
+		if err := e.waitUntilSafeToStop(ctx, node.Name); err != nil {
+			return err
 		}
 		if err := e.restartNodes(ctx, []devcluster.Node{node}, e.cluster.StopNode, e.downtime); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (e *environment) waitUntilSafeToStop(ctx context.Context, name string) error {
+	for {
+		if response, _ := e.client.CheckStop(ctx, name); response.GetSafe() {
+			return nil
+		}
+		if !sleepUntil(ctx, time.Now().Add(stopCheckInterval)) {
+			return fmt.Errorf("wait until node %s is safe to stop: %w", name, ctx.Err())
+		}
+	}
 }
 
 func applyToNodes(nodes []devcluster.Node, action func(name string) error) error {

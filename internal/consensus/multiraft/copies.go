@@ -17,6 +17,7 @@ func newTransferService(host *Host) *transfer.Service {
 		Workers:            host.config.Workers,
 		Background:         host.config.Background,
 		MoveBytesPerSecond: host.config.MoveBytesPerSecond,
+		Planner:            host.config.CopyPlanner,
 		GetReplica: func(id directory.GroupID) transfer.Replica {
 			if group := host.GetGroup(id); group != nil {
 				return copiedReplica{group: group}
@@ -28,6 +29,26 @@ func newTransferService(host *Host) *transfer.Service {
 
 // GetMovedBytes returns the checkpoint bytes that this node has received for moves, which excludes repairs.
 func (h *Host) GetMovedBytes() uint64 { return h.transfers.GetMovedBytes() }
+
+// selectLocalFiles makes request fetch only what this node lacks.
+func (r *recovery) selectLocalFiles(request *transfer.Request) {
+	g, config := r.group, &r.group.host.config
+	_, isSplitter := g.machine.(Splitter)
+	switch {
+	case config.CopyPlanner == nil || r.needsWholeCopy:
+	case isSplitter && !r.isDegraded():
+		request.Local = r.store.Acquire()
+	case r.mayHaveAncestor():
+		request.Local = config.AcquireAncestorFiles(g.id)
+		request.IsLocalAncestor = true
+	}
+}
+
+// mayHaveAncestor reports whether this is a replica of a child that has never had files.
+func (r *recovery) mayHaveAncestor() bool {
+	g := r.group
+	return g.id >= directory.FirstChildID && g.storeNumber == 0 && g.machine == nil
+}
 
 // copiedReplica implements transfer.Replica.
 type copiedReplica struct{ group *Group }

@@ -44,6 +44,11 @@ type Config struct {
 	Load    Loader
 	// ReadSplits returns the splits in the checkpoint of a Splitter, without loading it. It runs on a worker.
 	ReadSplits func(store *checkpoint.Store) ([]directory.Split, error)
+	// CopyPlanner, if set, lets the copy for a Splitter build on the files that the node has.
+	CopyPlanner checkpoint.CopyPlanner
+	// AcquireAncestorFiles returns the checkpoint of a local replica from before the split that has led to child, or
+	// nil. It is set if CopyPlanner is.
+	AcquireAncestorFiles func(child directory.GroupID) *checkpoint.Version
 	// ApplyWorkers, if set, share the apply of a loop that has at least ParallelApplyBytes of committed
 	// entries in one turn; 0 selects the default.
 	ApplyWorkers       executor.Executor
@@ -124,7 +129,9 @@ type Host struct {
 	backlogCount    atomic.Int64
 	shedCount       atomic.Uint64
 	branchCount     atomic.Uint64
-	_               cpu.CacheLinePad
+	// firstLoadCount counts the replicas that are reading their checkpoints for the first time since the start.
+	firstLoadCount atomic.Int64
+	_              cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
 }

@@ -58,6 +58,8 @@ type recovery struct {
 	failureCount  int
 	// lacksSpace is set while the last failed attempt had checkpoint.ErrInsufficientSpace.
 	lacksSpace bool
+	// needsWholeCopy is set once a copy that built on local files could not use them, as after their corruption.
+	needsWholeCopy bool
 }
 
 func newRecovery(g *Group) recovery {
@@ -177,20 +179,29 @@ func (r *recovery) handleTick(now time.Duration) {
 	case g.admission.needsFloors() || g.mustKeepKeys(nil):
 	case g.getStorageState() == storageUnloaded && r.failureCount%2 == 0:
 		// After an I/O error the own checkpoint and the peers are tried in turn.
-		r.openLocalStore()
+		r.openLocalStore(r.failureCount == 0)
+	case r.mayHaveAncestor() && g.host.firstLoadCount.Load() > 0:
+		// An ancestor that is still loading has most of the files of this replica.
 	default:
 		r.fetchCopy()
 	}
 }
 
-func (r *recovery) openLocalStore() {
+func (r *recovery) openLocalStore(isFirstLoad bool) {
 	g := r.group
 	host := g.host
 	r.isRunning = true
 	storeNumber := g.storeNumber
+	if isFirstLoad {
+		host.firstLoadCount.Add(1)
+	}
 	host.config.Workers.Post(func() {
 		store, err := checkpoint.Open(host.config.FS, host.getStorePath(g.id, storeNumber))
 		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber}, err)
+		if isFirstLoad {
+			// This follows the task of loadMachine, which starts the Machine.
+			g.loop.executor.Post(func() { host.firstLoadCount.Add(-1) })
+		}
 	})
 }
 
@@ -229,9 +240,13 @@ func (r *recovery) fetchCopy() {
 	if g.storeNumber == 0 && g.replicaID == g.host.getChildReplicaID() {
 		request.Minimum.Index = max(request.Minimum.Index, g.admission.voteFloor.index)
 	}
+	r.selectLocalFiles(&request)
 	_, isLoadDeferred := g.machine.(Splitter)
+	hasLocalFiles := request.Local != nil
 	r.runningCopy = g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
-		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber, isLoadDeferred: isLoadDeferred}, err)
+		r.loadMachine(g, loadedMachine{
+			store: store, storeNumber: storeNumber, isLoadDeferred: isLoadDeferred, hasLocalFiles: hasLocalFiles,
+		}, err)
 	})
 	if r.runningCopy != nil {
 		r.isRunning = true
@@ -323,6 +338,8 @@ type loadedMachine struct {
 	// If isLoadDeferred is set, machine is nil. A copy that replaces a Machine first becomes the replica's own
 	// checkpoint, and is then loaded as after a restart, so that the two Machines are never in memory together.
 	isLoadDeferred bool
+	// hasLocalFiles is set for a copy that may include files of this node.
+	hasLocalFiles bool
 }
 
 // readCheckpoint sets l.metadata and l.machine from l.store, and returns the splits in that checkpoint.
@@ -349,6 +366,9 @@ func (r *recovery) loadMachine(g *Group, loaded loadedMachine, err error) {
 	if err == nil {
 		if children, err = loaded.readCheckpoint(g); err != nil {
 			loaded.store.Close()
+			if loaded.hasLocalFiles {
+				err = fmt.Errorf("%w: %w", transfer.ErrLocalFiles, err)
+			}
 		}
 	}
 	g.loop.executor.Post(func() {
@@ -412,6 +432,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
+	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles)
 	r.lacksSpace = errors.Is(err, checkpoint.ErrInsufficientSpace)
 	if r.lacksSpace {
 		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
@@ -466,7 +487,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 	if loaded.isLoadDeferred {
 		r.store.Close()
 		r.store = nil
-		r.openLocalStore()
+		r.openLocalStore(false)
 		return
 	}
 	g.setStorageState(state, loaded.machine)

@@ -17,7 +17,8 @@ const (
 // Operations of a checkpointCall. The values are part of the peer protocol.
 const (
 	// operationOpen leases a checkpoint, and returns the lease ID, the size of the
-	// manifest and its first chunk.
+	// manifest and its first chunk. Its offset is 0, or the position for checkpoint.CopyPlanner.TrimFile.
+	// Its fileNumber is 0, or a lease to continue. A source may ignore both.
 	operationOpen = iota
 	operationRead
 	operationClose

@@ -28,8 +28,8 @@ const (
 	regionalBatchBytes = 1 << 20
 	remoteBatchBytes   = 4 << 20
 	// A round of copying that takes minRepeatedRound is followed by another, which copies the
-	// files that the source has written since, as long as the rounds get shorter. Otherwise
-	// the leader's log would no longer reach back to a copy of a long history.
+	// files that the source has written since, if those are smaller. Otherwise the leader's log
+	// would no longer reach back to a copy of a long history.
 	minRepeatedRound = 5 * time.Second
 )
 
@@ -39,6 +39,9 @@ var ErrCancelled = errors.New("the copy was cancelled")
 // ErrInterrupted is part of the result of a copy that another one can resume, normally after a failure of its source.
 // After any other error, the directory is useless.
 var ErrInterrupted = errors.New("the copy was interrupted")
+
+// ErrLocalFiles is part of the result of a copy that could not use the files of Request.Local.
+var ErrLocalFiles = errors.New("the local files are unusable")
 
 // Request selects a checkpoint of Group on Source, and where to copy it.
 type Request struct {
@@ -51,6 +54,10 @@ type Request struct {
 	IsResumed bool
 	// Interrupted, if set, is the last copy to Path, which has ended with ErrInterrupted. Its files are not read again.
 	Interrupted *Copy
+	// Local, if set, is a checkpoint that the copy builds on, and releases. It must precede that of Source in one log
+	// if both are in the same epoch. IsLocalAncestor means that it belongs to a group from which Group was split off.
+	Local           *checkpoint.Version
+	IsLocalAncestor bool
 	// Class is the initial class of the copy.
 	Class Class
 	// Rebuild, if set, runs on a worker for each file that is corrupt on Source.
@@ -63,6 +70,9 @@ type Request struct {
 type Copy struct {
 	class    atomic.Int32
 	imported *checkpoint.Import
+	// keptLeaseID is the lease that an interrupted copy has left open, or 0. Without it, the next attempt would get the
+	// present files of the source, whose merges may have replaced all that has arrived.
+	keptLeaseID uint64
 	// progressDuration is the time that this and the interrupted copies have taken for their chunks.
 	// progressedAt is when the last of them was written.
 	progressDuration, progressedAt time.Duration
@@ -109,8 +119,8 @@ type fetch struct {
 	requestedAt time.Duration
 	// responseDelay is how long the responses of the last batch took to arrive, and responseDuration the sum over all batches.
 	responseDelay, responseDuration time.Duration
-	// batchBytes is the size limit of the last batch.
-	batchBytes int
+	// batchBytes is the size limit of the last batch, and responseBytes the size of its responses.
+	batchBytes, responseBytes int
 	// resumeBatch ends the wait of the last batch in the throttle of this node. Only its first call has an effect.
 	resumeBatch atomic.Pointer[func()]
 	isFinished  atomic.Bool
@@ -120,6 +130,8 @@ type fetch struct {
 	leaseID atomic.Uint64
 	// queuedAt is the elapsed time at which the source last reported that a read waits in its throttle.
 	queuedAt atomic.Int64
+	// keptFiles are the files of Local that complete those of imported.
+	keptFiles []checkpoint.File
 	// partialChunk holds the received start of the next chunk of imported.
 	partialChunk []byte
 	// chunkBytes is the total size of the arguments of handleChunk.
@@ -127,8 +139,11 @@ type fetch struct {
 	// manifest holds the chunks received so far, of manifestSize bytes in total.
 	manifest     []byte
 	manifestSize uint64
-	// previousRound is the duration of the last complete round, or 0.
-	roundStartedAt, previousRound time.Duration
+	// roundStartBytes is chunkBytes at the start of the last round that has fetched files.
+	roundStartBytes int64
+	roundStartedAt  time.Duration
+	// isRepeatedRound is set once a round is complete.
+	isRepeatedRound bool
 }
 
 // FetchCheckpoint starts a copy, whose done runs on a worker. It returns nil, and never calls done, if all slots
@@ -137,17 +152,24 @@ func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, 
 	fetchCount := &s.fetchCounts[request.Class]
 	if fetchCount.Add(1) > maxFetchCount {
 		fetchCount.Add(-1)
+		if request.Local != nil {
+			s.config.Workers.Post(request.Local.Release)
+		}
 		return nil
 	}
 	started := &fetch{Request: request, service: s, batchBytes: initialBatchBytes}
 	started.done = func(store *checkpoint.Store, err error) {
 		started.isFinished.Store(true)
+		if request.Local != nil {
+			request.Local.Release()
+		}
 		done(store, err)
 		fetchCount.Add(-1)
 	}
 	started.SetClass(request.Class)
 	if previous := request.Interrupted; previous != nil {
 		started.imported, started.progressDuration, started.progressedAt = previous.imported, previous.progressDuration, previous.progressedAt
+		started.keptLeaseID = previous.keptLeaseID
 		started.Interrupted = nil
 	}
 	if request.IsResumed && started.imported == nil {
@@ -193,7 +215,22 @@ func (f *fetch) renewLease() {
 func (f *fetch) startRound() {
 	f.manifest = nil
 	f.roundStartedAt = f.service.config.Clock.GetElapsed()
-	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minimum: f.Minimum})
+	request := checkpointCall{operation: operationOpen, minimum: f.Minimum, fileNumber: f.keptLeaseID}
+	f.keptLeaseID = 0
+	if f.Local != nil {
+		request.offset = f.service.config.Planner.GetPosition(f.Local.Manifest)
+	}
+	f.callSource(f.handleLease, request)
+}
+
+// selectFiles divides the files of the copy between f.Local and remote. Within one epoch, all checkpoints of a group hold
+// committed entries of one log. Epochs of different groups are not comparable, so an ancestor requires the first.
+func (f *fetch) selectFiles(remote *checkpoint.Manifest) (kept, fetched []checkpoint.File, err error) {
+	localEpoch, remoteEpoch := f.Local.Manifest.Membership.GetEpoch(), remote.Membership.GetEpoch()
+	if localEpoch != remoteEpoch || f.IsLocalAncestor && remoteEpoch != 0 {
+		return nil, nil, fmt.Errorf("they are from epoch %d, and the checkpoint from epoch %d", localEpoch, remoteEpoch)
+	}
+	return f.service.config.Planner.SelectFiles(f.Local.Manifest, remote)
 }
 
 // sendCall makes one attempt. done runs on any goroutine.
@@ -208,6 +245,10 @@ func (f *fetch) sendCall(request checkpointCall, timeout time.Duration, done fun
 func (f *fetch) sendRequest(request checkpointCall, attempt int, done func([]byte, error)) {
 	config := &f.service.config
 	class := f.getClass()
+	if request.operation == operationOpen && attempt > 1 && request.fileNumber == 0 {
+		// The source may be too slow to trim a file within the timeout. A kept lease needs its position.
+		request.offset = 0
+	}
 	f.sendCall(request, time.Duration(min(attempt, fetchAttemptCount))*fetchCallTimeout, func(response []byte, err error) {
 		silence := config.Clock.GetElapsed() - max(f.requestedAt, time.Duration(f.queuedAt.Load()))
 		switch {
@@ -238,7 +279,7 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 				err = ErrCancelled
 			case err == nil:
 				err = handle(responses[index], index == len(requests)-1)
-			case request.operation == operationOpen && f.previousRound != 0:
+			case request.operation == operationOpen && f.isRepeatedRound:
 				// The copy of the previous round is complete.
 				err = f.finishImport()
 			case !errors.Is(err, codec.ErrCorrupt) && f.imported != nil && f.imported.HasData():
@@ -290,6 +331,17 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if err != nil {
 		return err
 	}
+	var keptFiles []checkpoint.File
+	if f.Local != nil {
+		if keptFiles, manifest.Files, err = f.selectFiles(manifest); err != nil {
+			return fmt.Errorf("%w: %w", ErrLocalFiles, err)
+		}
+	}
+	if f.isRepeatedRound && f.imported.CountMissingBytes(manifest) >= f.chunkBytes-f.roundStartBytes {
+		return f.finishImport()
+	}
+	f.keptFiles = keptFiles
+	f.roundStartBytes = f.chunkBytes
 	if f.imported == nil {
 		f.imported, err = checkpoint.NewImport(f.service.config.FS, f.Path, manifest)
 	} else {
@@ -352,8 +404,8 @@ func (f *fetch) requestChunks() error {
 		return nil
 	}
 	round := f.service.config.Clock.GetElapsed() - f.roundStartedAt
-	if round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {
-		f.previousRound = round
+	if round >= minRepeatedRound {
+		f.isRepeatedRound = true
 		f.startRound()
 		return nil
 	}
@@ -361,6 +413,11 @@ func (f *fetch) requestChunks() error {
 }
 
 func (f *fetch) finishImport() error {
+	if len(f.keptFiles) > 0 {
+		if err := f.imported.LinkFiles(f.Local, f.keptFiles); err != nil {
+			return fmt.Errorf("%w: %w", ErrLocalFiles, err)
+		}
+	}
 	store, err := f.imported.Finish()
 	if err != nil {
 		return err
@@ -378,6 +435,8 @@ func (f *fetch) handleFailure(request checkpointCall, err error) {
 	}
 	if request.operation == operationRead && errors.Is(err, codec.ErrCorrupt) {
 		f.closeLease(checkpointCall{operation: operationVerify, fileNumber: request.fileNumber})
+	} else if errors.Is(err, ErrInterrupted) && errors.Is(err, peer.ErrNoResponse) {
+		f.keptLeaseID = f.leaseID.Load()
 	} else if f.leaseID.Load() != 0 {
 		f.closeLease(checkpointCall{operation: operationClose})
 	}

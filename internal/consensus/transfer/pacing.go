@@ -49,6 +49,7 @@ func (f *fetch) paceResponses(byteCount int, handle func()) {
 	config, class := &f.service.config, f.getClass()
 	f.responseDelay = config.Clock.GetElapsed() - f.requestedAt
 	f.responseDuration += f.responseDelay
+	f.responseBytes = byteCount
 	if class != ClassRepair {
 		f.service.movedBytes.Add(uint64(byteCount))
 	}
@@ -72,7 +73,10 @@ func (f *fetch) adjustBatchBytes() {
 	case f.getClass() == ClassRepair:
 		transferDelay := max(time.Millisecond, f.responseDelay-config.Endpoint.GetRoundTrip(f.Source))
 		factor := min(repairBatchGrowth, maxRepairResponseDelay.Seconds()/transferDelay.Seconds())
-		f.batchBytes = min(max(minBatchBytes, int(float64(f.batchBytes)*factor)), maxBytes)
+		// A small response, such as a manifest, does not show that a larger batch would arrive in time.
+		if factor < 1 || f.responseBytes >= f.batchBytes/2 {
+			f.batchBytes = min(max(minBatchBytes, int(float64(f.batchBytes)*factor)), maxBytes)
+		}
 	case delay > maxBatchDelay:
 		f.batchBytes = max(minBatchBytes, int(float64(f.batchBytes)*maxBatchDelay.Seconds()/delay.Seconds()))
 	case delay < maxBatchDelay/2:

@@ -32,6 +32,8 @@ type Config struct {
 	Background *flow.Throttle
 	// MoveBytesPerSecond limits all copies for moves and mirrors into this node together; 0 selects the default.
 	MoveBytesPerSecond int64
+	// Planner is required for requests with Local.
+	Planner checkpoint.CopyPlanner
 	// GetReplica returns the local replica of a group, or nil. Its results for one replica must be equal.
 	GetReplica func(directory.GroupID) Replica
 }

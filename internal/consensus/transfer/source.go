@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,9 @@ type lease struct {
 	expiresAt time.Duration
 	// manifest is the encoded version.Manifest. It can exceed the size limit of a message.
 	manifest []byte
+	// trimmedContent, unless it is nil, replaces the file with trimmedNumber for a holder that has trimmedPosition.
+	trimmedContent                 []byte
+	trimmedNumber, trimmedPosition uint64
 	// queuedReads holds the respond function of the last repetition of each read that waits in the throttle.
 	queuedReads map[checkpointCall]func([]byte, error)
 }
@@ -47,6 +51,15 @@ type lease struct {
 func (l *lease) getManifestChunk(offset uint64) []byte {
 	rest := l.manifest[min(offset, uint64(len(l.manifest))):]
 	return rest[:min(len(rest), maxChunkBytes)]
+}
+
+func (l *lease) readChunk(call checkpointCall) ([]byte, error) {
+	chunk := make([]byte, call.size)
+	if l.trimmedContent == nil || call.fileNumber != l.trimmedNumber {
+		return chunk, l.version.ReadFileAt(call.fileNumber, chunk, int64(call.offset))
+	}
+	_, err := bytes.NewReader(l.trimmedContent).ReadAt(chunk, int64(call.offset))
+	return chunk, err
 }
 
 func (s *source) handleCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {
@@ -110,11 +123,29 @@ func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respon
 		} else if replica.IsMirrorCopy(holder) {
 			opened.class = ClassMirror
 		}
-		s.config.Workers.Post(func() { respond(s.openLease(opened)) })
+		s.config.Workers.Post(func() {
+			s.prepareManifest(opened, call.offset)
+			respond(s.openLease(opened, call))
+		})
 	})
 }
 
-func (s *source) openLease(opened *lease) ([]byte, error) {
+// prepareManifest sets the manifest of opened, whose holder has everything through position.
+func (s *source) prepareManifest(opened *lease, position uint64) {
+	manifest := opened.version.Manifest
+	if position != 0 && s.config.Planner != nil {
+		// After an error the holder gets the whole file, whose reads and checksum report any damage.
+		if trimmed, content, err := s.config.Planner.TrimFile(opened.version, position); err == nil && content != nil {
+			manifest = manifest.ReplaceFile(trimmed)
+			opened.trimmedContent = content
+			opened.trimmedNumber = trimmed.Number
+			opened.trimmedPosition = position
+		}
+	}
+	opened.manifest = manifest.Encode()
+}
+
+func (s *source) openLease(opened *lease, call checkpointCall) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A repeated request gets the lease of the first.
@@ -122,7 +153,9 @@ func (s *source) openLease(opened *lease) ([]byte, error) {
 		return held.holder == opened.holder && held.replica == opened.replica
 	})
 	if index >= 0 {
-		if held := s.leases[index]; held.version.Manifest.Index == opened.version.Manifest.Index {
+		held := s.leases[index]
+		isRequested := held.id == call.fileNumber || held.version.Manifest.Index == opened.version.Manifest.Index
+		if isRequested && held.trimmedPosition <= call.offset {
 			opened.version.Release()
 			return s.describeLease(held), nil
 		}
@@ -140,7 +173,6 @@ func (s *source) openLease(opened *lease) ([]byte, error) {
 	}
 	s.leaseCount++
 	opened.id = s.config.Endpoint.GetStartID() + s.leaseCount
-	opened.manifest = opened.version.Manifest.Encode()
 	s.leases = append(s.leases, opened)
 	return s.describeLease(opened), nil
 }
@@ -183,8 +215,7 @@ func (s *source) useLease(call checkpointCall) (chunk []byte, err error) {
 		}
 		return held.getManifestChunk(call.offset), nil
 	case operationRead:
-		chunk = make([]byte, call.size)
-		err = held.version.ReadFileAt(call.fileNumber, chunk, int64(call.offset))
+		chunk, err = held.readChunk(call)
 	case operationVerify:
 		err = held.version.VerifyFile(call.fileNumber)
 	}

@@ -51,6 +51,15 @@ func (s *Store) useFile(number uint64, use func(path string) error) error {
 	return use(s.getFilePath(number))
 }
 
+// linkFile creates newPath as a hard link to a file of v. A missing file wraps codec.ErrCorrupt.
+func (v *Version) linkFile(number uint64, newPath string) error {
+	err := v.store.useFile(number, func(path string) error { return filesystem.LinkOrCopy(v.store.fs, path, newPath) })
+	if err != nil {
+		return fmt.Errorf("link file %d of %s to %s: %w", number, v.store.path, newPath, classifyMissing(err))
+	}
+	return nil
+}
+
 // linkOrigin creates the directory of a branch, unless it exists. A missing file wraps codec.ErrCorrupt.
 func (s *Store) linkOrigin() error {
 	s.originMutex.Lock()
@@ -65,9 +74,8 @@ func (s *Store) linkOrigin() error {
 		return err
 	}
 	for _, file := range s.origin.Manifest.Files {
-		err := s.origin.store.useFile(file.Number, func(path string) error { return filesystem.LinkOrCopy(s.fs, path, s.getFilePath(file.Number)) })
-		if err != nil {
-			return fmt.Errorf("link file %d into %s: %w", file.Number, s.path, classifyMissing(err))
+		if err := s.origin.linkFile(file.Number, s.getFilePath(file.Number)); err != nil {
+			return err
 		}
 	}
 	if err := durable.SyncDirectory(s.fs, s.path); err != nil {

@@ -75,6 +75,16 @@ func (i *Import) Continue(manifest *Manifest) error {
 	return nil
 }
 
+// CountMissingBytes returns the size of the files that Continue would fetch for manifest after a complete copy.
+func (i *Import) CountMissingBytes(manifest *Manifest) (byteCount int64) {
+	for _, file := range manifest.Files {
+		if received, isReceived := i.receivedFiles[file.Number]; !isReceived || !received.isCompleteCopy(file) {
+			byteCount += file.Size
+		}
+	}
+	return byteCount
+}
+
 // CheckSpace applies Store.CheckSpace to the rest of the copy.
 func (i *Import) CheckSpace() error {
 	_, remainingBytes := i.GetByteCounts()
@@ -191,6 +201,22 @@ func (i *Import) rebuildFile(corrupt File) error {
 		i.rebuiltFiles[corrupt.Number] = rebuilt
 	}
 	return err
+}
+
+// LinkFiles adds files of origin to the copy, as hard links with new numbers. Only Finish or Abort may follow.
+// A missing file wraps codec.ErrCorrupt.
+func (i *Import) LinkFiles(origin *Version, files []File) error {
+	number := i.store.nextNumber
+	for _, file := range files {
+		if err := origin.linkFile(file.Number, i.store.getFilePath(number)); err != nil {
+			return err
+		}
+		file.Number = number
+		i.manifest.Files = append(i.manifest.Files, file)
+		number++
+	}
+	i.store = newStore(i.store.fs, i.store.path, i.manifest)
+	return durable.SyncDirectory(i.store.fs, i.store.path)
 }
 
 // Finish makes the copy durable, and returns its Store.

@@ -22,11 +22,12 @@ var ErrPrefixMismatch = errors.New("the resumed file has a wrong checksum")
 type receivedFile struct {
 	size     int64
 	checksum uint64
-	// hasher has the first prefixBytes of a file that may be incomplete, and is otherwise nil. A copy resumes there.
-	hasher      *xxh3.Hasher
+	// A copy resumes a file that may be incomplete after prefixBytes, which is otherwise 0.
 	prefixBytes int64
-	// target is the file that this one is the start of. It is nil if an earlier process has written it.
+	// target is the file that this one is the start of, and hasher has that start. Both are nil if an earlier
+	// process has written it.
 	target *File
+	hasher *xxh3.Hasher
 }
 
 func (f receivedFile) isCompleteCopy(listed File) bool {
@@ -35,7 +36,7 @@ func (f receivedFile) isCompleteCopy(listed File) bool {
 
 func (f receivedFile) mayBePrefix(listed File) bool {
 	isOtherFile := f.target != nil && (f.target.Size != listed.Size || f.target.Checksum != listed.Checksum)
-	return f.hasher != nil && f.size >= MaxChunkBytes && f.size < listed.Size && !isOtherFile
+	return f.prefixBytes > 0 && f.size >= MaxChunkBytes && f.size < listed.Size && !isOtherFile
 }
 
 // OpenImport returns an Import that has the files which an interrupted one has left at path, if any. It reads them
@@ -79,13 +80,11 @@ func (i *Import) syncFile(number uint64) (receivedFile, error) {
 // last sync, so the prefix ends there. That of a file without a sync is its whole content, for the checksum to verify.
 func hashReceivedFile(source io.Reader) (receivedFile, error) {
 	whole := xxh3.New()
-	file := receivedFile{hasher: whole}
+	var file receivedFile
 	for {
-		prefix := *whole
 		partBytes, err := io.CopyN(whole, source, importSyncBytes)
 		// Bytes that follow a multiple of importSyncBytes were written after its sync.
 		if partBytes > 0 && file.size > 0 {
-			file.hasher = &prefix
 			file.prefixBytes = file.size
 		} else if file.size == 0 {
 			file.prefixBytes = partBytes
@@ -162,7 +161,38 @@ func (f *appendingFile) Write(data []byte) (int, error) {
 	return size, err
 }
 
+// copyPrefix continues a file of an earlier process in a new file. That process may have left a hard link to a file of
+// the replica's own checkpoint (LinkFiles), which an append would corrupt.
+func (i *Import) copyPrefix(number uint64, prefixBytes int64) error {
+	fileSystem, prefixPath := i.store.fs, filepath.Join(i.store.path, "prefix")
+	if err := fileSystem.Rename(i.store.getFilePath(number), prefixPath); err != nil {
+		return err
+	}
+	defer func() { _ = fileSystem.Remove(prefixPath) }() // Open and OpenImport remove what remains.
+	prefix, err := fileSystem.Open(prefixPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = prefix.Close() }() // Nothing was written, so an error loses nothing.
+	writer, err := i.store.createWriter(number)
+	if err != nil {
+		return err
+	}
+	if _, err = io.CopyN(writer, prefix, prefixBytes); err == nil {
+		err = writer.syncPrefix()
+	}
+	if err != nil {
+		writer.Abort()
+		return err
+	}
+	i.writer, i.isResumedFile = writer, true
+	return nil
+}
+
 func (i *Import) resumeWriter(number uint64, prefix receivedFile) error {
+	if prefix.target == nil {
+		return i.copyPrefix(number, prefix.prefixBytes)
+	}
 	handle, err := i.store.fs.OpenReadWrite(i.store.getFilePath(number))
 	if err != nil {
 		return err

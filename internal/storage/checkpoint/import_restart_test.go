@@ -109,3 +109,28 @@ func TestImportResumesBeforeUnsyncedPartOfFile(t *testing.T) {
 	requireSuccess(t, err)
 	requireSuccess(t, imported.Acquire().VerifyFile(number))
 }
+
+// The process ends after LinkFiles. The next source has a longer file with the number of the link.
+func TestResumedImportLeavesLinkedFileIntact(t *testing.T) {
+	fileSystem := memoryfs.New()
+	own := createStore(t, fileSystem)
+	requireSuccess(t, commitFile(own, bytes.Repeat([]byte("ab"), MaxChunkBytes), 0))
+	local := own.Acquire()
+	const copyPath = "/copy"
+	first, err := NewImport(fileSystem, copyPath, new(Manifest))
+	requireSuccess(t, err)
+	requireSuccess(t, first.LinkFiles(local, local.Manifest.Files))
+
+	source := createStore(t, memoryfs.New())
+	requireSuccess(t, commitFile(source, bytes.Repeat([]byte("ab"), 2*MaxChunkBytes), 0))
+	remote := source.Acquire()
+	resumed, err := OpenImport(fileSystem, copyPath)
+	requireSuccess(t, err)
+	requireSuccess(t, resumed.Continue(remote.Manifest))
+	if _, offset, _, _ := resumed.GetNextChunk(); offset == 0 {
+		t.Fatal("the import does not resume the linked file")
+	}
+	requireSuccess(t, copyChunks(remote, resumed, func([]byte) {}))
+	_, err = Open(fileSystem, storePath)
+	requireSuccess(t, err)
+}

@@ -81,6 +81,13 @@ func (m *Manifest) validateFiles() error {
 	return nil
 }
 
+// ReplaceFile returns a copy of m that lists file instead of the file with its number.
+func (m *Manifest) ReplaceFile(file File) *Manifest {
+	replaced := m.cloneManifest()
+	replaced.Files[slices.IndexFunc(m.Files, func(listed File) bool { return listed.Number == file.Number })] = file
+	return replaced
+}
+
 func (m *Manifest) cloneManifest() *Manifest {
 	return &Manifest{Metadata: m.Metadata, State: m.State, Files: slices.Clone(m.Files)}
 }

@@ -36,6 +36,8 @@ import (
 // ErrExpired reports a position whose history has been collected.
 var ErrExpired = errors.New("position is no longer retained")
 
+const defaultBlockBytes = 16 << 10
+
 // Config configures a History.
 type Config struct {
 	Store *checkpoint.Store
@@ -108,7 +110,7 @@ type History struct {
 // its recent files. Damage yields an error that wraps codec.ErrCorrupt.
 func Open(config Config) (*History, error) {
 	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
-	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
+	config.BlockBytes = cmp.Or(config.BlockBytes, defaultBlockBytes)
 	config.MaxInlineStateBytes = cmp.Or(config.MaxInlineStateBytes, 64<<10)
 	config.OpenVerifyBytes = cmp.Or(config.OpenVerifyBytes, 64<<20)
 	if config.Memory == nil {

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -27,12 +28,20 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 		return checkpoint.File{}, err
 	}
 	defer file.Abort()
+	if content, err = h.writeTable(file, content, parts...); err != nil {
+		return checkpoint.File{}, err
+	}
+	return file.Finish(content.encodeDescription())
+}
+
+// writeTable writes the bytes of a file, and returns content with the fields that depend on them.
+func (h *History) writeTable(file io.Writer, content description, parts ...filePart) (_ description, err error) {
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
 	writer.savedBytes, writer.skipsCompression = 0, h.config.SkipsCompression
 	writeEntry := func(current *entry) (bool, error) {
-		if content.isBase && record.IsTombstone(current.body) {
+		if current.revision <= content.afterRevision || content.isBase && record.IsTombstone(current.body) {
 			return true, nil
 		}
 		if !content.isBase && (len(writer.keyHashes) == 0 || !bytes.Equal(current.key, writer.lastKey)) {
@@ -57,12 +66,9 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 		writer.index = append(codec.AppendBytes(writer.index[:0], writer.filter), writer.blockEntries...)
 		_, err = file.Write(writer.index)
 	}
-	if err != nil {
-		return checkpoint.File{}, err
-	}
 	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
 	content.savedBytes = writer.savedBytes
-	return file.Finish(content.encodeDescription())
+	return content, err
 }
 
 // tableWriter encodes the blocks and the index of a file.
@@ -95,7 +101,7 @@ func (w *tableWriter) appendEntry(added *entry) {
 	w.lastKey, w.lastRevision = append(w.lastKey[:sharedLength], suffix...), added.revision
 }
 
-func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
+func (w *tableWriter) writeBlock(file io.Writer) error {
 	if len(w.block) == 0 {
 		return nil
 	}

@@ -137,11 +137,14 @@ func TestRemovedReplicaFreesItsFilesWithoutWAL(t *testing.T) {
 }
 
 // startCopyBeyondFreeSpace restarts a follower behind the retained log, with less free space than the history of its cell.
-func (s *scenario) startCopyBeyondFreeSpace() (lagging *Node) {
+func (s *scenario) startCopyBeyondFreeSpace() (lagging *Node) { return s.startCopyOntoSmallDisk(200) }
+
+// startCopyOntoSmallDisk starts a follower with 4 MiB of free space that has 6.25 MiB of values, and has missed missedPutCount more.
+func (s *scenario) startCopyOntoSmallDisk(missedPutCount int) (lagging *Node) {
 	leader, followers := s.getRoles(s.cell.ID)
 	s.writeHistory(200, leader)
 	followers[0].Kill()
-	s.writeHistory(50, leader)
+	s.writeHistory(missedPutCount, leader)
 	s.Scheduler.RunFor(failoverTimeout)
 	followers[0].SetDiskCapacity(2 * smallReserveBytes)
 	followers[0].Start()
@@ -168,7 +171,11 @@ func TestCopyBeyondFreeSpaceWaitsWithoutFillingDisk(t *testing.T) {
 	})
 }
 
-// The old checkpoint stays until the copy is installed, and the two share no file.
+func TestLaggingFollowerNeedsSpaceOnlyForMissedWrites(t *testing.T) {
+	runSeeds(t, newShortLogOptions(), func(s *scenario) { s.waitForCopy(s.startCopyOntoSmallDisk(50), s.cell.ID) })
+}
+
+// The old checkpoint stays until the copy is installed, although the missed writes have superseded all of it.
 func TestKnownBugLaggingFollowerNeedsSpaceForSecondCopy(t *testing.T) {
 	runSeeds(t, newShortLogOptions(), func(s *scenario) {
 		lagging := s.startCopyBeyondFreeSpace()

@@ -217,23 +217,43 @@ func TestRepairReturnsToRestartedFastSource(t *testing.T) {
 	})
 }
 
-// The history of the cell grows by about 300 KiB/s. Its writes do not wait for a replica that no majority needs.
-func TestKnownBugCopyNeverEndsWhileCellOutgrowsIt(t *testing.T) {
-	options := newShortLogOptions()
-	options.Retention, options.seedCount = time.Hour, 1
-	runSeeds(t, options, func(s *scenario) {
+// The history of the cell grows by about 300 KiB/s, and the link carries 200. Each copy must end and keep its progress,
+// so that the follower needs no more than the rest of the missed writes once they stop.
+func TestCopiesEndWhileCellOutgrowsLink(t *testing.T) {
+	runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+		const bytesPerSecond, putCount = 200 << 10, 600
 		s.StopLoad()
 		leader, followers := s.getRoles(s.cell.ID)
 		receiver := followers[0]
+		s.writeHistory(300, leader)
 		receiver.Kill()
 		s.writeHistory(50, leader)
-		s.limitLinksTo(receiver, 200<<10)
+		s.limitLinksTo(receiver, bytesPerSecond)
+		startBytes := s.getReceivedBytes(receiver)
 		receiver.Start()
-		for range 30 {
-			s.writeHistory(10, leader)
-			s.require(!s.isCaughtUp(receiver), "the follower has caught up, so the bug is fixed")
-		}
+		s.writeHistory(putCount, leader)
+		s.require(s.countInstalledCheckpoints(receiver, s.cell.ID) > 0, "no copy has ended during the writes")
 		s.WaitUntil(5*time.Minute, "the follower catches up without writes", func() bool { return s.isCaughtUp(receiver) })
+		receivedBytes, limit := s.getReceivedBytes(receiver)-startBytes, int64(2*(50+putCount)*historyValueBytes)
+		s.require(receivedBytes <= limit, "the follower has received %d bytes, expected at most %d", receivedBytes, limit)
+	})
+}
+
+// The history of the cell grows by about 300 KiB/s, and the copy for a move is limited to 200.
+func TestMoveEndsWhileCellOutgrowsItsBandwidth(t *testing.T) {
+	options := newSingleCopyOptions()
+	options.NodesPerRegion, options.Tuning.MoveBytesPerSecond = 6, 200<<10
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		target := s.findSubstitute(followers[0])
+		first := s.writeNumberedValues(50, leader)
+		s.RequestMove(s.cell.ID, followers[0], target)
+		s.WaitUntil(2*time.Minute, "the target is a voter", func() bool {
+			s.writeNumberedValues(10, leader)
+			return target.GetGroup(s.cell.ID) != nil && target.GetGroup(s.cell.ID).IsServingVoter()
+		})
+		s.requireScan(first, getScenarioRange(s.cell), target)
 	})
 }
 
