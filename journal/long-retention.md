@@ -70,7 +70,7 @@ instead of 20: a flush is at least as large as the retry results, and single put
 
 A copy that outlasts the leader's retained log was installed, found to be too old, and repeated from nothing. Now a round of 5 s or
 more is followed by another that fetches only the source's new files, while the rounds get shorter (`TestCopyOfLongHistoryConverges`).
-A replica that has fallen behind still copies everything, because replicas flush at different revisions and share no files.
+A replica that had fallen behind still copied everything, because replicas flush at different revisions and share no files. [That has changed](missed-history.md).
 
 ## Schedules
 

@@ -23,7 +23,7 @@ The follower waits until there is space, or until enough history has left the wi
 | Option | Result |
 | --- | --- |
 | Delete the old checkpoint first | Rejected. If the other disks were lost during the copy, `recover` would have nothing to continue from. |
-| Copy only the files that the follower lacks | Not built. Each replica flushes at its own revisions, so no two share a file. Deltas must be disjoint, so the one at the boundary needs a rewrite, and coverage after splits and pins must be compared. |
+| Copy only the files that the follower lacks | [Built later](../missed-history.md). Each replica flushes at its own revisions, so no two share a file. Deltas must be disjoint, so the one at the boundary needs a rewrite, and coverage after splits and pins must be compared. |
 
 ## Test
 

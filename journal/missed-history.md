@@ -1,0 +1,40 @@
+# Copying only the missed history
+
+**Problem.** A leader keeps at most 1 GiB of log for its lagging followers, which a busy node fills in 30 s. A follower beyond that copied its whole
+cell with all retained history, so a reboot cost in proportion to the retention. Options that are marked "reasoned" were not built.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the log on disk for longer | Reasoned. It stores each write twice, still ends somewhere, and the follower must apply every write again. |
+| Make all replicas flush at the same revisions, and compare checksums | Reasoned. Merges and collection would have to agree too, and all replicas would write at once. |
+| A second protocol that streams the change feed | Reasoned. It needs its own resumption, pacing and leases, and fails once the feed has expired. |
+| **Keep the own files, and fetch the peer's files after the own head** | The same copy with a shorter manifest. The receiver decides, so a source of 14cca3b works too. |
+
+The own files become hard links in the directory of the copy, which takes effect with one base record, as before. If the result does not open, the next attempt is a whole copy.
+
+## What each part gains
+
+The simulated follower of `TestReturningReplicaReceivesOnlyMissedWrites` has 6.25 MiB of history, and misses 1.6 MiB. A whole copy took 12.5 MiB, and 34.7 MiB with two splits during the outage.
+The test now permits twice and three times the missed writes. [Performance](../docs/performance.md#long-retention) has the figures of real processes.
+
+- **Trimming the first delta.** The first version copied the delta that straddles the head, and only changed its description. Merges had joined earlier writes into it,
+  so one copy took 11.6 MB for 1.6 MB of missed values. The source now rewrites that delta in memory, up to the 32 MiB of a merge, and the same copy takes 1.8 MB.
+  The position travels in a field that 14cca3b ignores. The changed description remains for that release, and for larger deltas, which are single flushes.
+- **Few bases.** A cell writes a base whenever its deltas reach the live size, so copying all of them doubles the traffic. Copying none makes the chains as long as the outage.
+  One is copied for each three times its size in deltas. If the source has collected deltas after the head, all its later bases are needed.
+- **Children.** A child of a missed split has no files. It links those of the local ancestor, which cannot pass the split before its children are saved. Epochs of different groups
+  cannot be compared, so this requires that neither was recovered. Each half fetches the deltas from before the split; trimming them to the keys of each was not built.
+
+## Faults on the way
+
+- A process that ends after linking leaves links in a directory that the next start resumes. If the next source has a longer file of that number, the resumed copy would
+  append to a file of the live checkpoint. A marker file cannot prevent it, because an interrupted removal may take the marker first. A file of an earlier process is now continued in a new file.
+- An interrupted copy closed its lease. The source had merged its files by the next attempt, so nothing that had arrived was of use. The lease now stays until its timeout.
+- A further round began whenever the last had been shorter than the one before it, so a round of 6 MB was followed by one of 25 MB. It now begins only if it is smaller.
+- The fast response with a manifest quadrupled the next batch, which then outlasted its calls on a link of 200 KiB/s. Only a response of at least half a batch raises the size now.
+
+## Voting before the history has arrived
+
+Not built. A new replica still copies all retained history before it votes. Copying the live state first would shorten only the replacement of a dead voter: a move could not
+remove its source any earlier. It needs a stored mark on incomplete histories, which splits inherit. Reads must report that as unavailable, because the gateway treats `EXPIRED` as final,
+and `history` omits what seems collected. Removal, `safe-to-stop`, the choice of a source for a copy and `recover` must all discount such a replica, and the last must settle history that no survivor has.
