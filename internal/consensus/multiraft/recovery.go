@@ -197,11 +197,7 @@ func (r *recovery) openLocalStore(isFirstLoad bool) {
 	}
 	host.config.Workers.Post(func() {
 		store, err := checkpoint.Open(host.config.FS, host.getStorePath(g.id, storeNumber))
-		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber}, err)
-		if isFirstLoad {
-			// This follows the task of loadMachine, which starts the Machine.
-			g.loop.executor.Post(func() { host.firstLoadCount.Add(-1) })
-		}
+		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber, isFirstLoad: isFirstLoad}, err)
 	})
 }
 
@@ -340,6 +336,8 @@ type loadedMachine struct {
 	isLoadDeferred bool
 	// hasLocalFiles is set for a copy that may include files of this node.
 	hasLocalFiles bool
+	// isFirstLoad is set if Host.firstLoadCount counts this load.
+	isFirstLoad bool
 }
 
 // readCheckpoint sets l.metadata and l.machine from l.store, and returns the splits in that checkpoint.
@@ -376,6 +374,9 @@ func (r *recovery) loadMachine(g *Group, loaded loadedMachine, err error) {
 			r.handleFailure(loaded.storeNumber, err)
 		} else {
 			g.splits.awaitChildren(children, func() { r.finishAttempt(loaded) })
+		}
+		if loaded.isFirstLoad {
+			g.host.firstLoadCount.Add(-1)
 		}
 	})
 }
