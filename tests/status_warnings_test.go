@@ -35,7 +35,7 @@ func TestIsolatedRegionReportsThatItIsCutOff(t *testing.T) {
 	isolated := rootNodes["r02"]
 	requireNoError(t, c.Partition("r02"))
 
-	output := waitForStatusText(t, isolated, `(?s)WARNING +this region is cut off.*\nr00-n0 +r00 +z0 +unknown`)
+	output := waitForStatusText(t, isolated, `(?s)WARNING +this region is cut off.*\nr00-n0 +r00 +z0 +unreachable; may still be serving`)
 	if regexp.MustCompile(`node r0[01]\S+ is down`).MatchString(output) {
 		t.Errorf("the status reports nodes of other regions as down: %s", output)
 	}
