@@ -192,9 +192,9 @@ func (r *replica) proposeExpiry() {
 		return
 	}
 	clusterTime, _ := r.config.Clock.GetClusterTime()
-	if revision := r.cell.GetRevision(); r.writes.lastEntryTime > revision || !r.expiry.timing.hasOwnEntry {
-		// The delay of an unapplied entry is not yet known.
-		clusterTime = min(clusterTime, revision+cell.TimingTolerance)
+	if r.writes.lastEntryTime > r.getLastEntryTime() || !r.expiry.timing.hasOwnEntry {
+		// The delay of an unapplied entry is not yet known. Its revision is above that of the cell, but its time may not be.
+		clusterTime = min(clusterTime, r.cell.GetRevision()+cell.TimingTolerance)
 	}
 	// Leases come first, so those that have become due during the round would take the commands that were counted for keys.
 	// The last command, and every second one before it, therefore omits them.

@@ -52,6 +52,34 @@ func TestTTLRunsFromSlowCommitWhoseLeaderDies(t *testing.T) {
 	}
 }
 
+// The revision of the cell is ahead of the time of the slow put, so it does not show that the put is unapplied. The expiry
+// of another key is proposed meanwhile.
+func TestTTLRunsFromSlowCommitBelowRevisionOfCell(t *testing.T) {
+	const lead, commitDelay, ttl = 300 * time.Millisecond, 900 * time.Millisecond, 100 * time.Millisecond
+	runSeeds(t, scenarioOptions{seedCount: 4}, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(time.Second)
+		leader := s.FindLeader(s.cell.ID)
+		// An idle leader proposes an entry at each whole second, which must follow the expiry.
+		clusterTime := leader.GetRunning().Gateway.GetClusterTime()
+		s.Scheduler.RunFor(time.Second - time.Duration(clusterTime)*time.Microsecond%time.Second + 50*time.Millisecond)
+		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "slow")
+		store.requirePut(formatLeasedKey(s.cell, "due"), &cutlinev1.PutRequest{TtlMs: 500})
+		store.highestRevision = leader.GetRunning().Gateway.GetClusterTime() + lead.Microseconds()
+		store.requirePut(formatLeasedKey(s.cell, "ahead"), &cutlinev1.PutRequest{})
+		committedAt := s.Scheduler.GetTime() + commitDelay
+		// A leader would propose nothing to paused followers.
+		for _, follower := range excludeNodes(s.Nodes, leader) {
+			follower.SetDiskDelay(commitDelay)
+			s.Scheduler.Schedule(10*time.Millisecond, func() { follower.SetDiskDelay(0) })
+		}
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+		s.require(s.Scheduler.GetTime() >= committedAt-ttl, "the put of %q has committed %v too early", key, committedAt-s.Scheduler.GetTime())
+		committedAt = s.Scheduler.GetTime()
+		s.requireExpiryBetween(store, key, committedAt+ttl, committedAt+ttl+time.Second)
+	})
+}
+
 // Over 64 slow deadlines surround those of keys that were written before the slow commits, and between them.
 func TestSlowCommitsDelayNoExpiryOfOtherKeys(t *testing.T) {
 	const commitDelay, ttl, maxDelay = 900 * time.Millisecond, 10 * time.Second, 500 * time.Millisecond
