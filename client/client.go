@@ -82,6 +82,7 @@ type Client struct {
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
+	lockQueues   lockQueueSet
 	replicaNodes replicaNodeSet
 	lagProber    lagProber
 	streamInputs streamInputSet

@@ -32,24 +32,33 @@ type Lock struct {
 	Token FencingToken
 }
 
-// AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters are
-// served in no particular order. ctx limits only this call, which also fails with ErrRefused or
-// ErrOutcomeUnknown if the cluster is unavailable for long. It is then safe to repeat.
+// AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters queue,
+// so their number does not slow a handover, but they are served in no particular order. ctx limits only this call,
+// which also fails with ErrRefused or ErrOutcomeUnknown if the cluster is unavailable for long. It is then safe to repeat.
 func (c *Client) AcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
-	for {
-		lock, err := c.TryAcquireLock(ctx, key, value, ttl)
-		if !errors.Is(err, ErrConditionFailed) {
-			return lock, err
+	lock, err := c.TryAcquireLock(ctx, key, value, ttl)
+	for errors.Is(err, ErrConditionFailed) {
+		endTurn := c.waitForLockTurn(ctx, key)
+		if err = c.waitForRelease(ctx, key); err == nil {
+			lock, err = c.TryAcquireLock(ctx, key, value, ttl)
 		}
-		for holder, err := range c.WatchHolder(ctx, key) {
-			if err != nil {
-				return nil, err
-			}
-			if holder == nil {
-				break
-			}
+		endTurn()
+	}
+	return lock, err
+}
+
+// waitForRelease returns once key has been absent.
+func (c *Client) waitForRelease(ctx context.Context, key string) error {
+	for holder, err := range c.WatchHolder(ctx, key) {
+		if err != nil && ctx.Err() != nil {
+			// A read whose deadline has already passed would not name ctx as its cause.
+			return &Error{Detail: newUnavailable("waiting for the lock %q: %v", key, ctx.Err()), cause: ctx.Err()}
+		}
+		if err != nil || holder == nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // TryAcquireLock is AcquireLock, but fails with ErrConditionFailed if key exists.

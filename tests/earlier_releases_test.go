@@ -120,6 +120,12 @@ func TestEarlierReleaseSharesLocksWithUpgradedNode(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseWithoutLockQueueServesWaiters(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease)})
+	c.startLockWaiters("lock", c.listLockClients(6), 3)()
+}
+
 func TestEarlierReleaseClients(t *testing.T) {
 	t.Parallel()
 	getReleasePath(t, previousRelease)

@@ -21,6 +21,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QueueForLockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueForLockRequest) Reset() {
+	*x = QueueForLockRequest{}
+	mi := &file_cutline_v1_leases_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueForLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueForLockRequest) ProtoMessage() {}
+
+func (x *QueueForLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_leases_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueForLockRequest.ProtoReflect.Descriptor instead.
+func (*QueueForLockRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *QueueForLockRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type QueueForLockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset in the heartbeats that the node sends once a second until then.
+	HasTurn       bool `protobuf:"varint,1,opt,name=has_turn,json=hasTurn,proto3" json:"has_turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueForLockResponse) Reset() {
+	*x = QueueForLockResponse{}
+	mi := &file_cutline_v1_leases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueForLockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueForLockResponse) ProtoMessage() {}
+
+func (x *QueueForLockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_leases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueForLockResponse.ProtoReflect.Descriptor instead.
+func (*QueueForLockResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QueueForLockResponse) GetHasTurn() bool {
+	if x != nil {
+		return x.HasTurn
+	}
+	return false
+}
+
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -38,7 +127,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[0]
+	mi := &file_cutline_v1_leases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +139,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[0]
+	mi := &file_cutline_v1_leases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +152,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{0}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lease) GetId() int64 {
@@ -121,7 +210,7 @@ type GrantLeaseRequest struct {
 
 func (x *GrantLeaseRequest) Reset() {
 	*x = GrantLeaseRequest{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[1]
+	mi := &file_cutline_v1_leases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +222,7 @@ func (x *GrantLeaseRequest) String() string {
 func (*GrantLeaseRequest) ProtoMessage() {}
 
 func (x *GrantLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[1]
+	mi := &file_cutline_v1_leases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +235,7 @@ func (x *GrantLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GrantLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{1}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GrantLeaseRequest) GetTtlMs() uint64 {
@@ -182,7 +271,7 @@ type RenewLeasesRequest struct {
 
 func (x *RenewLeasesRequest) Reset() {
 	*x = RenewLeasesRequest{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[2]
+	mi := &file_cutline_v1_leases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +283,7 @@ func (x *RenewLeasesRequest) String() string {
 func (*RenewLeasesRequest) ProtoMessage() {}
 
 func (x *RenewLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[2]
+	mi := &file_cutline_v1_leases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +296,7 @@ func (x *RenewLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeasesRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewLeasesRequest) GetIds() []int64 {
@@ -234,7 +323,7 @@ type RenewLeasesResponse struct {
 
 func (x *RenewLeasesResponse) Reset() {
 	*x = RenewLeasesResponse{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[3]
+	mi := &file_cutline_v1_leases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +335,7 @@ func (x *RenewLeasesResponse) String() string {
 func (*RenewLeasesResponse) ProtoMessage() {}
 
 func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[3]
+	mi := &file_cutline_v1_leases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +348,7 @@ func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeasesResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewLeasesResponse) GetRenewals() []*LeaseRenewal {
@@ -280,7 +369,7 @@ type LeaseRenewal struct {
 
 func (x *LeaseRenewal) Reset() {
 	*x = LeaseRenewal{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[4]
+	mi := &file_cutline_v1_leases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +381,7 @@ func (x *LeaseRenewal) String() string {
 func (*LeaseRenewal) ProtoMessage() {}
 
 func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[4]
+	mi := &file_cutline_v1_leases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +394,7 @@ func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
 func (*LeaseRenewal) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseRenewal) GetTtlMs() uint64 {
@@ -332,7 +421,7 @@ type RevokeLeaseRequest struct {
 
 func (x *RevokeLeaseRequest) Reset() {
 	*x = RevokeLeaseRequest{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[5]
+	mi := &file_cutline_v1_leases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +433,7 @@ func (x *RevokeLeaseRequest) String() string {
 func (*RevokeLeaseRequest) ProtoMessage() {}
 
 func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[5]
+	mi := &file_cutline_v1_leases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +446,7 @@ func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RevokeLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokeLeaseRequest) GetId() int64 {
@@ -385,7 +474,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[6]
+	mi := &file_cutline_v1_leases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +486,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[6]
+	mi := &file_cutline_v1_leases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +499,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLeaseRequest) GetId() int64 {
@@ -436,7 +525,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[7]
+	mi := &file_cutline_v1_leases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +537,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[7]
+	mi := &file_cutline_v1_leases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +550,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListLeasesRequest) GetPageToken() []byte {
@@ -482,7 +571,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_cutline_v1_leases_proto_msgTypes[8]
+	mi := &file_cutline_v1_leases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +583,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_leases_proto_msgTypes[8]
+	mi := &file_cutline_v1_leases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +596,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_leases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -529,7 +618,11 @@ var File_cutline_v1_leases_proto protoreflect.FileDescriptor
 const file_cutline_v1_leases_proto_rawDesc = "" +
 	"\n" +
 	"\x17cutline/v1/leases.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xa0\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"'\n" +
+	"\x13QueueForLockRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"1\n" +
+	"\x14QueueForLockResponse\x12\x19\n" +
+	"\bhas_turn\x18\x01 \x01(\bR\ahasTurn\"\xa0\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
@@ -561,7 +654,7 @@ const file_cutline_v1_leases_proto_rawDesc = "" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\"g\n" +
 	"\x12ListLeasesResponse\x12)\n" +
 	"\x06leases\x18\x01 \x03(\v2\x11.cutline.v1.LeaseR\x06leases\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xeb\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xc0\x03\n" +
 	"\x06Leases\x12>\n" +
 	"\n" +
 	"GrantLease\x12\x1d.cutline.v1.GrantLeaseRequest\x1a\x11.cutline.v1.Lease\x12N\n" +
@@ -569,7 +662,8 @@ const file_cutline_v1_leases_proto_rawDesc = "" +
 	"\vRevokeLease\x12\x1e.cutline.v1.RevokeLeaseRequest\x1a\x19.cutline.v1.WriteResponse\x12:\n" +
 	"\bGetLease\x12\x1b.cutline.v1.GetLeaseRequest\x1a\x11.cutline.v1.Lease\x12K\n" +
 	"\n" +
-	"ListLeases\x12\x1d.cutline.v1.ListLeasesRequest\x1a\x1e.cutline.v1.ListLeasesResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"ListLeases\x12\x1d.cutline.v1.ListLeasesRequest\x1a\x1e.cutline.v1.ListLeasesResponse\x12S\n" +
+	"\fQueueForLock\x12\x1f.cutline.v1.QueueForLockRequest\x1a .cutline.v1.QueueForLockResponse0\x01B5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_leases_proto_rawDescOnce sync.Once
@@ -583,39 +677,43 @@ func file_cutline_v1_leases_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_leases_proto_rawDescData
 }
 
-var file_cutline_v1_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cutline_v1_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cutline_v1_leases_proto_goTypes = []any{
-	(*Lease)(nil),               // 0: cutline.v1.Lease
-	(*GrantLeaseRequest)(nil),   // 1: cutline.v1.GrantLeaseRequest
-	(*RenewLeasesRequest)(nil),  // 2: cutline.v1.RenewLeasesRequest
-	(*RenewLeasesResponse)(nil), // 3: cutline.v1.RenewLeasesResponse
-	(*LeaseRenewal)(nil),        // 4: cutline.v1.LeaseRenewal
-	(*RevokeLeaseRequest)(nil),  // 5: cutline.v1.RevokeLeaseRequest
-	(*GetLeaseRequest)(nil),     // 6: cutline.v1.GetLeaseRequest
-	(*ListLeasesRequest)(nil),   // 7: cutline.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),  // 8: cutline.v1.ListLeasesResponse
-	(*WriteOptions)(nil),        // 9: cutline.v1.WriteOptions
-	(*Error)(nil),               // 10: cutline.v1.Error
-	(*WriteResponse)(nil),       // 11: cutline.v1.WriteResponse
+	(*QueueForLockRequest)(nil),  // 0: cutline.v1.QueueForLockRequest
+	(*QueueForLockResponse)(nil), // 1: cutline.v1.QueueForLockResponse
+	(*Lease)(nil),                // 2: cutline.v1.Lease
+	(*GrantLeaseRequest)(nil),    // 3: cutline.v1.GrantLeaseRequest
+	(*RenewLeasesRequest)(nil),   // 4: cutline.v1.RenewLeasesRequest
+	(*RenewLeasesResponse)(nil),  // 5: cutline.v1.RenewLeasesResponse
+	(*LeaseRenewal)(nil),         // 6: cutline.v1.LeaseRenewal
+	(*RevokeLeaseRequest)(nil),   // 7: cutline.v1.RevokeLeaseRequest
+	(*GetLeaseRequest)(nil),      // 8: cutline.v1.GetLeaseRequest
+	(*ListLeasesRequest)(nil),    // 9: cutline.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),   // 10: cutline.v1.ListLeasesResponse
+	(*WriteOptions)(nil),         // 11: cutline.v1.WriteOptions
+	(*Error)(nil),                // 12: cutline.v1.Error
+	(*WriteResponse)(nil),        // 13: cutline.v1.WriteResponse
 }
 var file_cutline_v1_leases_proto_depIdxs = []int32{
-	9,  // 0: cutline.v1.GrantLeaseRequest.options:type_name -> cutline.v1.WriteOptions
-	4,  // 1: cutline.v1.RenewLeasesResponse.renewals:type_name -> cutline.v1.LeaseRenewal
-	10, // 2: cutline.v1.LeaseRenewal.error:type_name -> cutline.v1.Error
-	9,  // 3: cutline.v1.RevokeLeaseRequest.options:type_name -> cutline.v1.WriteOptions
-	0,  // 4: cutline.v1.ListLeasesResponse.leases:type_name -> cutline.v1.Lease
-	1,  // 5: cutline.v1.Leases.GrantLease:input_type -> cutline.v1.GrantLeaseRequest
-	2,  // 6: cutline.v1.Leases.RenewLeases:input_type -> cutline.v1.RenewLeasesRequest
-	5,  // 7: cutline.v1.Leases.RevokeLease:input_type -> cutline.v1.RevokeLeaseRequest
-	6,  // 8: cutline.v1.Leases.GetLease:input_type -> cutline.v1.GetLeaseRequest
-	7,  // 9: cutline.v1.Leases.ListLeases:input_type -> cutline.v1.ListLeasesRequest
-	0,  // 10: cutline.v1.Leases.GrantLease:output_type -> cutline.v1.Lease
-	3,  // 11: cutline.v1.Leases.RenewLeases:output_type -> cutline.v1.RenewLeasesResponse
-	11, // 12: cutline.v1.Leases.RevokeLease:output_type -> cutline.v1.WriteResponse
-	0,  // 13: cutline.v1.Leases.GetLease:output_type -> cutline.v1.Lease
-	8,  // 14: cutline.v1.Leases.ListLeases:output_type -> cutline.v1.ListLeasesResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	11, // 0: cutline.v1.GrantLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	6,  // 1: cutline.v1.RenewLeasesResponse.renewals:type_name -> cutline.v1.LeaseRenewal
+	12, // 2: cutline.v1.LeaseRenewal.error:type_name -> cutline.v1.Error
+	11, // 3: cutline.v1.RevokeLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	2,  // 4: cutline.v1.ListLeasesResponse.leases:type_name -> cutline.v1.Lease
+	3,  // 5: cutline.v1.Leases.GrantLease:input_type -> cutline.v1.GrantLeaseRequest
+	4,  // 6: cutline.v1.Leases.RenewLeases:input_type -> cutline.v1.RenewLeasesRequest
+	7,  // 7: cutline.v1.Leases.RevokeLease:input_type -> cutline.v1.RevokeLeaseRequest
+	8,  // 8: cutline.v1.Leases.GetLease:input_type -> cutline.v1.GetLeaseRequest
+	9,  // 9: cutline.v1.Leases.ListLeases:input_type -> cutline.v1.ListLeasesRequest
+	0,  // 10: cutline.v1.Leases.QueueForLock:input_type -> cutline.v1.QueueForLockRequest
+	2,  // 11: cutline.v1.Leases.GrantLease:output_type -> cutline.v1.Lease
+	5,  // 12: cutline.v1.Leases.RenewLeases:output_type -> cutline.v1.RenewLeasesResponse
+	13, // 13: cutline.v1.Leases.RevokeLease:output_type -> cutline.v1.WriteResponse
+	2,  // 14: cutline.v1.Leases.GetLease:output_type -> cutline.v1.Lease
+	10, // 15: cutline.v1.Leases.ListLeases:output_type -> cutline.v1.ListLeasesResponse
+	1,  // 16: cutline.v1.Leases.QueueForLock:output_type -> cutline.v1.QueueForLockResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -633,7 +731,7 @@ func file_cutline_v1_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_leases_proto_rawDesc), len(file_cutline_v1_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Leases_GrantLease_FullMethodName  = "/cutline.v1.Leases/GrantLease"
-	Leases_RenewLeases_FullMethodName = "/cutline.v1.Leases/RenewLeases"
-	Leases_RevokeLease_FullMethodName = "/cutline.v1.Leases/RevokeLease"
-	Leases_GetLease_FullMethodName    = "/cutline.v1.Leases/GetLease"
-	Leases_ListLeases_FullMethodName  = "/cutline.v1.Leases/ListLeases"
+	Leases_GrantLease_FullMethodName   = "/cutline.v1.Leases/GrantLease"
+	Leases_RenewLeases_FullMethodName  = "/cutline.v1.Leases/RenewLeases"
+	Leases_RevokeLease_FullMethodName  = "/cutline.v1.Leases/RevokeLease"
+	Leases_GetLease_FullMethodName     = "/cutline.v1.Leases/GetLease"
+	Leases_ListLeases_FullMethodName   = "/cutline.v1.Leases/ListLeases"
+	Leases_QueueForLock_FullMethodName = "/cutline.v1.Leases/QueueForLock"
 )
 
 // LeasesClient is the client API for Leases service.
@@ -46,6 +47,12 @@ type LeasesClient interface {
 	GetLease(ctx context.Context, in *GetLeaseRequest, opts ...grpc.CallOption) (*Lease, error)
 	// ListLeases returns one page of the leases that the caller may renew.
 	ListLeases(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
+	// QueueForLock keeps the waiters of a lock from all competing for each release. The node
+	// gives one call per key the turn, in the order of arrival. That caller then waits for the
+	// absence of the key and tries to acquire it, and cancels the call after that attempt, or
+	// after 0.5 s at the latest. If it has not after 1.5 s, all calls of the key get the turn.
+	// A turn grants nothing, so after any error the caller may proceed without one.
+	QueueForLock(ctx context.Context, in *QueueForLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QueueForLockResponse], error)
 }
 
 type leasesClient struct {
@@ -106,6 +113,25 @@ func (c *leasesClient) ListLeases(ctx context.Context, in *ListLeasesRequest, op
 	return out, nil
 }
 
+func (c *leasesClient) QueueForLock(ctx context.Context, in *QueueForLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QueueForLockResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Leases_ServiceDesc.Streams[0], Leases_QueueForLock_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[QueueForLockRequest, QueueForLockResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Leases_QueueForLockClient = grpc.ServerStreamingClient[QueueForLockResponse]
+
 // LeasesServer is the server API for Leases service.
 // All implementations must embed UnimplementedLeasesServer
 // for forward compatibility.
@@ -126,6 +152,12 @@ type LeasesServer interface {
 	GetLease(context.Context, *GetLeaseRequest) (*Lease, error)
 	// ListLeases returns one page of the leases that the caller may renew.
 	ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
+	// QueueForLock keeps the waiters of a lock from all competing for each release. The node
+	// gives one call per key the turn, in the order of arrival. That caller then waits for the
+	// absence of the key and tries to acquire it, and cancels the call after that attempt, or
+	// after 0.5 s at the latest. If it has not after 1.5 s, all calls of the key get the turn.
+	// A turn grants nothing, so after any error the caller may proceed without one.
+	QueueForLock(*QueueForLockRequest, grpc.ServerStreamingServer[QueueForLockResponse]) error
 	mustEmbedUnimplementedLeasesServer()
 }
 
@@ -150,6 +182,9 @@ func (UnimplementedLeasesServer) GetLease(context.Context, *GetLeaseRequest) (*L
 }
 func (UnimplementedLeasesServer) ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLeases not implemented")
+}
+func (UnimplementedLeasesServer) QueueForLock(*QueueForLockRequest, grpc.ServerStreamingServer[QueueForLockResponse]) error {
+	return status.Error(codes.Unimplemented, "method QueueForLock not implemented")
 }
 func (UnimplementedLeasesServer) mustEmbedUnimplementedLeasesServer() {}
 func (UnimplementedLeasesServer) testEmbeddedByValue()                {}
@@ -262,6 +297,17 @@ func _Leases_ListLeases_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leases_QueueForLock_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(QueueForLockRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LeasesServer).QueueForLock(m, &grpc.GenericServerStream[QueueForLockRequest, QueueForLockResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Leases_QueueForLockServer = grpc.ServerStreamingServer[QueueForLockResponse]
+
 // Leases_ServiceDesc is the grpc.ServiceDesc for Leases service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -290,6 +336,12 @@ var Leases_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Leases_ListLeases_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "QueueForLock",
+			Handler:       _Leases_QueueForLock_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "cutline/v1/leases.proto",
 }

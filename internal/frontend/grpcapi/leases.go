@@ -21,7 +21,8 @@ const minContinuationTimeout = 5 * time.Second
 // leaseService implements the Leases service.
 type leaseService struct {
 	cutlinev1.UnimplementedLeasesServer
-	server *Server
+	server     *Server
+	lockQueues lockQueueSet
 }
 
 // leaseMethod is a method of leases.Service.

@@ -48,6 +48,8 @@ var permissions = map[string]permission{
 	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
 	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
 
+	cutlinev1.Leases_QueueForLock_FullMethodName: requireKey(access.Write, (*cutlinev1.QueueForLockRequest).GetKey),
+
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange).markFeed(),
 	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey).markFeed(),
 	// The handler checks the range of each watch, at its start and before each update.
