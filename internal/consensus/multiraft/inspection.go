@@ -97,6 +97,8 @@ type ReplicaStatus struct {
 	// A replica on a restored disk supports no log, not even its own, that ends before FloorTerm and FloorIndex.
 	FloorTerm  uint64 `json:"floor_term,omitempty"`
 	FloorIndex uint64 `json:"floor_index,omitempty"`
+	// NeedsAllVoters is set for a replica on a restored disk, with or without data, until each voter has answered it.
+	NeedsAllVoters bool `json:"needs_all_voters,omitempty"`
 	// NewestEpoch is the highest that the replica has seen. It takes no part in an earlier one.
 	NewestEpoch directory.Epoch `json:"newest_epoch,omitempty"`
 }
@@ -115,7 +117,7 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
-			NewestEpoch: g.fence.newestEpoch,
+			NeedsAllVoters: g.admission.needsFloors(), NewestEpoch: g.fence.newestEpoch,
 		})
 	}
 	return statuses

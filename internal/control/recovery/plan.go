@@ -167,7 +167,8 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 		// A restored disk waits for every voter. A node that lacks the replica is about to apply a split, because
 		// membership is at least as new as each tombstone.
 		found := s.findReplica(group, voter.GetNode())
-		return s.reports[voter.GetNode()] != nil && (found == nil || found.Data != multiraft.DataUnverified) && !hasLeftEpoch(voter)
+		isWaiting := found != nil && (found.NeedsAllVoters || found.Data == multiraft.DataUnverified)
+		return s.reports[voter.GetNode()] != nil && !isWaiting && !hasLeftEpoch(voter)
 	}
 	canLead := func(voter directory.ReplicaID) bool {
 		candidate := s.findReplica(group, voter.GetNode())

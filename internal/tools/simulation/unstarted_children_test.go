@@ -32,3 +32,22 @@ func TestUnstartedChildOfCopyIsSourceOfGrandchild(t *testing.T) {
 		s.requireValue(write, mirror)
 	})
 }
+
+// The copy has missed the split, so its replica of the child has no data. That replica waits for the lost voter all the same.
+func TestChildIsRecoveredIfItsSecondVoterIsEmptyOnCopy(t *testing.T) {
+	runSeeds(t, getLightRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		source, followers := s.getRoles(s.cell.ID)
+		copied, lost, key := followers[0], followers[1], formatKey(s.cell, "z")
+		copied.Kill()
+		s.splitAt(key, source)
+		write := s.waitForPut(failoverTimeout, key, source)
+		lost.Destroy()
+		startOnCopy(copied)
+		confirmCopies(copied)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.RecoverGroups(newPrefixRecovery(""), source)
+		s.waitForPut(RecoveryTimeout, key+"later", source)
+		s.requireValue(write, source)
+	})
+}
