@@ -29,7 +29,8 @@ import (
 const (
 	// minLogFetchCampaignCount leaves the first election after a loss of the leader undisturbed.
 	minLogFetchCampaignCount = 2
-	// With fewer voters, a voter that refuses a candidate forms a majority with it.
+	// With fewer voters, a voter that refuses a candidate forms a majority with it. That voter wins the next election,
+	// unless GroupOptions.RequiresClusterTime keeps it from campaigning.
 	minLogFetchVoterCount = 4
 	maxSegmentBytes       = 1 << 20
 )
@@ -37,8 +38,8 @@ const (
 // mayFetchLog reports whether this replica is a voter whose campaigns keep failing.
 func (e *election) mayFetchLog() bool {
 	g := e.group
-	return g.getRole() == roleLeaderless && e.campaignCount >= minLogFetchCampaignCount && e.canLead() &&
-		len(g.membership.Load().ListVoters()) >= minLogFetchVoterCount
+	mayNeedLog := len(g.membership.Load().ListVoters()) >= minLogFetchVoterCount || g.options.RequiresClusterTime
+	return mayNeedLog && g.getRole() == roleLeaderless && e.campaignCount >= minLogFetchCampaignCount && e.canLead()
 }
 
 // requestLog asks voter for the entries after previous, if its log is more recent. One request to voter is
