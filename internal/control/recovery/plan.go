@@ -183,11 +183,27 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 	}
 	isSilent := func(voter directory.ReplicaID) bool { return s.reports[voter.GetNode()] == nil }
 	voters := membership.ListVoters()
+	if group == directory.RootGroupID && len(voters) > 1 && !slices.ContainsFunc(voters, s.mayGetClusterTime) {
+		// No voter campaigns without that time.
+		return false
+	}
 	if !slices.ContainsFunc(voters, isSilent) && !slices.ContainsFunc(voters, hasLeftEpoch) && !membership.HasQuorum(canVote) {
 		// The whole cluster was restored, and its replicas are about to admit each other.
 		return true
 	}
 	return membership.HasQuorum(canVote) && slices.ContainsFunc(voters, canLead)
+}
+
+// mayGetClusterTime reports whether the node of voter answers, and has a valid cluster time or a regional peer that
+// can give it one. A node of 14cca3b reports neither its time nor its feature level.
+func (s *survey) mayGetClusterTime(voter directory.ReplicaID) bool {
+	node, report := voter.GetNode(), s.reports[voter.GetNode()]
+	if report == nil {
+		return false
+	}
+	isAnsweringPeer := func(peer directory.NodeID) bool { return peer != node && s.reports[peer] != nil }
+	return report.ClusterTime != 0 || report.FeatureLevel == 0 ||
+		slices.ContainsFunc(s.cluster.ListRegionNodes(s.cluster.GetNode(node).Region), isAnsweringPeer)
 }
 
 // supportsCandidate reports whether the log of candidate is recent enough for the vote of r.

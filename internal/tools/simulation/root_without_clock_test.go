@@ -30,3 +30,18 @@ func TestRootElectsLeaderIfMoreRecentVoterHasNoClusterTime(t *testing.T) {
 		})
 	}
 }
+
+// A new node could give a voter its time, but joins only through a leader of the root.
+func TestRootIsRecoveredIfNoVoterOfItsMajorityCanGetClusterTime(t *testing.T) {
+	runSeeds(t, getLightRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		survivors := s.findNodes(s.GetMembership(rootID).Voters)[:2]
+		s.requireSuccess(s.createPin("kept", Target{Cut: s.getLatestCut(survivors...).Number}, survivors...))
+		s.Scheduler.RunFor(time.Second)
+		cutPower(excludeNodes(s.Nodes, survivors...))
+		restartNodes(survivors...)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.requireSuccess(s.getPinError("kept", s.FindLeader(rootID)))
+	})
+}
