@@ -93,3 +93,17 @@ func TestCompleteRestoreNumbersCutsAboveThoseOfSource(t *testing.T) {
 		}
 	}
 }
+
+// The root plans a pin late if it was down at that time.
+func TestScheduleCreatesNoPinOfPartialRestore(t *testing.T) {
+	s := newRestoringState()
+	advanceCut(s, restoreStartTime+time.Second.Microseconds())
+	s.Schedules = []Schedule{{ID: 1, Name: "daily", TTL: time.Hour, NextTime: 1}}
+	requireRestoreStep(t, s, RestoreChange{Attempt: "attempt", Backup: "backup", Begins: true, Finishes: true}, true)
+	completedAt := s.Directory.Restore.CompletedAt
+	s.addPlannedPin(&PlannedPin{ScheduleID: 1, Name: "partial", PreviousTime: 1, AsOf: completedAt - 1})
+	s.addPlannedPin(&PlannedPin{ScheduleID: 1, Name: "complete", PreviousTime: completedAt - 1, AsOf: completedAt})
+	if len(s.Pins) != 1 || s.Pins[0].Name != "complete" {
+		t.Fatalf("the pins are %+v; expected only the one at the completion", s.Pins)
+	}
+}

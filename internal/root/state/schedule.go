@@ -186,7 +186,10 @@ func (s *State) addPlannedPin(planned *PlannedPin) {
 	if index >= 0 && s.Schedules[index].NextTime == planned.PreviousTime && planned.AsOf > planned.PreviousTime {
 		s.Schedules = slices.Clone(s.Schedules)
 		s.Schedules[index].NextTime = planned.AsOf
-		s.storePin(s.newScheduledPin(&s.Schedules[index], planned))
+		// A time before the completion of a restore has only a part of the rows.
+		if restore := s.Directory.Restore; restore == nil || planned.AsOf >= restore.CompletedAt {
+			s.storePin(s.newScheduledPin(&s.Schedules[index], planned))
+		}
 	}
 }
 
