@@ -59,7 +59,8 @@ The Go client of 14cca3b names the region only after an unknown outcome, so its 
 [Two earlier designs](bugs/tenant-takes-or-detects-pin-names.md) failed: a mandatory prefix broke released programs, and a lookup of the caller's own name first gave readers another snapshot.
 The chosen rule makes a name unique for each key instead of each principal. A reader to which a tenant passes a name finds the only pin that has it on those keys, and a conflict
 shows only a pin that the creator may read. The stored name stays unique (`~PRINCIPAL//NAME`), so retention, recovery and the stored format are unchanged. Administrators of all keys
-delete only by that name: a repeated `pin delete NAME` must not reach the pin of a tenant.
+delete only by that name: a repeated `pin delete NAME` must not reach the pin of a tenant. The administrator of a wider prefix has the same hazard, so its deletion
+needs the full name while it administers two namesakes.
 
 Listing the partly readable pins was tried and undone, because it changes what released programs list. `verify` asks for the one pin by name instead.
 

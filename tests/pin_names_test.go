@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -101,5 +102,22 @@ func TestRestoreKeepsSchedulesOfTenantsWithOneName(t *testing.T) {
 	for _, name := range []string{"alice@example.com", "bob"} {
 		owner := target.newPrincipal(name, target.ListEndpoints())
 		owner.runCommand("pin", "schedule", "delete", "daily").requireExitCode(t, 0)
+	}
+}
+
+// A deletion is repeated after an unknown outcome, and must not reach the namesake of a tenant then.
+func TestRepeatedDeletionKeepsPinOfAnotherPrincipal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	tenant, wide := c.newPrincipal("tenant", c.ListEndpoints(), "t/a/", "admin"), c.newPrincipal("wide", c.ListEndpoints(), "t/", "admin")
+	revision := fmt.Sprint(c.runWrite("put", "t/a/key", "value"))
+	for prefix, owner := range map[string]principal{"t/a/": tenant, "t/b/": wide} {
+		owner.runCommand("pin", "create", "close", "--as-of", revision, "--prefix", prefix).requireExitCode(t, 0)
+		owner.runCommand("pin", "schedule", "create", "close", "--every", "day", "--ttl", "48h", "--prefix", prefix).requireExitCode(t, 0)
+	}
+	for _, deletion := range [][]string{{"pin", "delete"}, {"pin", "schedule", "delete"}} {
+		wide.runCommand(append(deletion, "close")...).requireMessage(t, 2, "~wide//close")
+		wide.runCommand(append(deletion, "~wide//close")...).requireExitCode(t, 0)
+		tenant.runCommand(append(deletion, "close")...).requireExitCode(t, 0)
 	}
 }

@@ -64,9 +64,25 @@ func resolveName[Entry namedRange](
 	case 1:
 		return candidates[0], nil
 	default:
-		return resolved, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"name %q is ambiguous; use a full name, such as %q or %q", name, candidates[0].GetName(), candidates[1].GetName())
+		return resolved, newAmbiguityError(name, candidates[0], candidates[1])
 	}
+}
+
+func newAmbiguityError(name string, first, second namedRange) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+		"name %q is ambiguous; use a full name, such as %q or %q", name, first.GetName(), second.GetName())
+}
+
+// checkUniqueDeletion fails if the caller may delete several of entries by name. A repetition of the deletion, as after an
+// unknown outcome, would delete the second one.
+func checkUniqueDeletion[Entry namedRange](rights *access.Rights, entries []Entry, name string) *cutlinev1.Error {
+	deletable := selectElements(entries, func(entry Entry) bool {
+		return hasName(rights, entry, name) && rights.HasRange(access.Admin, apimodel.ConvertRange(entry.GetRange()))
+	})
+	if len(deletable) > 1 {
+		return newAmbiguityError(name, deletable[0], deletable[1])
+	}
+	return nil
 }
 
 // newNameShortener returns a function that gives the name under which the caller sees one of entries: the short name,
@@ -90,14 +106,27 @@ func newNameShortener[Entry namedRange](rights *access.Rights, entries []Entry) 
 	}
 }
 
-// fetchPin returns the pin that name denotes in a request for keys. A pin without a readable key counts as absent.
-func (c *checkedCall) fetchPin(name string, keys keyspace.Range) (*cutlinev1.Pin, *cutlinev1.Error) {
+func (c *checkedCall) fetchNamesakes(name string) ([]*cutlinev1.Pin, *cutlinev1.Error) {
 	namesakes, err := awaitRead(c.ctx, c.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
 		backend.root.FindPins(name, getTimeout(c.ctx), done)
 	})
 	if err != nil {
 		return nil, cutlinev1.ConvertError(err)
 	}
+	return namesakes, nil
+}
+
+// fetchPin returns the pin that name denotes in a request for keys.
+func (c *checkedCall) fetchPin(name string, keys keyspace.Range) (*cutlinev1.Pin, *cutlinev1.Error) {
+	namesakes, failure := c.fetchNamesakes(name)
+	if failure != nil {
+		return nil, failure
+	}
+	return c.resolvePin(namesakes, name, keys)
+}
+
+// resolvePin is resolveName for pins. A pin without a readable key counts as absent.
+func (c *checkedCall) resolvePin(namesakes []*cutlinev1.Pin, name string, keys keyspace.Range) (*cutlinev1.Pin, *cutlinev1.Error) {
 	pin, failure := resolveName(c.Rights, namesakes, name, keys)
 	if pin == nil {
 		return nil, cmp.Or(failure, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", name))
@@ -131,8 +160,12 @@ func (c *checkedCall) checkPinChange(name *string) *cutlinev1.Error {
 		return err
 	}
 	requestedName := *name
-	pin, failure := c.fetchPin(requestedName, keyspace.Range{})
+	namesakes, failure := c.fetchNamesakes(requestedName)
 	if failure != nil {
+		return failure
+	}
+	pin, failure := c.resolvePin(namesakes, requestedName, keyspace.Range{})
+	if failure = cmp.Or(failure, checkUniqueDeletion(c.Rights, namesakes, requestedName)); failure != nil {
 		return failure
 	}
 	*name = pin.Name
@@ -158,6 +191,7 @@ func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinReque
 	}
 	requestedName := request.Name
 	schedule, failure := resolveName(call.Rights, listed.Schedules, requestedName, keyspace.Range{})
+	failure = cmp.Or(failure, checkUniqueDeletion(call.Rights, listed.Schedules, requestedName))
 	request.Name = schedule.GetName()
 	return cmp.Or(failure, call.checkOwner(false, schedule.GetRange(), requestedName))
 }
