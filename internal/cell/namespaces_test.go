@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -300,6 +301,29 @@ func TestNamespaceStaysClosedAfterLossOfItsLoad(t *testing.T) {
 		h.now += time.Minute.Microseconds()
 		h.applyEntry(EncodeLossEntry(h.now - 1))
 		h.requireStatus(namespace.StatusDestroyed, load)
+	}
+}
+
+func TestNamespaceBoundsKeysOfRangeComparisons(t *testing.T) {
+	const keyCount = 40_000
+	h := newNamespaceHarness(t, 1<<30)
+	for first := 0; first < keyCount; first += 100 {
+		var puts []*pb.RequestOp
+		for index := range 100 {
+			puts = append(puts, newEtcdPut(fmt.Sprint(first+index), "", 0))
+		}
+		h.execute(newEtcdTxn(puts...))
+	}
+	revision := h.describe().Revision
+	comparison := &pb.Compare{Key: []byte{0}, RangeEnd: []byte{0}, Result: pb.Compare_GREATER, Target: pb.Compare_VERSION}
+	write := newEtcdTxn(newEtcdPut("a", "", 0))
+	for _, request := range []*namespace.Request{newEtcdRange(0), write} {
+		request.Txn.Compare = slices.Repeat([]*pb.Compare{comparison}, 101)
+		h.requireStatus(namespace.StatusTooLarge, request)
+	}
+	write.Txn.Compare = write.Txn.Compare[:100]
+	if actual := h.execute(write).Revision; actual != revision+1 {
+		t.Fatalf("the accepted write has revision %d; expected %d", actual, revision+1)
 	}
 }
 

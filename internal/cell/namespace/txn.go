@@ -3,7 +3,6 @@ package namespace
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -19,19 +18,35 @@ type OperationResult struct {
 	Page Page
 }
 
+// maxComparedKeyCount is the number of visited keys from which a transaction may start no further comparison of a range. One
+// such comparison always runs, but 128 of a million keys would stop every cell of the event loop for many seconds.
+const maxComparedKeyCount = 4_000_000
+
 // planTxn evaluates all comparisons on the state before the transaction, as etcd does. It appends their outcomes to
 // response.Outcomes, and the operations that they select to operations.
-func (v *view) planTxn(request *pb.TxnRequest, response *Response, operations []*pb.RequestOp) []*pb.RequestOp {
-	isMet := !slices.ContainsFunc(request.GetCompare(), func(comparison *pb.Compare) bool { return !v.evaluateComparison(comparison) })
+func (v *view) planTxn(request *pb.TxnRequest, response *Response, operations []*pb.RequestOp) ([]*pb.RequestOp, Status) {
+	isMet := true
+	for _, comparison := range request.GetCompare() {
+		if len(comparison.RangeEnd) > 0 && v.visitedCount >= maxComparedKeyCount {
+			return nil, StatusTooLarge
+		}
+		if isMet = v.evaluateComparison(comparison); !isMet {
+			break
+		}
+	}
 	response.Outcomes = append(response.Outcomes, isMet)
 	for _, operation := range SelectBranch(request, isMet) {
+		status := StatusOK
 		if nested := operation.GetRequestTxn(); nested != nil {
-			operations = v.planTxn(nested, response, operations)
+			operations, status = v.planTxn(nested, response, operations)
 		} else {
 			operations = append(operations, operation)
 		}
+		if status != StatusOK {
+			return nil, status
+		}
 	}
-	return operations
+	return operations, StatusOK
 }
 
 // SelectBranch returns the operations of request that run if its comparisons have the outcome isMet.
@@ -101,7 +116,11 @@ func (v *view) checkRevision(revision int64) Status {
 
 // readTxn evaluates a transaction that has only ranges.
 func (v *view) readTxn(request *pb.TxnRequest, response *Response) Status {
-	for _, operation := range v.planTxn(request, response, nil) {
+	operations, status := v.planTxn(request, response, nil)
+	if status != StatusOK {
+		return status
+	}
+	for _, operation := range operations {
 		read := operation.GetRequestRange()
 		if read == nil {
 			return StatusMalformed
@@ -117,8 +136,11 @@ func (v *view) readTxn(request *pb.TxnRequest, response *Response) Status {
 
 // writeTxn executes all selected operations of request at one revision, or none.
 func (e *editor) writeTxn(request *pb.TxnRequest, response *Response) Status {
-	operations := e.planTxn(request, response, nil)
-	if status := e.checkOperations(operations); status != StatusOK {
+	operations, status := e.planTxn(request, response, nil)
+	if status == StatusOK {
+		status = e.checkOperations(operations)
+	}
+	if status != StatusOK {
 		return status
 	}
 	response.Results = e.executeOperations(operations)
