@@ -30,6 +30,12 @@ The first run of the differential test against etcd 3.7.4, with exact revisions,
 - **A large deletion runs in steps at one revision.** The first version used one apply, as etcd does, but here that stops the other cells of the loop. The revision rises only in the last
   step, so the existing reads of earlier versions hide the steps. The cost is that native snapshots can hold a part of a deletion of over 10,000 keys.
 
+## Speed
+
+The goal was 2.5 times etcd's rate of writes. The result is 1.4 times (docs/performance.md), whereas the experiment with one row for each put had 1.7 to 2.0 times. On a busy machine
+the apply of a put took 14 µs, of which 4.5 µs were the ordered inserts of the event and of the replaced version, 2.3 µs the decoding of etcd's message, and 1.3 µs the other three rows. None of
+those was optimized. A first comparison was discarded, because the machine's host withheld its CPUs in five of six runs, and the rates of both stores fell to a third.
+
 ## Failures
 
 - After the deletion of 260 values of 1 MiB, the next put was refused: the deletion had copied them into the history, above the limit of unflushed data. etcd clients do not retry a write, so the node now does, for up to 5 s.

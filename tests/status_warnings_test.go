@@ -52,9 +52,9 @@ func TestIsolatedRegionReportsThatItIsCutOff(t *testing.T) {
 		page := openPage(t, strings.TrimSuffix(isolated.MetricsURL, "metrics"))
 		page.waitForText("#problems li", "^this region is cut off")
 		page.waitForText("#stragglers", "Unknown: this node receives no new cuts")
-		page.waitForText("#regions", `r00\tunknown(?s:.*)r02\t3 of 3`)
-		page.waitForText("#nodes", `r00-n0\tunknown`)
-		page.waitForText("#cells", `\tunknown\tr00(?s:.*)\thealthy\tr02`)
+		page.waitForText("#regions", `r00\tunknown\t\d+\tunreachable; may still be serving(?s:.*)r02\t3 of 3`)
+		page.waitForText("#nodes", `r00-n0\tunreachable; may still be serving`)
+		page.waitForText("#cells", `\tunreachable; may still be serving\tr00(?s:.*)\thealthy\tr02`)
 		if problems := page.getText("#problems"); strings.Contains(problems, "6 of 9 nodes down") {
 			t.Errorf("the page reports nodes of other regions as down: %s", problems)
 		}
