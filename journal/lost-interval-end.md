@@ -31,10 +31,18 @@ in both cases. The survivors are in the same state for every D. One of three pro
 | Revisions near the real time: continue from the last recorded time | With correct clocks and tolerated faults, a snapshot as of the end of a month would contain later writes. A cluster of one region has no other region to learn the time from. | Rejected |
 | A bounded interval in that case | It needs wall clocks that are wrong on most nodes of a region, a start in isolation, and then the loss of those nodes. | Kept |
 
-Two further options were rejected on paper.
+Fencing tokens give the shortest form of the proof. An external resource compares them as numbers, so the first token of the new epoch must exceed every token of the lost one.
+The new token is the same for every D. The lost tokens must therefore have a bound that is independent of D, or not exist. They are revisions, so the first choice is the second row, and the second choice is the first.
+
+These further options were rejected on paper.
 
 - An end 7 days later, the largest plausible downtime, blocks the writes of every recovered cell for 7 days. [60 s had already failed](bugs/recover-reports-interval-that-ends-before-lost-writes.md).
 - Revisions of unconfirmed time could use one residue modulo K, which a recovered cell then refuses. That limits a cell to 1,000,000/K writes a second, fails one in K reads as of a time, and
   still leaves new fencing tokens below lost ones.
+- A step could need the third voter or another region as a witness, since one of those becomes the source. Without a witness the two voters must again wait or keep the old time, now after a tolerated fault:
+  a power loss that one machine does not survive, in a partition or in a cluster of one region.
+- Snapshot reads could wait until another region has confirmed the time, which the promises permit. The revisions of writes still reach clients, as tokens and as arguments of `cut wait`.
+- Nodes that return could extend the interval to their last revision. The new epoch may have used those revisions by then, and published cuts would stop being readable (I5). Destroyed nodes never return.
+- A source that has restarted could add the whole silence of the cell to its last revision. With correct clocks, a region that was cut off for a day would then accept no write for a further day.
 
-`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` shows the remaining case.
+`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` and `TestKnownBugLostIntervalOmitsStepThatOnlyRestartedSourceHasSeen` show the remaining cases.

@@ -16,7 +16,7 @@ before that, and has the same log in both. It either applies a put that failed, 
 failed condition may be a retry, and it would have to wait for every replica before it answers one. Cells with a majority must keep serving in a partition. A client could report an unknown outcome for each
 failure that follows an unknown attempt, but retries would then no longer resolve conditional writes after an ordinary failover.
 
-**State.** It is a [limit of the promises](../limits-of-the-promises.md). Of seeds 1 to 100 of `TestDisastersAmongChanges`, only seed 70 fails. The failed retry lies in the lost interval, for which the manual states that every outcome is unknown. `buildSurvivingHistory` is stricter, and counts it as without effect, so seeds of the
-disaster tests other than the default ones can show this bug.
+**State.** It is a [limit of the promises](../limits-of-the-promises.md). Of seeds 1 to 100 of `TestDisastersAmongChanges`, only seed 70 fails. The failed retry lies in the lost interval, for which the manual states that every outcome is unknown. The checker permits the effect only if the write was retried, and its
+failure and its effect are in the same interval (`TestRecoveryAppliesOnlyFailedRetryWithinItsInterval`). It does not see the retries of the Go client, whose failures must have no effect.
 
 **Tests.** `TestRecoveryAppliesPutWhoseRetryFailedOnlyInLostInterval`, `TestRecoveryKeepsUncommittedPutWhoseRetrySucceeded`.

@@ -29,6 +29,16 @@ type plan struct {
 
 func (p *plan) hasWork() bool { return len(p.cells) > 0 || p.root != nil }
 
+// isRecordedIn reports whether cluster has the source of each cell of p. The root also reports success if it has
+// recorded none, because another command has started the epoch of one.
+func (p *plan) isRecordedIn(cluster *directory.Directory) bool {
+	return !slices.ContainsFunc(p.cells, func(planned state.CellRecovery) bool {
+		cell := cluster.FindCellByID(planned.Cell)
+		return cell == nil || cell.Recovery == nil || cell.Membership.GetEpoch() != planned.Membership.GetEpoch() ||
+			cell.Recovery.SourceNode != planned.Recovery.SourceNode || cell.Recovery.SourceCell != planned.Recovery.SourceCell
+	})
+}
+
 // markStarting returns the response after the plan has been carried out.
 func (p *plan) markStarting() *cutlinev1.RecoverResponse {
 	for _, group := range p.response.Groups {

@@ -154,6 +154,10 @@ func (c *command) recoverCells(planned *plan, deadline time.Duration) {
 			return
 		}
 		c.config.AcceptDirectory(current)
+		if !planned.isRecordedIn(current) {
+			c.done(nil, newUnavailableError("nothing was changed, because a concurrent command has recovered one of the cells"))
+			return
+		}
 		c.done(planned.markStarting(), nil)
 	})
 }

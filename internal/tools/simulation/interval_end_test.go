@@ -104,3 +104,46 @@ func TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen(t *testing.T) {
 		s.require(recovered.LostThrough < revision, "the interval {%v} has revision %d, so the known bug is fixed", recovered, revision)
 	})
 }
+
+// The revisions of the cell continue 43 s ahead after a day of silence, which must not end a TTL early.
+func TestDriftMarginDelaysWritesAndShortensNoTTL(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		const silence, margin, ttl = 24 * time.Hour, 44 * time.Second, 24*time.Hour + time.Minute
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		lostNodes, key := s.ListRegionNodes(2), formatLeasedKey(s.cell, "expiring")
+		survivors := excludeNodes(s.Nodes, lostNodes...)
+		store, expiry := s.newLeaseStore(survivors...), s.Scheduler.GetTime()+ttl
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+		s.Scheduler.RunFor(2 * time.Second)
+		cutPower(lostNodes)
+		s.invariants.expectedLead = margin
+		s.restartWithClockStep(silence, 0, survivors...)
+		recovered := s.recoverCell(survivors...)
+		lead := time.Duration(recovered.LostThrough-s.GetTrueTime()) * time.Microsecond
+		s.require(margin-10*time.Second < lead && lead < margin, "the interval ends %v ahead; expected almost %v", lead, margin)
+		s.waitForPut(margin, formatKey(s.cell, "new"), survivors...)
+		s.require(s.Scheduler.GetTime() < expiry-time.Second, "the recovery has outlasted the TTL of %v", ttl)
+		s.Scheduler.RunFor(expiry - time.Second - s.Scheduler.GetTime())
+		s.requireSuccess(store.GetKey(key))
+	})
+}
+
+// The source has the lead in its log, but cannot tell for how long it was down.
+func TestKnownBugLostIntervalOmitsStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.StopLoad()
+		region := s.ListRegionNodes(2)
+		source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
+		s.partitionNodes(region...)
+		s.restartAhead(region...)
+		s.Scheduler.RunFor(failoverTimeout)
+		source.Kill()
+		s.Scheduler.RunFor(3 * time.Second)
+		revision := s.destroyNodes(excludeNodes(region, source))
+		source.Start()
+		s.Scheduler.RunFor(2 * time.Second)
+		recovered := s.recoverCell(s.ListRegionNodes(1)...)
+		s.require(recovered.LostThrough < revision, "the interval {%v} has revision %d, so the known bug is fixed", recovered, revision)
+	})
+}

@@ -87,3 +87,20 @@ func TestRecoveryOfRootReportsUncommittedPin(t *testing.T) {
 		startFollowers()
 	})
 }
+
+// A lost node has sent this pin and the source has missed it, so only the retention of the survivors names it.
+func TestRecoveryOfRootReportsRetainedPin(t *testing.T) {
+	runSeeds(t, newMissedPinOptions(), func(s *scenario) {
+		s.StopLoad()
+		source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
+		rootNodes := s.ListReplicaNodes(rootID)
+		lostNodes := excludeNodes(rootNodes, source)
+		source.Kill()
+		s.createPinAndSchedule("retained", lostNodes[0])
+		s.Scheduler.RunFor(3 * time.Second)
+		cutPower(lostNodes)
+		source.Start()
+		loss := s.planPinLoss(excludeNodes(s.Nodes, rootNodes...)...)
+		s.require(slices.Contains(loss.Pins, "retained"), "the plan reports {%v}; expected the pin retained", loss)
+	})
+}

@@ -147,3 +147,32 @@ func TestStatusNamesSingleVotersAfterRecovery(t *testing.T) {
 		s.require(!strings.Contains(text, "quorum") && strings.Count(text, "one voter") == 2, "the warnings are:\n%s", text)
 	})
 }
+
+// The root records all cells of a command or none, so the command that comes second records none.
+func TestConcurrentRecoveriesReportOnlyRecordedCells(t *testing.T) {
+	runSeeds(t, getLightRecoveryOptions(), func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		cutPower(s.ListRegionNodes(2))
+		s.Scheduler.RunFor(3 * time.Second)
+		gateway, pendingCount := s.ListRegionNodes(1)[0], 2
+		var reported []*cutlinev1.GroupRecovery
+		for _, prefix := range []string{GetKeyPrefix(s.cell), "r02"} {
+			gateway.sendRecovery(gateway.GetRunning(), newPrefixRecovery(prefix), func(response *cutlinev1.RecoverResponse, _ error) {
+				pendingCount--
+				reported = append(reported, response.GetGroups()...)
+			})
+			s.Scheduler.RunFor(10 * time.Millisecond)
+		}
+		s.WaitUntil(recoverTimeout, "both commands have ended", func() bool { return pendingCount == 0 })
+		s.Scheduler.RunFor(time.Second)
+		s.require(len(reported) > 0, "both commands have failed")
+		cluster := gateway.GetRunning().GetDirectory()
+		for _, group := range reported {
+			recorded := cluster.Cells[cluster.FindCellIndex(group.Start)].Recovery
+			s.require(recorded != nil && cluster.GetNode(recorded.SourceNode).Name == group.Source,
+				"the response has {%v}, and the directory %+v", group, recorded)
+		}
+		s.RecoverGroups(newPrefixRecovery("r02"), gateway)
+	})
+}
