@@ -34,4 +34,7 @@ elected, it took the whole distance to that entry for an offset of clocks. It no
 start. `TestFailoversWithinRegionMoveNoDeadline` failed on 2 of 60 seeds before. A node that is elected before it has heard from any leader, or with no entry after its checkpoint, still moves the deadlines by that
 distance, because it cannot know of a step of the clock before its start. A first version of the test restarted the leader within 0.3 s, which is the first case, and 2 of its seeds hit the second.
 
+**Unapplied writes.** A leader limits an expiry to the revision of its cell while it has an unapplied proposal. It detected that by comparing the time of the proposal with
+the revision, which `after_revision` can put ahead. A slow put then expired at its commit (`TestTTLRunsFromSlowCommitBelowRevisionOfCell`). It now compares the times of the entries.
+
 **Tests.** The simulation checks every expiry against the first apply of its deadline (`ttl_invariant.go`), and `internal/cell/commit_timing_test.go` has the cases of restarts.

@@ -36,6 +36,10 @@ lease stale, which suggested starvation. 256 workers of one lease finished 20 su
 | Let a migrated cell reinterpret the earlier commands | Rejected: each mixture of cells and nodes needs its own argument. |
 | Migrate at the first keyed command, and reject the earlier ones afterwards | Chosen. The rejection also tells a node with an old directory of the level. |
 
+That command first converted all recorded locks. With 1,000,000 locks, the one apply took 20 s of CPU time on an overloaded machine, on all replicas at once,
+which is long enough to end the sessions that hold them. A cell now converts a lock when a step first uses it, and 16 others with each keyed command.
+The first command took 0.7 ms with 300,000 locks.
+
 The earlier apply rules must stay, because released logs replay with them. `TestLeaseCommandsOf14cca3bReplayUnchanged` pins a digest of 40,000 random
 commands, which was computed before the change. Only the code of nodes that proposed them could go.
 
@@ -56,6 +60,13 @@ By design, the first write has three commits instead of two, and the other calls
 | First fenced write | 1.6, 1.8, 2.3 | 2.3, 2.7, 2.3 |
 | Later fenced writes | 1.4, 1.8, 1.9 | 1.7, 3.2, 1.6 |
 | Takeover of a used lock | 5.0, 5.5, 7.0 | 4.8, 6.1, 4.7 |
+
+A lease that reacquires a lock in another region pays for the closing: 302 ms instead of 77 ms, at a round trip of about 75 ms. 16 workers of one lease had no error.
+
+## A recovery of the cell of a write
+
+A recovered cell delayed only acquisitions until its barrier. It can also have lost step 6, so a delayed write of a former holder was applied after the next
+holder had the lock in another cell (`TestDelayedWriteIsFencedAfterItsCellIsRecovered`). Until the barrier, it now refuses every check from before the recovery.
 
 ## Tests
 

@@ -44,6 +44,59 @@ func (h *expiryHarness) rejectTakeover(key string) int64 {
 	return failure.Revision
 }
 
+// Each step meets a lock that the cell has not yet converted.
+func TestLocksOfMigratingCellKeepTheirFences(t *testing.T) {
+	const lockCount = 2000
+	h := newExpiryHarness(t)
+	acquireLegacyLock := func(key string, id int64) int64 {
+		txn := (&cutlinev1.PutRequest{Key: []byte(key), Lease: id, IfRevision: new(int64(0))}).BuildTxn()
+		txn.LeaseChecks = []*cutlinev1.LeaseCheck{
+			{Lease: id, LiveRevision: h.cell.revision + 1, IsLock: true, TracksAllKeys: true, AcceptsAnyCondition: true},
+		}
+		encoded, _ := txn.MarshalVT()
+		return h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: []byte(key), Value: encoded}).Revision
+	}
+	for index := range int64(lockCount) {
+		acquireLegacyLock(fmt.Sprint("a/", index), 100+index)
+	}
+	tokens := map[string]int64{}
+	tokens["verified"] = acquireLegacyLock("verified", holderID)
+	for index, key := range []string{"updated", "deleted", "taken", "ended"} {
+		tokens[key] = acquireLegacyLock(key, 11+int64(index))
+	}
+	initialBytes := h.cell.expiry.leases.GetMemoryBytes()
+	h.attachKey("first", successorID)
+	if actual := h.cell.expiry.leases.GetMemoryBytes(); !h.cell.expiry.leases.IsKeyed() || actual < initialBytes*9/10 {
+		t.Fatalf("the first keyed command has left %d of the %d bytes of the locks; expected a small batch", actual, initialBytes)
+	}
+	h.restartCell()
+	h.checkVerdict("verified", tokens["verified"], lease.TokenValid)
+
+	h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: []byte("deleted")})
+	h.attachKey("updated", 11)
+	h.restartCell()
+	arguments := lease.Arguments{ID: 11, Action: lease.ActionOpenFence, LockRevision: tokens["updated"]}
+	operation := &cutlinev1.Operation{Type: cutlinev1.OperationReleaseKeys, Key: []byte("updated"), Value: arguments.Encode()}
+	if result := h.applyOperation(operation); result.Counter != lease.TokenValid {
+		t.Errorf("the token of the updated lock has the result %v", result)
+	}
+	for index, key := range []string{"updated", "deleted", "taken"} {
+		if failure := h.attachKey(key, successorID).Error; failure.GetLease() != 11+int64(index) {
+			t.Errorf("the takeover of %q has the error %v; expected an open fence of lease %d", key, failure, 11+index)
+		}
+	}
+	h.applyLeaseCommand(cutlinev1.OperationReleaseKeys, lease.Arguments{ID: 14, EndRevision: h.cell.revision + 1})
+	if failure := h.attachKey("ended", successorID).Error; failure != nil {
+		t.Errorf("the acquisition of the lock of an ended lease has the error %v", failure)
+	}
+	for range lockCount {
+		h.attachKey("first", successorID)
+	}
+	if keys := h.cell.expiry.leases.ListLegacyLocks(h.cell, 100+999); len(keys) > 0 {
+		t.Errorf("the locks %q remain unconverted", keys)
+	}
+}
+
 func TestDelayedClosingSparesReopenedFence(t *testing.T) {
 	h := newExpiryHarness(t)
 	token := h.attachKey("lock", holderID).Revision

@@ -18,6 +18,7 @@ func (s *State) AdmitCommand(cell Cell, operationType cutlinev1.OperationType, a
 
 // OpenFence executes a lease.ActionOpenFence with key.
 func (s *State) OpenFence(cell Cell, key []byte, arguments *lease.Arguments) lease.Verdict {
+	s.migrateKey(cell, string(key))
 	return s.fences.openFence(cell, arguments.ID, lease.Token{Key: key, Revision: arguments.LockRevision})
 }
 
@@ -39,6 +40,6 @@ func (s *State) ApplyRelease(cell Cell, keys keyspace.Range, arguments *lease.Ar
 		s.fences.closeFences(cell, arguments.ID, arguments.LockRevision)
 		return false
 	default:
-		return s.IsKeyed() || s.bindLegacy(cell).applyRelease(keys, arguments)
+		return s.bindLegacy(cell).applyRelease(keys, arguments)
 	}
 }

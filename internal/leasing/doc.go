@@ -51,7 +51,7 @@
 //
 // # The upgrade from 14cca3b
 //
-// A cell applies the rules in legacy_*.go until its first keyed command. That entry converts the recorded locks to
-// fences, and the cell rejects the earlier commands from then on. A write that passed under the earlier rules has a
+// A cell applies the rules in legacy_*.go until its first keyed command. From then on it rejects the earlier
+// commands, and converts each recorded lock before a step uses it. A write that passed under the earlier rules has a
 // recorded lock, which becomes an open fence, and step 5 ends the earlier checks in the cell of L.
 package leasing

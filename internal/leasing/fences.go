@@ -47,6 +47,7 @@ func (s *State) RecordVersion(previous, version *record.Record) {
 		return
 	}
 	key := string(version.Key)
+	s.migrateRow(key, previous)
 	current, isStored := s.fences.byKey.Get(key)
 	switch {
 	case id == 0 && current.state == fenceOpen:

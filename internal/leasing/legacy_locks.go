@@ -1,13 +1,11 @@
 package leasing
 
 import (
-	"cmp"
 	"fmt"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
-	"github.com/muralto/cutline/internal/model/record"
 )
 
 // The legacy files hold the apply rules for locks up to 14cca3b. Released logs replay with them, and replicas of that
@@ -26,7 +24,7 @@ type legacyLocks struct {
 	acquisitions acquisitionTable
 }
 
-// legacyCell is a cell that has not been migrated.
+// legacyCell is a cell that has not been migrated, or that releases locks which it has yet to convert.
 type legacyCell struct {
 	Cell
 	*legacyLocks
@@ -132,52 +130,4 @@ func (c legacyCell) applyRelease(keys keyspace.Range, arguments *lease.Arguments
 		c.acquisitions.releaseLease(arguments.ID, arguments.EndRevision)
 		return true
 	}
-}
-
-// migrateLocks converts the recorded locks to fences, unless the cell is already keyed. Each key under which a write can
-// have passed gets a fence that is not closed. A token stays valid if a record shows the start of its tenure.
-func (s *State) migrateLocks(cell Cell) {
-	if s.IsKeyed() {
-		return
-	}
-	s.fences.startRevision = cell.GetRevision()
-	legacy := s.bindLegacy(cell)
-	for key := range legacy.acquisitions.entryKeyByKey.Scan {
-		s.fences.migrateKey(legacy, key)
-	}
-	for key := range legacy.holders.leaseByKey.Scan {
-		s.fences.migrateKey(legacy, key)
-	}
-	s.legacy = legacyLocks{}
-}
-
-func (t *fenceTable) migrateKey(cell legacyCell, key string) {
-	var row record.Record
-	cell.FindRecord([]byte(key), &row)
-	id, acquired := cell.acquisitions.findKey(key)
-	holderID, hasHolder := cell.holders.leaseByKey.Get(key)
-	holder, _ := cell.holders.byLease.Get(holderID)
-	migrated := fence{lease: id, startRevision: acquired.revision, liveRevision: acquired.liveRevision}
-	if hasHolder && holderID != id {
-		migrated = fence{lease: holderID, startRevision: cell.GetRevision(), liveRevision: holder.liveRevision}
-		if getRowLease(&row) == holderID {
-			migrated.startRevision = row.Revision
-			if cmp.Or(holder.acquisitionRevision, row.CreateRevision) == row.CreateRevision {
-				migrated.startRevision = row.CreateRevision
-			}
-		}
-	}
-	isHeld := getRowLease(&row) == migrated.lease
-	switch isOpen := hasHolder || acquired.isVerified; {
-	case isOpen && isHeld:
-		migrated.state = fenceOpen
-	case isOpen && holder.rejectionRevision == 0 && acquired.rejectionRevision == 0:
-		migrated.state = fenceReleased
-	case isOpen:
-		migrated.state = fenceClosing
-		migrated.closingRevision = cell.GetRevision()
-	case !isHeld:
-		return
-	}
-	t.setFence(key, migrated)
 }

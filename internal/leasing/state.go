@@ -29,7 +29,7 @@ type State struct {
 	endRevisions []int64
 	Barrier      Barrier
 	fences       fenceTable
-	// legacy is empty once IsKeyed holds.
+	// legacy only shrinks once IsKeyed holds, and shares no key with fences.
 	legacy legacyLocks
 }
 

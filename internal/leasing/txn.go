@@ -87,6 +87,9 @@ func (t *Txn) AdmitWrites(writes map[string]record.Record) (rejection Rejection)
 		rejection = t.legacy.admitWrites(writes)
 	} else if len(t.checks) > 0 && hasLeasedVersion(writes) {
 		t.state.migrateLocks(t.cell)
+		for key := range writes {
+			t.state.migrateKey(t.cell, key) // The keys do not affect each other.
+		}
 		if id := t.state.fences.startTakeovers(t.cell, writes); id != 0 {
 			rejection = Rejection{Kind: openFence, Lease: id}
 		}

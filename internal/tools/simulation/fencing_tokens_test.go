@@ -273,6 +273,32 @@ func TestTokenWithoutKeyOrRevisionIsRefused(t *testing.T) {
 	})
 }
 
+// The checker and the model cannot tell a reacquisition by the same lease from an update of the lock.
+func TestReacquisitionBySameLeaseFencesEarlierToken(t *testing.T) {
+	for name, operationType := range map[string]cutlinev1.OperationType{
+		"deleted":     cutlinev1.OperationType_OPERATION_TYPE_DELETE,
+		"overwritten": cutlinev1.OperationType_OPERATION_TYPE_PUT,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, newClockOptions(2), func(s *scenario) {
+				store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock")
+				holder := store.requireLease(time.Hour)
+				s.requireSuccess(store.acquireToken(lock, holder))
+				delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], "delayed"), holder)
+				_, err := store.executeUnrecorded(&cutlinev1.Operation{Type: operationType, Key: []byte(lock)})
+				s.requireSuccess(err)
+				revision, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: holder})
+				s.requireSuccess(err)
+				_, err = store.executeUnrecorded(delayed)
+				s.require(err != nil && store.isAbsent(string(delayed.Key)), "the delayed write of the earlier tenure was applied")
+				s.requireInvalidFence(store, holder)
+				store.tokens[holder] = lease.Token{Key: []byte(lock), Revision: revision}
+				s.requireValidFence(store, holder)
+			})
+		})
+	}
+}
+
 // The key keeps its create revision, and has the first lease again.
 func TestTokenStaysInvalidAfterOverwritesReturnItsKey(t *testing.T) {
 	runSeeds(t, newClockOptions(1), func(s *scenario) {
