@@ -1,6 +1,6 @@
 # A throttled feed stays behind on a busy node
 
-**Open.** No fix is kept.
+**Fixed** for a feed of its own region that is less than a minute behind: see [lagging feeds](../lagging-feeds.md).
 
 **Found by** a simulation of [a watch that stayed behind on shared cores](remote-watch-above-page-window-stays-behind.md). Whether that run had this cause is unknown.
 
@@ -12,4 +12,4 @@ although the limit of background work is 3 MiB/s, and loses 0.9 s each second.
 
 **Experiments.** The watch catches up if its pages do not shrink, and also if no flush occurs. The effect of whole pages on the latency of foreground requests was not measured.
 
-**Test.** `TestKnownBugThrottledWatchStaysBehindWrites`. Its control is a watch that starts 4 s behind the same writes.
+**Test.** `TestThrottledWatchCatchesUpWithWrites`.

@@ -83,6 +83,7 @@ var scenarios = map[string]scenario{
 	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
 	"watch":        measureWatches,
+	"watch-burst":  measureWatchBurst,
 	"cuts":         measureCuts,
 	"cut-readers":  measureCutReaders,
 	"renewals":     measureRenewals,
@@ -109,7 +110,7 @@ func parseFlags() (s settings) {
 	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start, 1m for zone-loss and 5m for long-outage")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
-	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
+	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk, put-overload and watch-burst")
 	flag.Float64Var(&s.loadFactor, "load-factor", 0, "the load as a multiple of the capacity; 0 selects 2 for overload, and otherwise 4")
 	flag.StringVar(&s.filter, "filter", "",
 		"a regular expression that selects jobs of background, or lines of operations by their SHAPE/MODE/OPERATION")

@@ -29,8 +29,14 @@ const (
 
 // catchUpQueue schedules the reads of the cursors that are behind their tails.
 type catchUpQueue struct {
-	waiting   []*cursor
-	readCount int
+	waiting []*sharedRead
+	// joinable holds the reads that accept further members.
+	joinable map[readKey][]*sharedRead
+	cache    pageCache
+	// readCount is the number of reads in progress, and startedReadCount that of all reads so far.
+	readCount        int
+	startedReadCount uint64
+	overdueReadCount int
 	// cursorCount is the number of cursors outside of tails, which share maxCatchUpBytes.
 	cursorCount  int
 	chargedBytes int
@@ -59,71 +65,111 @@ func (h *Hub) getPageBytes(c *cursor) int {
 
 func (h *Hub) scheduleCatchUp(c *cursor) {
 	c.setState(stateCatchingUp)
-	h.catchUp.waiting = append(h.catchUp.waiting, c)
+	h.joinRead(c)
 }
 
 // startCatchUpReads ends each task of the event loop.
 func (h *Hub) startCatchUpReads() {
 	queue := &h.catchUp
 	for len(queue.waiting) > 0 && queue.readCount < maxCatchUpReadCount {
-		c := queue.waiting[0]
+		read := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		s := c.subscription
-		if c.state == stateClosed {
-			continue
-		}
-		switch owned := h.config.Gateway.FindCellRange(c.keys.Start); {
-		case !owned.Intersect(c.keys).Equal(c.keys):
-			s.splitCursor(slices.Index(s.cursors, c), owned.End)
-			s.resumeCursors()
-		case queue.chargedBytes < maxCatchUpBytes || len(c.queue) == 0 && s.consumer.isWaiting:
-			h.readPage(c)
-		default:
-			// The next response resumes it.
-			if c.setState(statePaused); len(c.queue) == 0 {
-				s.owner.handleProgress()
-			}
+		queue.endJoins(read)
+		if read.members = slices.DeleteFunc(read.members, h.continueWithoutRead); len(read.members) > 0 {
+			h.startRead(read)
 		}
 	}
 }
 
-func (h *Hub) readPage(c *cursor) {
-	s, pageBytes := c.subscription, h.getPageBytes(c)
-	h.catchUp.readCount++
-	h.catchUp.chargedBytes += pageBytes
-	query := history.ChangeQuery{Range: c.keys, After: c.position, MaxBytes: pageBytes, WithPrevious: s.withPrevious}
-	if c.hasPartialRevision() {
-		query.Range.Start = c.nextKey
-		query.MaxBytes = 1
+// continueWithoutRead splits or pauses c, or gives it a cached page. It returns false if c needs its read.
+func (h *Hub) continueWithoutRead(c *cursor) bool {
+	if c.state == stateClosed {
+		return true
 	}
-	startedAt := h.now
-	c.readStartedAt = startedAt
-	h.extendPage(c, query, history.ChangePage{}, func(page history.ChangePage, err error) {
-		h.catchUp.readCount--
-		h.catchUp.chargedBytes -= pageBytes
+	s := c.subscription
+	if owned := h.config.Gateway.FindCellRange(c.keys.Start); !owned.Intersect(c.keys).Equal(c.keys) {
+		s.splitCursor(slices.Index(s.cursors, c), owned.End)
+		s.resumeCursors()
+		return true
+	}
+	if h.catchUp.chargedBytes >= maxCatchUpBytes && (len(c.queue) > 0 || !s.consumer.isWaiting) {
+		// The next response resumes it.
+		if c.setState(statePaused); len(c.queue) == 0 {
+			s.owner.handleProgress()
+		}
+		return true
+	}
+	cached := h.catchUp.cache.findPage(c)
+	if cached == nil {
+		return false
+	}
+	page := cached.selectAfter(c.position, h.getPageBytes(c))
+	page.hasMore = true // The cell may have advanced since the read.
+	c.recordReadResult(0, nil)
+	h.catchUp.servedAt = h.now
+	h.addPage(c, page)
+	return true
+}
+
+func (h *Hub) startRead(read *sharedRead) {
+	queue := &h.catchUp
+	first := read.members[0]
+	read.query = read.buildQuery(h)
+	chargedBytes := max(read.query.MaxBytes, h.getPageBytes(first))
+	queue.chargedBytes += chargedBytes
+	queue.readCount++
+	queue.startedReadCount++
+	read.number = queue.startedReadCount
+	read.startedAt = h.now
+	read.isOverdue = queue.overdueReadCount < maxOverdueReadCount && slices.ContainsFunc(read.members, (*cursor).isOverdue)
+	if read.isOverdue {
+		queue.overdueReadCount++
+	}
+	for _, c := range read.members {
+		c.readStartedAt = h.now
+	}
+	if len(read.members) == 1 {
+		read.key = readKey{rangeKey: newRangeKey(first.keys, first.subscription)}
+	}
+	if !read.key.isMerged && first.canShareRead() {
+		queue.allowJoins(read)
+	}
+	h.extendPage(read, read.query, history.ChangePage{}, func(page history.ChangePage, err error) {
+		queue.readCount--
+		if read.isOverdue {
+			queue.overdueReadCount--
+		}
+		queue.chargedBytes -= chargedBytes
+		queue.endJoins(read)
 		if err == nil {
-			h.catchUp.servedAt = h.now
+			queue.servedAt = h.now
 		}
-		if c.state != stateClosed {
-			c.recordReadResult(startedAt, err)
-			h.handlePage(c, page, err)
-		}
+		h.finishRead(read, page, err)
 	})
 }
 
 // extendPage appends the result of query to head, which is empty or ends where query starts, and passes that to done
 // on the event loop. It reads further parts while the page would divide a revision before maxRevisionBytes.
-func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.ChangePage, done func(history.ChangePage, error)) {
-	startedAt := h.now
+func (h *Hub) extendPage(read *sharedRead, query history.ChangeQuery, head history.ChangePage, done func(history.ChangePage, error)) {
+	c, startedAt := read.members[0], h.now
 	query.MaxPartBytes = c.partBytes
-	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
+	// A merged read replaces the polls of many watches that were live a moment ago, so it is no background work.
+	canWait := read.key.isMerged && query.After < h.config.Gateway.GetClusterTime()-2*replica.MaxChangeWait.Microseconds()
+	request := replica.ChangeRequest{ChangeQuery: query, CanWait: canWait, IsOverdue: read.isOverdue}
+	h.config.Gateway.ReadChanges(request, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			c.adjustPartBytes(h.now-startedAt, len(page.NextKey) > 0, err)
+			for _, member := range read.members[1:] {
+				member.route, member.partBytes = c.route, c.partBytes
+			}
+			if len(page.NextKey) > 0 || isFinal(err) {
+				h.divideRead(read)
+			}
 			if err == nil && len(head.NextKey) > 0 {
 				err = limitRevisionPart(&page, head.Position+1)
 				page.Entries = slices.Concat(head.Entries, page.Entries)
 			}
-			if err != nil || c.state == stateClosed || !h.dividesSmallRevision(c, &page) {
+			if err != nil || len(read.members) == 0 || c.state == stateClosed || !h.dividesSmallRevision(c, &page) {
 				done(page, err)
 				return
 			}
@@ -133,7 +179,7 @@ func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.Chan
 			}
 			next := query
 			next.Range.Start, next.After, next.MaxBytes = page.NextKey, page.Position, 1
-			h.extendPage(c, next, page, done)
+			h.extendPage(read, next, page, done)
 		})
 	})
 }
@@ -195,51 +241,81 @@ func limitRevisionPart(page *history.ChangePage, revision int64) error {
 	return nil
 }
 
-func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
-	if err == nil && c.hasPartialRevision() {
-		err = c.convertRevisionPart(&page)
+// finishRead passes the result of read to its members.
+func (h *Hub) finishRead(read *sharedRead, page history.ChangePage, err error) {
+	members := slices.DeleteFunc(read.members, func(c *cursor) bool { return c.state == stateClosed })
+	if len(members) == 0 {
+		return
 	}
-	var changes []*cutlinev1.Change
+	for _, c := range members {
+		c.recordReadResult(read.startedAt, err)
+	}
+	first := members[0]
+	if err == nil && first.hasPartialRevision() {
+		err = first.convertRevisionPart(&page)
+	}
+	decoded := &decodedPage{after: read.query.After, position: page.Position, hasMore: page.HasMore, nextKey: page.NextKey, readNumber: read.number}
 	if err == nil {
-		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious)
+		decoded.changes, err = h.decodeChanges(nil, &page, read.query.WithPrevious)
+		decoded.retainedBytes = cap(page.Entries) + decodedChangeBytes*len(decoded.changes)
 	}
+	for _, c := range members {
+		c.route.RecordOutcome(err == nil)
+		if err != nil {
+			h.handleReadFailure(c, err)
+		}
+	}
+	switch {
+	case err != nil:
+	case first.hasPartialRevision() || len(page.NextKey) > 0:
+		h.addPage(first, *decoded)
+	default:
+		h.distributePage(read, members, decoded)
+	}
+}
+
+func (h *Hub) handleReadFailure(c *cursor, err error) {
 	if isFinal(err) {
 		c.setState(stateFailed)
 		c.err = cutlinev1.ConvertError(err)
 		c.subscription.owner.handleProgress()
 		return
 	}
-	if c.route.RecordOutcome(err == nil); err != nil {
-		c.pageBytes = firstPageBytes
-		h.postTask(c.route.GetRetryDelay(), func() {
-			if c.state != stateClosed {
-				h.scheduleCatchUp(c)
-			}
-		})
-		return
-	}
-	if c.isMidRevision && len(c.queue)+len(changes) == 0 && page.Position > c.position {
+	c.pageBytes = firstPageBytes
+	h.postTask(c.route.GetRetryDelay(), func() {
+		if c.state != stateClosed {
+			h.scheduleCatchUp(c)
+		}
+	})
+}
+
+// addPage queues the changes of page, which continues c, and selects the next state of c.
+func (h *Hub) addPage(c *cursor, page decodedPage) {
+	c.readsAlone = false
+	if c.isMidRevision && len(c.queue)+len(page.changes) == 0 && page.position > c.position {
 		// The rest of the revision had only records that no feed shows.
 		c.isMidRevision = false
 		c.delivered = c.position + 1
 	}
 	previousBytes := c.queueBytes
-	c.queue = slices.Grow(c.queue, len(changes))
-	for _, change := range changes {
+	c.queue = slices.Grow(c.queue, len(page.changes))
+	for _, change := range page.changes {
 		c.addChange(change)
 	}
 	c.chargedBytes += c.queueBytes - previousBytes
 	h.catchUp.chargedBytes += c.queueBytes - previousBytes
 	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
-	c.raisePosition(page.Position, h.now)
+	c.lastPageSpan = max(page.position-c.position, 0)
+	c.updatePace(page.position, h.now)
+	c.raisePosition(page.position, h.now)
 	c.nextKey, c.partReadAt, c.collectedBytes = nil, 0, 0
-	if len(page.NextKey) > 0 {
-		c.nextKey = slices.Clone(page.NextKey)
+	if len(page.nextKey) > 0 {
+		c.nextKey = slices.Clone(page.nextKey)
 		c.progressedAt, c.partReadAt = h.now, h.now
 	}
 	c.subscription.owner.handleProgress()
 	switch {
-	case !page.HasMore && !c.isFull():
+	case !page.hasMore && !c.isFull():
 		h.joinTail(c)
 	case c.queueBytes <= h.getPageBytes(c)/2:
 		h.scheduleCatchUp(c)

@@ -28,7 +28,7 @@ func TestRevisionEndsWithPartThatHasNoChange(t *testing.T) {
 		subscription: &w.subscription, state: stateCatchingUp, limit: math.MaxInt64,
 		position: revision - 1, delivered: revision - 1, nextKey: []byte("next"), isMidRevision: true,
 	}}
-	hub.handlePage(w.cursors[0], history.ChangePage{Position: revision, HasMore: true, Entries: encodeLeaseEntry(revision)}, nil)
+	hub.finishRead(&sharedRead{members: slices.Clone(w.cursors)}, history.ChangePage{Position: revision, HasMore: true, Entries: encodeLeaseEntry(revision)}, nil)
 	positions := w.appendDelivered(nil)
 	if incomplete := w.findIncompleteRevision(w.getDelivered()); incomplete != 0 || len(positions) != 1 || positions[0].position != revision {
 		t.Fatalf("the incomplete revision is %d, and the delivered positions are %v", incomplete, positions)

@@ -91,6 +91,7 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	}
 	if request.ToCut != nil {
 		f.lastCut = *request.ToCut
+		f.hasLastCut = true
 	}
 	f.tokens = newTokenCodec(changesToken, hub.config.GetDirectory(), f.keys)
 	firstCut, positions := request.FromCut, []rangePosition(nil)

@@ -3,8 +3,8 @@
 // A subscription has a cursor for each part of its range that one cell owns. A cursor is a key
 // range and a position, and holds nothing on any replica: each page that it reads is complete
 // through the position of that page, from whichever replica or successor of the cell. Cursors
-// that are up to date share one reader per cell, a tail. The others read pages of their own,
-// as fast as their consumer takes them.
+// that are up to date share one reader per cell, a tail. The others read pages as fast
+// as their consumer takes them, and share those reads where they can (shared_read.go).
 //
 // Invariants:
 //   - The queue of a cursor holds exactly the changes of its range that are at or below its
@@ -148,6 +148,9 @@ func (h *Hub) handleTick() {
 	}
 	if h.consumers = slices.DeleteFunc(h.consumers, (*consumer).hasEnded); len(h.consumers) > 0 {
 		h.postTask(tickInterval, h.handleTick)
+	}
+	if h.catchUp.cache.evictPages(h.now); h.catchUp.cursorCount == 0 {
+		h.catchUp.cache = pageCache{}
 	}
 	h.usage.Store(&Usage{StreamCount: len(h.consumers), RangeCount: h.cursorCount, QueueBytes: queueBytes, SlowConsumerCount: h.slowConsumerCount})
 }

@@ -28,6 +28,8 @@ type subscription struct {
 	keys         keyspace.Range
 	replica      string
 	withPrevious bool
+	// hasLastCut is set for a change feed that ends at a given cut, and so need not outpace new writes.
+	hasLastCut bool
 	// owner learns of new changes and failed cursors, and of other progress if it listens for that.
 	owner interface{ handleProgress() }
 	// cursors are in key order, and cover keys.
@@ -39,7 +41,7 @@ type cursorState uint8
 const (
 	// statePaused: the cursor waits until its consumer takes changes.
 	statePaused cursorState = iota
-	// stateCatchingUp: it reads a page of its own, or waits to do so.
+	// stateCatchingUp: it is a member of a sharedRead, or waits to repeat one.
 	stateCatchingUp
 	stateTailing
 	// stateFailed: the revisions after its position cannot be read.
@@ -88,6 +90,15 @@ type cursor struct {
 	partReadAt     time.Duration
 	collectedBytes int
 
+	// readDueAt is when the cursor falls behind its pace.
+	readDueAt time.Duration
+	// readCountAtCreation is the highest sharedRead.number that the cursor must not use.
+	readCountAtCreation uint64
+	// lastPageSpan is the rise of position by the last page of a sharedRead.
+	lastPageSpan int64
+	// readsAlone holds until the next page, and avoidsMergedReads until the cursor joins a tail.
+	readsAlone, avoidsMergedReads bool
+
 	route gateway.ChangeRoute
 	// pageBytes is the size of the next page of its own. chargedBytes is the part of queueBytes that
 	// counts towards maxCatchUpBytes.
@@ -120,7 +131,6 @@ func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error 
 		s.closeCursors()
 		return err
 	}
-	s.joinSharedCatchUp()
 	s.resumeCursors()
 	return nil
 }
@@ -137,6 +147,7 @@ func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursor
 			cursors = append(cursors, &cursor{
 				subscription: s, keys: keys, position: part.position, delivered: part.position, limit: math.MaxInt64,
 				route: gateway.ChangeRoute{Replica: s.replica}, pageBytes: firstPageBytes, partBytes: firstPartBytes, mayStartInCell: true,
+				readCountAtCreation: hub.catchUp.startedReadCount, readDueAt: hub.now + firstReadDelay,
 			})
 			rest.Start, isLast = keys.End, bytes.Equal(keys.End, rest.End)
 		}

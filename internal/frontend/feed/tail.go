@@ -26,8 +26,6 @@ type tailKey struct {
 	// start is the first key of the cell.
 	start, replica string
 	withPrevious   bool
-	// isCatchingUp marks the separate tail of joinSharedCatchUp.
-	isCatchingUp bool
 }
 
 // roster is a fixed set of the members of a tail.
@@ -71,12 +69,10 @@ type tail struct {
 	hasPollFailed bool
 }
 
-func (h *Hub) joinTail(c *cursor) { h.addTailMember(c, false) }
-
-func (h *Hub) addTailMember(c *cursor, isCatchingUp bool) {
+func (h *Hub) joinTail(c *cursor) {
 	s := c.subscription
 	key := tailKey{start: string(h.config.Gateway.FindCellRange(c.keys.Start).Start), replica: s.replica, withPrevious: s.withPrevious}
-	key.isCatchingUp = isCatchingUp
+	c.avoidsMergedReads = false
 	t := h.tails[key]
 	if t == nil {
 		t = &tail{hub: h, key: key, route: c.route, members: &roster{rangeIndex: new(rangeIndex)}}
@@ -235,9 +231,6 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	}
 	clear(t.listeners)
 	t.listeners = t.listeners[:0]
-	if t.key.isCatchingUp {
-		t.transferMembers(page, members)
-	}
 	return nil
 }
 

@@ -58,6 +58,17 @@ func (r Range) Intersect(other Range) Range {
 	return r
 }
 
+// Extend returns the smallest range that includes r and other, neither of which may be empty.
+func (r Range) Extend(other Range) Range {
+	if bytes.Compare(other.Start, r.Start) < 0 {
+		r.Start = other.Start
+	}
+	if len(r.End) > 0 && other.EndsAfter(r.End) {
+		r.End = other.End
+	}
+	return r
+}
+
 // Overlaps reports whether some key lies in both r and other.
 func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
 

@@ -57,17 +57,24 @@ type feedResponse struct {
 // StartFeed starts to read the feed that record describes. It adds record to the History when the
 // feed ends, and then calls done.
 func (c *Client) StartFeed(record *checker.Feed, done func()) *FeedReader {
+	return c.startFeedOn(c.nodes, record, done)
+}
+
+// startFeedOn is StartFeed with the first attempt on one of nodes.
+func (c *Client) startFeedOn(nodes []*Node, record *checker.Feed, done func()) *FeedReader {
 	record.Client, record.Call = c.name, c.cluster.GetTimestamp()
 	r := &FeedReader{Record: record, client: c, done: done}
-	r.openFeed()
+	r.openFeedOn(nodes)
 	return r
 }
 
 // Stop ends the feed after its read in progress.
 func (r *FeedReader) Stop() { r.isStopped = true }
 
-func (r *FeedReader) openFeed() {
-	target := chooseElement(r.client.random, r.client.nodes)
+func (r *FeedReader) openFeed() { r.openFeedOn(r.client.nodes) }
+
+func (r *FeedReader) openFeedOn(nodes []*Node) {
+	target := chooseElement(r.client.random, nodes)
 	opener := target.GetRunning()
 	Request(target, feedReadTimeout, r.openStream, func(stream feedStream, err error) {
 		if err != nil {
@@ -254,7 +261,7 @@ func (c *Client) readRandomFeed(done func()) {
 		record.FromRevision = new(start.AsOf)
 	}
 	scanState(start, func() {
-		reader := c.StartFeed(record, func() {
+		c.startRandomFeeds(record, func() {
 			last := record.GetLastBatch()
 			if last.CompletedCut == 0 {
 				scanState(Target{AsOf: last.Revision}, done)
@@ -264,10 +271,27 @@ func (c *Client) readRandomFeed(done func()) {
 				scanState(Target{Cut: cut.Number}, done)
 			})
 		})
+	})
+}
+
+// startRandomFeeds reads record, and sometimes copies of it through the same node, which then shares their reads.
+func (c *Client) startRandomFeeds(record *checker.Feed, done func()) {
+	records, nodes := []*checker.Feed{record}, c.nodes
+	if record.Kind != checker.FeedHistory && c.random.IntN(3) == 0 {
+		records = append(records, new(*record), new(*record))
+		nodes = []*Node{chooseElement(c.random, nodes)}
+	}
+	runningCount := len(records)
+	for _, started := range records {
+		reader := c.startFeedOn(nodes, started, func() {
+			if runningCount--; runningCount == 0 {
+				done()
+			}
+		})
 		reader.ResponseDelay = chooseElement(c.random, []time.Duration{0, 0, 0, 20 * time.Millisecond, 400 * time.Millisecond})
 		reader.ReopenPercent = chooseElement(c.random, []int{0, 0, 2, 30})
 		c.cluster.Scheduler.Schedule(chooseDuration(c.random, 0, maxFeedDuration), reader.Stop)
-	})
+	}
 }
 
 func (c *Cluster) hasSuccessfulFeed(kind checker.FeedKind) bool {
