@@ -81,7 +81,7 @@ func TestRestoredClusterRefusesTokensAndEtcdRevisionsOfSource(t *testing.T) {
 	channel := target.openNodeChannel("r00")
 	for _, revision := range []int64{keptRevision, lostRevision, lostRevision + 1} {
 		_, err := etcdpb.NewKVClient(channel).Range(ctx, &etcdpb.RangeRequest{Key: put.Key, Revision: revision})
-		requireEqual(t, "the error of a Range at a revision of the source", rpctypes.Error(err), error(rpctypes.ErrCompacted))
+		requireEqual(t, "the error of a Range at a revision of the source", rpctypes.Error(err), rpctypes.ErrCompacted)
 		watch, err := etcdpb.NewWatchClient(channel).Watch(ctx)
 		requireNoError(t, err)
 		requireNoError(t, watch.Send(&etcdpb.WatchRequest{RequestUnion: &etcdpb.WatchRequest_CreateRequest{

@@ -77,7 +77,7 @@ func TestRetryAfterRecoveryDuringUpgradeAppliesOnce(t *testing.T) {
 	t.Parallel()
 	options := recoveryOptions
 	options.seedCount = 1
-	options.Config.HasInitialFeatureLevel = true
+	options.HasInitialFeatureLevel = true
 	for _, lastRegion := range []int{0, 1, 2} {
 		t.Run(fmt.Sprint("lastUpgradedRegion=", lastRegion), func(t *testing.T) {
 			runSeeds(t, options, func(s *scenario) {
