@@ -326,6 +326,7 @@ func (n *Node) startComponents() {
 	executor.RepeatAligned(n.diskLoop, n.clock, diskUpdateInterval, 0, n.saveHints)
 	executor.RepeatAligned(n.controlLoop, n.clock, pressureCheckInterval, 0, n.reportDiskPressure)
 	n.diskLoop.Post(n.checkBudgets)
+	n.controlLoop.PostAfter(historyTrimInterval, n.trimNamespaceHistories)
 	n.diskLoop.Post(n.checkConfirmation)
 	executor.RepeatAligned(n.diskLoop, n.clock, budgetInterval, 0, n.checkBudgets)
 	executor.RepeatAligned(n.diskLoop, n.clock, diskUpdateInterval, 0, n.updateDiskLazily)
