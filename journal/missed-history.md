@@ -15,7 +15,7 @@ The own files become hard links in the directory of the copy, which takes effect
 ## What each part gains
 
 The simulated follower of `TestReturningReplicaReceivesOnlyMissedWrites` has 6.25 MiB of history, and misses 1.6 MiB. A whole copy took 12.5 MiB, and 34.7 MiB with two splits during the outage.
-The test now permits twice and three times the missed writes. [Performance](../docs/performance.md#long-retention) has the figures of real processes.
+The test now permits twice and three times the missed writes. [Performance](../docs/performance.md#a-long-outage) has the figures of real processes.
 
 - **Trimming the first delta.** The first version copied the delta that straddles the head, and only changed its description. Merges had joined earlier writes into it,
   so one copy took 11.6 MB for 1.6 MB of missed values. The source now rewrites that delta in memory, up to the 32 MiB of a merge, and the same copy takes 1.8 MB.
