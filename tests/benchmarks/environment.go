@@ -47,6 +47,12 @@ type environment struct {
 	usesTLS          bool
 }
 
+// useRegionNodeCount gives the cluster the nodes of -nodes.
+func (e *environment) useRegionNodeCount() {
+	e.maxNodeCount = e.regionNodeCount
+	e.configureCluster = func(config *devcluster.Config) { config.NodesPerRegion = e.regionNodeCount }
+}
+
 // readWorkload returns the workload at path for one region, with the sizes of the flags.
 func (e *environment) readWorkload(path string) (*workload.Workload, error) {
 	spec, err := workload.Load(path)

@@ -57,6 +57,7 @@ var scenarios = map[string]scenario{
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
 
+	"peak":            measurePeak,
 	"stall":           newOutageScenario(pauseAllNodes),
 	"cold-start":      newOutageScenario(restartAllNodes),
 	"rolling-restart": newOutageScenario(restartEachNode),

@@ -117,8 +117,7 @@ func waitUntilServing(ctx context.Context, node devcluster.Node, replicaCount fl
 // newOutageScenario starts runOutage at outageSecond, on -nodes nodes.
 func newOutageScenario(runOutage outage) scenario {
 	return func(ctx context.Context, e *environment) (string, error) {
-		e.maxNodeCount = e.regionNodeCount
-		e.configureCluster = func(config *devcluster.Config) { config.NodesPerRegion = e.regionNodeCount }
+		e.useRegionNodeCount()
 		spec, err := e.startWorkload(ctx, e.workloadPath)
 		if err != nil {
 			return "", err
@@ -147,6 +146,12 @@ func newOutageScenario(runOutage outage) scenario {
 		}
 		return summarizeOutage(report, servingAt), nil
 	}
+}
+
+// measurePeak is measureSaturation on the cluster of the outage scenarios.
+func measurePeak(ctx context.Context, e *environment) (string, error) {
+	e.useRegionNodeCount()
+	return measureSaturation(ctx, e)
 }
 
 // printNodeStates prints one line for each second of the measured time, which begins at start.

@@ -56,8 +56,7 @@ func newSlowNodeScenario(slowDown slowdown) scenario {
 		if e.slowNodeCount < 0 || e.slowNodeCount > e.regionNodeCount {
 			return "", fmt.Errorf("-slow-nodes is %d; it must be from 0 to %d", e.slowNodeCount, e.regionNodeCount)
 		}
-		e.maxNodeCount = e.regionNodeCount
-		e.configureCluster = func(config *devcluster.Config) { config.NodesPerRegion = e.regionNodeCount }
+		e.useRegionNodeCount()
 		spec, err := e.startWorkload(ctx, e.workloadPath)
 		if err != nil {
 			return "", err
