@@ -34,6 +34,10 @@ These are single runs on a busy machine. [Performance](../docs/performance.md#st
 
 The changes of the second row were not measured separately.
 
+The alternating runs did not confirm a gain in the rolling restart. An earlier pair had 1.2M failures with 14cca3b and none with the new version, but of the next three
+the new version was worse in two. One pair on six nodes, with `write-only.json` at 65% of the peak, had no failure in either version, and a p99 of 8 and 9 times that before.
+The rolling restart now takes 50-100% longer, because each stop waits for the previous node.
+
 ## What remains
 
 - Two of three nodes at 65% of the peak run at about 97% of their own. Any other load on their cores then fails requests.
