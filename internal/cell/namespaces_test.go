@@ -412,9 +412,10 @@ func TestNamespaceStepsChangeNoResult(t *testing.T) {
 			}
 			request.Txn.Success = append(request.Txn.Success, operation)
 		}
-		if index%20 == 19 {
+		switch index % 20 {
+		case 19:
 			request = &namespace.Request{Kind: namespace.KindRevokeLease, Leases: []namespace.Lease{{ID: 1}}}
-		} else if index%20 == 0 {
+		case 0:
 			request = newEtcdGrant(1, 60)
 		}
 		revision := atomic.describe().Revision

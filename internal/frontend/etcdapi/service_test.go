@@ -103,6 +103,39 @@ func TestWatchEndsWithNoLeaderOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestCurrentWatchGetsOneResponseForEachRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, backend := newFakeService(t)
+		// The tail reads all revisions at once.
+		backend.intercept = func(kind namespace.Kind) error {
+			if kind == namespace.KindReadEvents {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		stream := &fakeWatchServer{ctx: ctx, requests: make(chan *pb.WatchRequest, 1)}
+		keys := &pb.DeleteRangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")}
+		var responses []string
+		stream.handleResponse = func(response *pb.WatchResponse) {
+			responses = append(responses, fmt.Sprint(len(response.Events), "@", response.Header.Revision))
+			if response.Created {
+				putKeys(t, service, 2, 1)
+				if _, err := service.DeleteRange(ctx, keys); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		creation := &pb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd}
+		stream.requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: creation}}
+		const expected = "[0@1 1@2 1@3 2@4]"
+		if err := service.Watch(stream); fmt.Sprint(responses) != expected {
+			t.Fatalf("the stream ended with %v after the event counts and revisions %v; expected %s", err, responses, expected)
+		}
+	})
+}
+
 // After a failover, clientv3 sends each creation only after the response to the previous one.
 func TestSequentiallyResumedWatchesShareReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -18,6 +18,9 @@ const (
 	fragmentBytes = 512 << 10
 	// maxSharedRevisionBytes is the size of a revision from which each lagging watch reads it for itself.
 	maxSharedRevisionBytes = 64 << 20
+	// maxSeparateEventCount is the number of events of one delivery up to which the current watches get one response for each
+	// revision. etcd merges revisions only for a watch that is behind, and some clients read one event of each response.
+	maxSeparateEventCount = 32
 )
 
 // deliverBatches sends the queued batches of the tail to the current watches.
@@ -55,24 +58,41 @@ func countAdjacentBatches(batches []*eventBatch) int {
 	return len(batches)
 }
 
-// sendBatches sends one response to each of targets that has events in batches.
+// sendBatches sends the events of batches to each of targets that selects them.
 func (w *watchStream) sendBatches(targets *watchSet, batches []*eventBatch) error {
 	selected := map[*watch][]*mvccpb.Event{}
+	eventCount := 0
 	for _, batch := range batches {
 		for _, event := range batch.events {
 			targets.visitWatchesOf(event.Kv.Key, func(target *watch) {
 				if adapted := target.adaptEvent(event); adapted != nil {
 					selected[target] = append(selected[target], adapted)
+					eventCount++
 				}
 			})
 		}
 	}
+	isSeparate := targets == &w.current && eventCount <= maxSeparateEventCount
 	for target, events := range selected {
-		if err := w.sendEvents(target, batches[len(batches)-1].through, events, true); err != nil {
-			return err
+		for len(events) > 0 {
+			revision, count := batches[len(batches)-1].through, len(events)
+			if isSeparate {
+				revision, count = events[0].Kv.ModRevision, countFirstRevisionEvents(events)
+			}
+			if err := w.sendEvents(target, revision, events[:count], true); err != nil {
+				return err
+			}
+			events = events[count:]
 		}
 	}
 	return nil
+}
+
+func countFirstRevisionEvents(events []*mvccpb.Event) (count int) {
+	for count < len(events) && events[count].Kv.ModRevision == events[0].Kv.ModRevision {
+		count++
+	}
+	return count
 }
 
 // adaptEvent returns event as the options of t require it, or nil if they exclude it. It does not modify event.
