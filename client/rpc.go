@@ -132,10 +132,12 @@ func (r *rpc) classifyError(err error, source *endpoint) *cutlinev1.Error {
 		return failure
 	}
 	transportStatus := status.Convert(err)
+	// A node of an earlier release that lacks the method has run no handler, so it has refused a change.
+	isUnimplemented := transportStatus.Code() == codes.Unimplemented
 	code := cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
-	if r.isChange {
+	if r.isChange && !isUnimplemented {
 		code = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
-	} else if transportStatus.Code() == codes.Unimplemented {
+	} else if !r.isChange && isUnimplemented {
 		code = cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
 	}
 	return cutlinev1.Errorf(code, "%s: %s", source.address, transportStatus.Message())

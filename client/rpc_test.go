@@ -90,6 +90,13 @@ func TestUnsentChangeMovesToAnotherNode(t *testing.T) {
 	checkError(t, createTestPin(t.Context(), c), nil)
 }
 
+// A node of an earlier release lacks the newer services, and gRPC answers for it without calling a handler.
+func TestChangeThatNodeDoesNotImplementIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newTestClient(t, Config{Endpoints: []string{startNode(t, new(fakeNode)).address}})
+	checkError(t, c.DeleteRule(limitTime(t, time.Second), "prefix/"), ErrRefused)
+}
+
 type deadlineRecorder struct {
 	cutlinev1.UnimplementedLeasesServer
 	deadline atomic.Int64
