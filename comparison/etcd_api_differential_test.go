@@ -55,9 +55,6 @@ type requestGenerator struct {
 	prefix           string
 	lastRevision     int64
 	allowsCompaction bool
-	// isRecentEtcd is set from 3.6 on. The unspecified order of ties is then the key order for short ranges, and a
-	// transaction reports the error of its first failing operation.
-	isRecentEtcd bool
 }
 
 func (g *requestGenerator) drawKey() []byte { return fmt.Append([]byte(g.prefix), g.IntN(6)) }
@@ -93,9 +90,8 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 		Key: g.drawKey(), RangeEnd: g.drawEnd(), Limit: g.Int64N(4), KeysOnly: g.IntN(4) == 0, CountOnly: g.IntN(8) == 0,
 		MinModRevision: g.drawRevision(8), MaxModRevision: g.drawRevision(8), MinCreateRevision: g.drawRevision(8), MaxCreateRevision: g.drawRevision(8),
 	}
-	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); g.isRecentEtcd {
-		request.SortTarget = pb.RangeRequest_SortTarget(g.IntN(5))
-	}
+	request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3))
+	request.SortTarget = pb.RangeRequest_SortTarget(g.IntN(5))
 	return request
 }
 
@@ -168,7 +164,7 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 				operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.drawDelete()}
 			case kind < 6 && depth < 2:
 				operation.Request = &pb.RequestOp_RequestTxn{RequestTxn: g.drawTxn(depth + 1)}
-			case kind < 7 && g.isRecentEtcd:
+			case kind < 7:
 				operation.GetRequestRange().Revision = g.drawRevision(1)
 			}
 			*branch = append(*branch, operation)
@@ -303,18 +299,16 @@ func compareResponses(t *testing.T, generator *requestGenerator, reference, subj
 
 // Responses, errors, events and all their revisions must be equal.
 func TestEtcdAPIMatchesEtcd(t *testing.T) {
-	binary := findProgram(t, "ETCD", "etcd")
+	binary := findEtcd()
 	c := startCluster(t, devcluster.Config{})
 	addresses := startEtcd(t, binary, 1)
 	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(*differentialSeed, 1)), lastRevision: 1}
-	generator.isRecentEtcd = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
-	defer func() {
-		if !generator.isRecentEtcd && !t.Failed() {
-			t.Skip("no response has differed, but the comparison is incomplete without etcd 3.6 or later")
-		}
-	}()
+	// Earlier versions order the ties of a sort differently, and report another error of a transaction that has several.
+	if version := requireValue(reference.Status(c.ctx, addresses[0])).Version; version < "3.6" {
+		t.Fatalf("%s has version %s; expected 3.6 or later", binary, version)
+	}
 	for _, store := range []*clientv3.Client{reference, subject} {
 		requireValue(sendRequest(t, store, &pb.LeaseGrantRequest{ID: permanentLease, TTL: leaseSeconds}))
 	}
