@@ -100,7 +100,7 @@ func (h *Hub) continueWithoutRead(c *cursor) bool {
 		return true
 	}
 	cached := h.catchUp.cache.findPage(c)
-	if cached == nil {
+	if cached == nil || h.precedesLostInterval(c) {
 		return false
 	}
 	page := cached.selectAfter(c.position, h.getPageBytes(c))

@@ -53,6 +53,11 @@ func (p *pageCache) evictPages(now time.Duration) {
 	}
 }
 
+// precedesLostInterval reports whether a page that was cached before a recovery may continue c with lost writes.
+func (h *Hub) precedesLostInterval(c *cursor) bool {
+	return c.position < h.config.GetDirectory().FindLostThrough(c.keys)
+}
+
 // findPage returns the page that continues c the furthest, or nil.
 func (p *pageCache) findPage(c *cursor) (found *decodedPage) {
 	if len(p.entries) == 0 || c.hasPartialRevision() {

@@ -16,7 +16,7 @@ import (
 //     are members of one merged read. It covers the hull of their ranges, from the lowest of their positions.
 //
 // A cursor uses only reads that have started after its creation. Otherwise a new feed could get changes that
-// have since expired or been lost in a recovery.
+// have since expired or been lost in a recovery. An older cursor takes no cached page once the node knows of that recovery.
 const (
 	// maxMergedLag covers the default timeout of a client plus the age of its token.
 	maxMergedLag = int64(15 * time.Second / time.Microsecond)

@@ -91,7 +91,9 @@ func TestRemoteReplaysLeaveNoQueueOnNarrowLink(t *testing.T) {
 		}
 		request, changeCounts := new(cutlinev1.WatchRequest), make([]int, watchCount)
 		for id := range uint64(watchCount) {
-			request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: &cutlinev1.KeyRange{Prefix: []byte(prefix)}, FromRevision: &start})
+			// Watches with equal ranges would share their reads, and the link would carry only one replay.
+			keys := &cutlinev1.KeyRange{Start: []byte(prefix), End: fmt.Appendf(nil, "%s~%d", prefix, id)}
+			request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: keys, FromRevision: &start})
 		}
 		session := gateway.GetRunning().Feeds.OpenSession()
 		defer session.Close()
