@@ -50,12 +50,24 @@ func (h *History) RecordRecovery(response *cutlinev1.RecoverResponse, isRoot boo
 		lost := LostRange{ByteString(group.Start), ByteString(group.End), interval}
 		isRecorded := func(earlier *Recovery) bool { return slices.Contains(earlier.Ranges, lost) }
 		if isRoot {
+			h.recordEarlierCuts(group.EarlierIntervals, call)
 			recovery.Cuts = lost.LostInterval
 		} else if !slices.ContainsFunc(h.Recoveries, isRecorded) {
 			recovery.Ranges = append(recovery.Ranges, lost)
 		}
 	}
 	h.Recoveries = append(h.Recoveries, recovery)
+}
+
+// recordEarlierCuts records those of intervals that h lacks. A repetition starts a second epoch of the root if the
+// source of the first has restarted on a copied directory, and the response then reports both.
+func (h *History) recordEarlierCuts(intervals []*cutlinev1.RecoveryInterval, call Timestamp) {
+	for _, interval := range intervals {
+		cuts := LostInterval{interval.LostAfter, interval.LostThrough}
+		if !slices.ContainsFunc(h.Recoveries, func(recorded *Recovery) bool { return recorded.Cuts == cuts }) {
+			h.Recoveries = append(h.Recoveries, &Recovery{Call: call, Cuts: cuts})
+		}
+	}
 }
 
 func (i LostInterval) contains(value int64) bool { return i.After < value && value <= i.Through }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -199,5 +200,20 @@ func TestAwaitedCutIsCheckedInLostIntervalOfRoot(t *testing.T) {
 		if report.IsPassed() != (offset == 0) || report.Promises[PromiseCutInclusion].ViolationCount != int(offset) {
 			t.Errorf("with an awaited revision at offset %d from the position of the cut:\n%v", offset, report)
 		}
+	}
+}
+
+func TestEachReportedIntervalOfRootIsRecordedOnce(t *testing.T) {
+	history := &History{Recoveries: []*Recovery{{Cuts: LostInterval{After: 1, Through: 10}}}}
+	history.RecordRecovery(&cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{{
+		LostAfter: 21, LostThrough: 30,
+		EarlierIntervals: []*cutlinev1.RecoveryInterval{{LostAfter: 1, LostThrough: 10}, {LostAfter: 11, LostThrough: 20}},
+	}}}, true, 5)
+	var recorded []LostInterval
+	for _, recovery := range history.Recoveries {
+		recorded = append(recorded, recovery.Cuts)
+	}
+	if expected := []LostInterval{{1, 10}, {11, 20}, {21, 30}}; !slices.Equal(recorded, expected) {
+		t.Errorf("the recorded intervals are %v; expected %v", recorded, expected)
 	}
 }
