@@ -97,10 +97,18 @@ func TestRecoveryOfRootReportsRetainedPin(t *testing.T) {
 		lostNodes := excludeNodes(rootNodes, source)
 		source.Kill()
 		s.createPinAndSchedule("retained", lostNodes[0])
-		s.Scheduler.RunFor(3 * time.Second)
+		survivors := excludeNodes(s.Nodes, rootNodes...)
+		s.WaitUntil(RecoveryTimeout, "a survivor keeps history for the pin", func() bool {
+			for _, pin := range survivors[0].GetRunning().Replicas.GetRetention().Pins {
+				if pin.Name == "retained" {
+					return true
+				}
+			}
+			return false
+		})
 		cutPower(lostNodes)
 		source.Start()
-		loss := s.planPinLoss(excludeNodes(s.Nodes, rootNodes...)...)
+		loss := s.planPinLoss(survivors...)
 		s.require(slices.Contains(loss.Pins, "retained"), "the plan reports {%v}; expected the pin retained", loss)
 	})
 }
