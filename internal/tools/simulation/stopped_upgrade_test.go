@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -34,5 +35,62 @@ func TestUpgradeOfStoppedClusterEnablesLevelWithoutDeadNodes(t *testing.T) {
 			restartWithLevel(member, supported)
 		}
 		s.waitForEnabledLevel(s.Nodes, supported)
+	})
+}
+
+// upgradeWithoutRoot stops all nodes, and upgrades region before the others. That region keeps the level of its stored
+// directory meanwhile. It calls check before and after the root has enabled the level of this release.
+func (s *scenario) upgradeWithoutRoot(region []*Node, check func()) {
+	upgradeNodes := func(nodes []*Node) {
+		for _, member := range nodes {
+			member.MinPeerFeatureLevel = directory.MinPeerFeatureLevel
+			restartWithLevel(member, directory.SupportedFeatureLevel)
+		}
+	}
+	// The first grant of a region moves its lease cell there, and an unfinished move needs both regions.
+	s.Scheduler.RunFor(15 * time.Second)
+	s.waitForHealth()
+	storedLevel := s.GetDirectory().FeatureLevel
+	stopNodes(s.Nodes...)
+
+	upgradeNodes(region)
+	s.Scheduler.RunFor(2 * failoverTimeout)
+	check()
+	s.require(hasEnabledLevel(region, storedLevel), "the region has left level %d without the root", storedLevel)
+
+	upgradeNodes(excludeNodes(s.Nodes, region...))
+	s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+	s.Scheduler.RunFor(failoverTimeout)
+	check()
+}
+
+func TestUpgradeOfStoppedClusterServesLocksWithoutRoot(t *testing.T) {
+	options := newClockOptions(3)
+	options.HasInitialFeatureLevel = true
+	runSeeds(t, options, func(s *scenario) {
+		s.upgradeAllNodes(directory.FeatureLevelLeases)
+		region := s.ListRegionNodes(s.ListReplicaNodes(s.cell.ID)[0].RegionIndex)
+		store, lock := s.newLeaseStore(region...), formatLeasedKey(s.cell, "lock")
+		holder := store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireToken(lock, holder))
+		s.upgradeWithoutRoot(region, func() {
+			for range 2 {
+				s.requireValidFence(store, holder)
+				delayed := store.delayFencedPut(formatLeasedKey(s.cell, fmt.Sprint("delayed", holder)), holder)
+				successor := s.passLockToNewLease(store, lock)
+				s.requireOnlyHolder(store, successor, holder, delayed)
+				holder = successor
+			}
+		})
+	})
+}
+
+func TestContendedLocksSurviveUpgradeWithoutRoot(t *testing.T) {
+	options := newClockOptions(3)
+	options.HasInitialFeatureLevel = true
+	runScenario(t, options, func(s *scenario) {
+		s.upgradeAllNodes(directory.MinPeerFeatureLevel - 1)
+		s.StartLeaseLoad()
+		s.upgradeWithoutRoot(s.ListRegionNodes(0), func() { s.Scheduler.RunFor(10 * time.Second) })
 	})
 }
