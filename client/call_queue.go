@@ -44,26 +44,33 @@ func (q *callQueue) addCall(pending *call) {
 	q.count++
 }
 
+// takeOldestCall requires that q is not empty.
+func (q *callQueue) takeOldestCall() *call {
+	q.count--
+	first := &q.chunks[0]
+	taken := first.entries[0].pending
+	first.entries[0] = queueEntry{}
+	first.entries = first.entries[1:]
+	if len(first.entries) > prefetchDistance {
+		cpucache.PrefetchValueForWrite(first.entries[prefetchDistance].pending)
+	}
+	if len(first.entries) == 0 {
+		q.chunks[0] = callChunk{}
+		q.chunks = q.chunks[1:]
+	}
+	return taken
+}
+
 // takeCall removes the oldest call, or the newest if the oldest is about to time out. A queue that is as long as the
 // timeout would otherwise leave every call too little time, and none would succeed. q must not be empty.
-func (q *callQueue) takeCall(now time.Duration) (taken *call) {
-	q.count--
-	if first := &q.chunks[0]; !first.entries[0].pending.isNearTimeout(now) {
-		taken = first.entries[0].pending
-		first.entries[0] = queueEntry{}
-		first.entries = first.entries[1:]
-		if len(first.entries) > prefetchDistance {
-			cpucache.PrefetchValueForWrite(first.entries[prefetchDistance].pending)
-		}
-		if len(first.entries) == 0 {
-			q.chunks[0] = callChunk{}
-			q.chunks = q.chunks[1:]
-		}
-		return taken
+func (q *callQueue) takeCall(now time.Duration) *call {
+	if !q.chunks[0].entries[0].pending.isNearTimeout(now) {
+		return q.takeOldestCall()
 	}
+	q.count--
 	last := &q.chunks[len(q.chunks)-1]
 	lastIndex := len(last.entries) - 1
-	taken = last.entries[lastIndex].pending
+	taken := last.entries[lastIndex].pending
 	last.entries = slices.Delete(last.entries, lastIndex, lastIndex+1)
 	if lastIndex == 0 {
 		q.chunks = slices.Delete(q.chunks, len(q.chunks)-1, len(q.chunks))

@@ -8,7 +8,8 @@ import (
 
 // The send window does not react to the refusals of one cell, because it would delay the calls for all others. Once the
 // retry budget is exhausted, such calls wait in Client.throttled. Each served call releases as many bytes of them as it
-// had, so a closed loop slows down to the rate of its cell, and its retries at most double the served load.
+// had, so a closed loop slows down to the rate of its cell, and its retries at most double the served load. The oldest
+// call always goes first: those of a stalled cell keep returning to the end of the queue, and would take every turn.
 
 // canThrottle reports whether a call that the retry budget does not cover may wait after failure.
 func (c *Client) canThrottle(failure *cutlinev1.Error) bool {
@@ -37,7 +38,7 @@ func (c *Client) resumeCall(pending *call, now time.Duration) {
 func (c *Client) replaceServedCall(served *call, now time.Duration) {
 	c.throttleDebtBytes -= served.getSizeBytes()
 	for c.throttleDebtBytes < 0 && c.throttled.count > 0 {
-		released := c.throttled.takeCall(now)
+		released := c.throttled.takeOldestCall()
 		c.throttleDebtBytes += released.getSizeBytes()
 		c.routeCall(released, now)
 	}
@@ -48,6 +49,6 @@ func (c *Client) replaceServedCall(served *call, now time.Duration) {
 func (c *Client) checkThrottledCalls(now time.Duration) {
 	c.throttled.removeCalls(now, c.expireCall)
 	for c.throttled.count > 0 && c.retryBudget.takeRetry(now) {
-		c.routeCall(c.throttled.takeCall(now), now)
+		c.routeCall(c.throttled.takeOldestCall(), now)
 	}
 }

@@ -72,3 +72,27 @@ func TestThrottledCallsAreBoundedAndExpire(t *testing.T) {
 		t.Fatalf("%d puts caused %d attempts, and %d waited", putCount, attemptCount, throttledCount.Load())
 	}
 }
+
+// The calls of a stalled cell are at both ends of the queue: some are about to time out, and the others keep returning.
+func TestThrottledCallsAreReleasedInOrder(t *testing.T) {
+	c := connectClient(t, startNode(t, &fakeNode{handleOperation: ignoreOperation}))
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	now := c.getElapsed()
+	var calls []*call
+	for _, remainingTime := range []time.Duration{maxResponseMargin / 2, longTimeout, longTimeout} {
+		pending := &call{
+			backlog: &c.backlogs[0], done: func(*cutlinev1.Result) {},
+			sendBy: now + remainingTime, expiresAt: now + remainingTime + maxResponseMargin,
+		}
+		calls = append(calls, pending)
+		c.outstandingCount++
+		c.throttled.addCall(pending)
+	}
+	for index, expected := range calls {
+		c.replaceServedCall(new(call), now)
+		if !expected.wasRouted {
+			t.Fatalf("%d served calls have not released the throttled call with index %d", index+1, index)
+		}
+	}
+}

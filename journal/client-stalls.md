@@ -34,6 +34,11 @@ while the others drained. They still differ fivefold.
 **Oldest first, unless that is nearly too late.** Newest first gives new calls a normal latency at once, but by calculation it fails about half of the calls of a 3 s pause, which all fit
 their timeout of 5 s in order of arrival. Oldest first collapses once the queue is as long as the timeout. The queue switches at that point.
 
+**Throttled calls keep their order.** At first their queue switched too. Beside a stalled cell its oldest call is always about to time out, and its newest is one that the same cell
+has just refused again, so a call that a healthy cell had refused once never got another attempt. Six nodes served 15,000 puts/s of one client. All were paused for 2 s, and two stayed
+paused, which stalled the cells of 60% of the puts. Of the other puts, 19,600, 9,800 and 8,800 failed, in alternation with 660, 1,960 and 550 for the client of 14cca3b. In order of arrival,
+3,580, 790 and 610 failed. The suspect had been the window, which the stalled calls do fill, but for only about 600 ms, until it has doubled.
+
 **The generator had the same fault.** When it lacked CPU time, it fell behind until its requests had no time left. It now fails an arrival that is 2.5 s late without building it.
 
 ## What failed
