@@ -50,6 +50,7 @@ type fakeNode struct {
 	running                         context.Context
 	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
+	isSlow                          atomic.Bool
 	// omitsClusterID makes the stream behave like that of release 7bd288b.
 	omitsClusterID bool
 	// clusterID replaces fakeClusterID.
@@ -152,6 +153,9 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 		}
 		if f.isSilent.Load() {
 			return nil
+		}
+		if f.isSlow.Load() {
+			response = cutlinev1.AppendSlowFlag(response)
 		}
 		if !hasSentClusterID {
 			response, hasSentClusterID = cutlinev1.AppendRegion(cutlinev1.AppendClusterID(response, cmp.Or(f.clusterID, fakeClusterID)), f.region), true

@@ -108,3 +108,23 @@ func TestLateLoopDoesNotCountAgainstNode(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyClientPingsSlowNodeBeforeIdleInterval(t *testing.T) {
+	t.Parallel()
+	slow := new(fakeNode)
+	slow.isSlow.Store(true)
+	c := connectClient(t, startNode(t, slow), startNode(t, &fakeNode{handleOperation: ignoreOperation}))
+	c.Submit(newSmallPut(), 0, func(*cutlinev1.Result) {})
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	checked := c.standby
+	if !checked.isSlow || !c.primary.isBusy() {
+		t.Fatal("expected a slow standby connection, and a busy primary one")
+	}
+	checked.silence = 0
+	checked.isPinged = false
+	c.checkLiveness(checked, slowPingInterval, c.getElapsed())
+	if !checked.isPinged {
+		t.Fatalf("the slow node has no ping after %v of silence", slowPingInterval)
+	}
+}

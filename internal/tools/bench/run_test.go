@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -354,3 +355,45 @@ func (c acknowledgingConnection) Submit(_ *cutlinev1.Operation, _ time.Duration,
 }
 
 func (acknowledgingConnection) Close() error { return nil }
+
+// blockingStore blocks the generator for blockDuration in the first write.
+type blockingStore struct {
+	*fakeStore
+	blockDuration time.Duration
+	writeCount    *atomic.Int64
+}
+
+func (s blockingStore) Connect(region, _ int) (Connection, error) {
+	return blockingConnection{fakeConnection{s.fakeStore, region}, s}, nil
+}
+
+type blockingConnection struct {
+	fakeConnection
+	store blockingStore
+}
+
+func (c blockingConnection) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
+	if operation.Type.IsWrite() && c.store.writeCount.Add(1) == 1 {
+		time.Sleep(c.store.blockDuration)
+	}
+	c.fakeConnection.Submit(operation, timeout, done)
+}
+
+func TestDroppedArrivalsAreErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := blockingStore{newFakeStore(), 2 * maxSendDelay, new(atomic.Int64)}
+		options := loadWorkload(t, store.fakeStore, putWorkload)
+		options.HasTimeline = true
+		report := runWorkload(t, store, options)
+		checkNear(t, "request count", report.RequestCount, 5000, 0.05)
+		droppedCount := report.RequestCount - store.writeCount.Load()
+		var timelineErrorCount int64
+		for _, second := range report.Timeline {
+			timelineErrorCount += second.ErrorCount
+		}
+		if droppedCount < 100 || report.ErrorCount < droppedCount || timelineErrorCount != report.ErrorCount || report.WriteP99 < 1e9 {
+			t.Fatalf("%d arrivals were not sent; the report has %d errors, %d in its timeline, and a p99 of %v ms",
+				droppedCount, report.ErrorCount, timelineErrorCount, report.WriteP99)
+		}
+	})
+}

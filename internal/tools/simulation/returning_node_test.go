@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,5 +73,64 @@ func TestGroupStaysUnderReplicatedUntilItsCopyEnds(t *testing.T) {
 		resumeCopy()
 		s.WaitUntil(RecoveryTimeout, "the cell is fully replicated", func() bool { return !isCounted(s.cell.ID) })
 		s.require(s.countInstalledCheckpoints(returning, s.cell.ID) > 0, "the node has not copied the cell")
+	})
+}
+
+func TestBacklogOfReturningNodeMovesNoLeader(t *testing.T) {
+	c := startLimitedCluster(t, 3, 24, Hardware{NetworkBytesPerSecond: 1 << 30})
+	returning := c.Nodes[0]
+	survivors := c.Nodes[1:]
+	traffic := c.StartTraffic(TrafficConfig{Rate: 500, ValueBytes: 8 << 10, Gateways: survivors})
+	returning.Kill()
+	c.Scheduler.RunFor(5 * time.Second)
+	// Each link carries less than its leaders write, so its backlog grows.
+	for _, sender := range survivors {
+		link := c.Network.GetLink(sender.Machine, returning.Machine)
+		link.BytesPerSecond = 1500 << 10
+		c.Network.SetLink(sender.Machine, returning.Machine, link)
+	}
+	returning.Start()
+	c.Scheduler.RunFor(10 * time.Second)
+	for _, sender := range survivors {
+		host := sender.GetRunning().Host
+		if host.GetBacklogCount() == 0 || host.GetShedCount() > 0 {
+			t.Errorf("%s has %d backlogs, and has moved %d leaders; expected backlogs and no move",
+				sender.Identity.Name, host.GetBacklogCount(), host.GetShedCount())
+		}
+	}
+	traffic.Stop()
+}
+
+// Two nodes stay down, so some cells never catch up, and all other nodes decline leaderships at once.
+func TestColdStartBesideCellWithoutQuorum(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 6, CellsPerRegion: 12}, seedCount: 2}, func(s *scenario) {
+		_, absent := s.getRoles(s.cell.ID)
+		restarted := excludeNodes(s.Nodes, absent...)
+		for _, member := range s.Nodes {
+			member.Kill()
+		}
+		for _, member := range restarted {
+			member.Start()
+		}
+		isAbsent := func(voter directory.ReplicaID) bool {
+			return slices.ContainsFunc(absent, func(member *Node) bool { return member.GetID() == voter.GetNode() })
+		}
+		s.WaitUntil(failoverTimeout, "each cell with a quorum has a leader", func() bool {
+			return !slices.ContainsFunc(s.Initial.Cells, func(cell directory.Cell) bool {
+				return cell.Membership.HasQuorum(func(voter directory.ReplicaID) bool { return !isAbsent(voter) }) && s.FindLeader(cell.ID) == nil
+			})
+		})
+		s.WaitUntil(70*time.Second, "each node has taken back its work", func() bool {
+			return !slices.ContainsFunc(restarted, func(member *Node) bool { return member.GetRunning().Gateway.IsSlowForClient(0) })
+		})
+		for _, member := range absent {
+			member.Start()
+		}
+		s.WaitUntil(RecoveryTimeout, "each node is ready", func() bool {
+			return !slices.ContainsFunc(s.Nodes, func(member *Node) bool {
+				return member.GetRunning() == nil || member.GetRunning().CheckReplicas() != nil
+			})
+		})
+		s.WaitUntil(failoverTimeout, "a node may stop", func() bool { return s.isSafeToStop(s.Nodes[0], s.Nodes[0]) })
 	})
 }
