@@ -227,8 +227,8 @@ func (t *truncation) limitRetainedLog() {
 }
 
 // getRetainedLogAllowance returns the group's share of Config.RetainedLogBytes, or what the other groups leave
-// unused if that is more. Few groups lag at once, and a follower that is beyond the log needs a copy of its whole
-// cell. The groups that a peer is copying share a second budget, since a copy is useless without the entries
+// unused if that is more. Few groups lag at once, and a follower that is beyond the log must copy and load a
+// checkpoint. The groups that a peer is copying share a second budget, since a copy is useless without the entries
 // that follow it.
 func (t *truncation) getRetainedLogAllowance() int {
 	host := t.group.host

@@ -123,10 +123,7 @@ func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respon
 		} else if replica.IsMirrorCopy(holder) {
 			opened.class = ClassMirror
 		}
-		s.config.Workers.Post(func() {
-			s.prepareManifest(opened, call.offset)
-			respond(s.openLease(opened, call))
-		})
+		s.config.Workers.Post(func() { respond(s.openLease(opened, call)) })
 	})
 }
 
@@ -145,36 +142,56 @@ func (s *source) prepareManifest(opened *lease, position uint64) {
 	opened.manifest = manifest.Encode()
 }
 
+// openLease answers call with opened, or releases the version of opened.
 func (s *source) openLease(opened *lease, call checkpointCall) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A repeated request gets the lease of the first.
-	index := slices.IndexFunc(s.leases, func(held *lease) bool {
-		return held.holder == opened.holder && held.replica == opened.replica
-	})
-	if index >= 0 {
-		held := s.leases[index]
-		isRequested := held.id == call.fileNumber || held.version.Manifest.Index == opened.version.Manifest.Index
-		if isRequested && held.trimmedPosition <= call.offset {
-			opened.version.Release()
-			return s.describeLease(held), nil
-		}
-		s.releaseLease(index)
+	held, err := s.admitLease(opened, call)
+	if held == nil && err == nil {
+		// A trim may merge many MiB, so it must not delay the reads of other leases, or run for each refused request.
+		s.mutex.Unlock()
+		s.prepareManifest(opened, call.offset)
+		s.mutex.Lock()
+		held, err = s.admitLease(opened, call)
 	}
-	runningCount := 0
-	for _, held := range s.leases {
-		if held.class == opened.class {
-			runningCount++
-		}
-	}
-	if runningCount >= maxLeaseCount {
+	switch {
+	case err != nil:
 		opened.version.Release()
-		return nil, fmt.Errorf("%d copies are already running", runningCount)
+		return nil, err
+	case held != nil:
+		opened.version.Release()
+		return s.describeLease(held), nil
 	}
 	s.leaseCount++
 	opened.id = s.config.Endpoint.GetStartID() + s.leaseCount
 	s.leases = append(s.leases, opened)
 	return s.describeLease(opened), nil
+}
+
+// admitLease returns the earlier lease that call repeats or continues. Otherwise it ends any lease that opened replaces,
+// and returns an error unless opened may start. It requires the mutex.
+func (s *source) admitLease(opened *lease, call checkpointCall) (held *lease, err error) {
+	index := slices.IndexFunc(s.leases, func(held *lease) bool {
+		return held.holder == opened.holder && held.replica == opened.replica
+	})
+	if index >= 0 {
+		held = s.leases[index]
+		isRequested := held.id == call.fileNumber || held.version.Manifest.Index == opened.version.Manifest.Index
+		if isRequested && held.trimmedPosition <= call.offset {
+			return held, nil
+		}
+		s.releaseLease(index)
+	}
+	runningCount := 0
+	for _, running := range s.leases {
+		if running.class == opened.class {
+			runningCount++
+		}
+	}
+	if runningCount >= maxLeaseCount {
+		return nil, fmt.Errorf("%d copies are already running", runningCount)
+	}
+	return nil, nil
 }
 
 func (s *source) renewLease(held *lease) {

@@ -147,7 +147,6 @@ func (i *Import) WriteChunk(data []byte) error {
 			i.store.path, offset, number, len(data), size)
 	}
 	if i.writer == nil {
-		delete(i.rebuiltFiles, number)
 		writer, err := i.store.createWriter(number)
 		if err != nil {
 			return err

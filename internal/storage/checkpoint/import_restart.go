@@ -132,6 +132,7 @@ func (i *Import) selectRemainingFiles() {
 			continue
 		}
 		delete(i.receivedFiles, number)
+		delete(i.rebuiltFiles, number)
 		if isListed && i.writer == nil && received.mayBePrefix(listed) && i.resumeWriter(number, received) == nil {
 			i.remainingFiles = append(i.remainingFiles, listed)
 		} else {

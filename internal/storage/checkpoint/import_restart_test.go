@@ -3,10 +3,12 @@ package checkpoint
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
@@ -133,4 +135,49 @@ func TestResumedImportLeavesLinkedFileIntact(t *testing.T) {
 	requireSuccess(t, copyChunks(remote, resumed, func([]byte) {}))
 	_, err = Open(fileSystem, storePath)
 	requireSuccess(t, err)
+}
+
+// The first attempt rebuilds a file. The next source does not list its number, which LinkFiles then assigns.
+func TestLinkedFileDoesNotInheritRebuiltFile(t *testing.T) {
+	fileSystem := memoryfs.New()
+	own, source := createStore(t, fileSystem), createStore(t, memoryfs.New())
+	requireSuccess(t, commitFile(own, []byte("own"), 0))
+	requireSuccess(t, commitFile(source, []byte("remote"), 0))
+	local, remote := own.Acquire(), source.Acquire()
+	const copyPath = "/copy"
+	imported, err := NewImport(fileSystem, copyPath, remote.Manifest)
+	requireSuccess(t, err)
+	imported.SetRebuild(func(corrupt File, writer *FileWriter) (File, error) { return writer.Finish(corrupt.Description) })
+	requireSuccess(t, copyChunks(remote, imported, func(chunk []byte) { chunk[0]++ }))
+
+	requireSuccess(t, imported.Continue(new(Manifest)))
+	requireSuccess(t, imported.LinkFiles(local, local.Manifest.Files))
+	copied, err := imported.Finish()
+	requireSuccess(t, err)
+	content, err := copied.Acquire().ReadFile(remote.Manifest.Files[0].Number)
+	if err != nil || string(content) != "own" {
+		t.Fatalf("the linked file has content %q and error %v, expected %q", content, err, "own")
+	}
+}
+
+// linklessFS is a file system without hard links.
+type linklessFS struct{ filesystem.FS }
+
+func (linklessFS) Link(string, string) error { return syscall.EPERM }
+
+func TestLinkFilesCopiesDurablyWithoutHardLinks(t *testing.T) {
+	fileSystem := memoryfs.NewCrashable()
+	own := createStore(t, linklessFS{fileSystem})
+	requireSuccess(t, commitFile(own, []byte("own"), 0))
+	local := own.Acquire()
+	const copyPath = "/copy"
+	imported, err := NewImport(linklessFS{fileSystem}, copyPath, new(Manifest))
+	requireSuccess(t, err)
+	requireSuccess(t, imported.LinkFiles(local, local.Manifest.Files))
+	_, err = imported.Finish()
+	requireSuccess(t, err)
+	restarted, err := Open(fileSystem.CrashClone(vfs.CrashCloneCfg{}), copyPath)
+	requireSuccess(t, err)
+	version := restarted.Acquire()
+	requireSuccess(t, version.VerifyFile(version.Manifest.Files[0].Number))
 }
