@@ -20,6 +20,8 @@ The test now permits twice and three times the missed writes. [Performance](../d
 - **Trimming the first delta.** The first version copied the delta that straddles the head, and only changed its description. Merges had joined earlier writes into it,
   so one copy took 11.6 MB for 1.6 MB of missed values. The source now rewrites that delta in memory, up to the 32 MiB of a merge, and the same copy takes 1.8 MB.
   The position travels in a field that 14cca3b ignores. The changed description remains for that release, and for larger deltas, which are single flushes.
+  Trimming broke resumption on 3 of 24 seeds of `TestInterruptedCopyResumes`: the first flush after the restart raised the head, and 5 MB were fetched again to omit almost nothing.
+  A delta is now trimmed only if that saves an eighth. A copy that resumes with a higher head can still repeat one trimmed delta.
 - **Few bases.** A cell writes a base whenever its deltas reach the live size, so copying all of them doubles the traffic. Copying none makes the chains as long as the outage.
   One is copied for each three times its size in deltas. If the source has collected deltas after the head, all its later bases are needed.
 - **Children.** A child of a missed split has no files. It links those of the local ancestor, which cannot pass the split before its children are saved. Epochs of different groups

@@ -17,13 +17,17 @@ import (
 // its head, and copies only the peer's files that end after that head.
 //
 // The first of the peer's deltas may start before the head, and after merges most of it may. The peer sends that delta
-// without the earlier versions. If it is too large for that, or the peer runs 14cca3b, it is copied whole, and described
-// as starting at the head, so the deltas stay disjoint. Its earlier versions change no read: they are all versions of an
-// interval, so one of them is the newest of its key in that file only if it is the newest in the history.
+// without the earlier versions. If it is too large for that, has few of them, or the peer runs 14cca3b, it is copied whole,
+// and described as starting at the head, so the deltas stay disjoint. Its earlier versions change no read: they are all
+// versions of an interval, so one of them is the newest of its key in that file only if it is the newest in the history.
 
 // A base of the peer is copied once the deltas since the last copied one have copiedBaseFactor times its size. The bases
 // then add at most a third to the deltas, and no read merges much more than three bases' worth of copied deltas.
 const copiedBaseFactor = 3
+
+// A delta is trimmed only if that removes at least 1/minTrimmedDivisor of it. The trimmed content depends on the head of
+// the receiver, which its first flush after a restart raises, so a resumed copy can have to fetch that file again.
+const minTrimmedDivisor = 8
 
 // CopyPlanner is the checkpoint.CopyPlanner of histories. A position is the revision of a head.
 type CopyPlanner struct {
@@ -57,7 +61,7 @@ func (p CopyPlanner) TrimFile(version *checkpoint.Version, position uint64) (tri
 	described, err := encoder.writeTable(&buffer,
 		description{afterRevision: head, revision: deltas[0].revision, coverage: deltas[0].coverage},
 		filePart{sources: listFileSources(version, deltas[:1])})
-	if err != nil {
+	if err != nil || int64(buffer.Len()) > deltas[0].size-deltas[0].size/minTrimmedDivisor {
 		return trimmed, nil, err
 	}
 	return checkpoint.File{

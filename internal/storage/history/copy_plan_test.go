@@ -161,6 +161,27 @@ func TestCopiedFilesAgainstModel(t *testing.T) {
 }
 
 // The source writes a base about as often as its deltas reach the live size, so all its new files are twice the writes.
+// A restart raises the head of the receiver a little. Another trimmed content would discard what it has of that file.
+func TestDeltaWithFewEarlierVersionsIsNotTrimmed(t *testing.T) {
+	const writeCount = 100
+	source := newCopiedReplica(t, Config{})
+	var revisions []int64
+	for index := range writeCount {
+		source.writeKey(fmt.Sprint(index), source.drawValue(1<<10))
+		revisions = append(revisions, source.revision)
+	}
+	source.flushHistory()
+	version := source.config.Store.Acquire()
+	defer version.Release()
+	for _, headIndex := range []int{2, writeCount / 2} {
+		_, content, err := CopyPlanner{}.TrimFile(version, uint64(revisions[headIndex]))
+		requireSuccess(t, err)
+		if isExpected := headIndex > writeCount/minTrimmedDivisor; (content != nil) != isExpected {
+			t.Errorf("for headIndex %d, the trimmed content has %d bytes; expected any: %t", headIndex, len(content), isExpected)
+		}
+	}
+}
+
 func TestCopyFetchesLittleMoreThanMissedVersions(t *testing.T) {
 	const valueBytes, keyCount, writeCount = 1 << 10, 20, 400
 	config := Config{MinBaseIntervalBytes: valueBytes}
