@@ -148,7 +148,7 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 	if IsLossEntry(data) {
 		return c.applyLossEntry(data)
 	}
-	if isCompressedEntry(data) {
+	if IsCompressedEntry(data) {
 		return c.applyCompressedEntry(data, observer)
 	}
 	return c.applyCommands(data, observer)

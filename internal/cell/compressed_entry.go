@@ -24,7 +24,8 @@ var (
 	decompressionBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-func isCompressedEntry(data []byte) bool { return len(data) > 0 && data[0] == compressedEntryType }
+// IsCompressedEntry reports whether CompressEntry has compressed data.
+func IsCompressedEntry(data []byte) bool { return len(data) > 0 && data[0] == compressedEntryType }
 
 // CompressEntry overwrites entry with its compressed form, and returns that. It returns entry unchanged if
 // compression would save too little.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -35,6 +36,17 @@ func TestCompressedEntryHasEffectOfOriginal(t *testing.T) {
 		newHarness(t, keyspace.Range{}).cell.Apply(compressed, &actual))
 	if err != nil || actual.outcome != expected.outcome || !slices.Equal(actual.versions, expected.versions) {
 		t.Fatalf("the effects are %v, with error %v; expected %v", actual, err, expected)
+	}
+}
+
+func TestCompressedEntryNeedsLevelOfItsCommands(t *testing.T) {
+	entry := encodeCompressibleEntry()
+	commandStart := len(entry)
+	entry = AppendCommand(entry, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("key")})
+	EnableCheckedRules(entry[commandStart:])
+	compressed := CompressEntry(entry)
+	if level := GetFeatureLevel(compressed); !IsCompressedEntry(compressed) || level != directory.FeatureLevelCheckedState {
+		t.Fatalf("the entry of type %#x needs feature level %d; expected %d", compressed[0], level, directory.FeatureLevelCheckedState)
 	}
 }
 

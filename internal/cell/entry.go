@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/compression"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
@@ -89,7 +90,7 @@ func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
 
 // IsAdvanceEntry reports whether the valid entry in data has no command.
 func IsAdvanceEntry(data []byte) bool {
-	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !isCompressedEntry(data) &&
+	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !IsCompressedEntry(data) &&
 		!IsLossEntry(data)
 }
 
@@ -153,8 +154,9 @@ func EnableCheckedRules(encodedCommand []byte) {
 
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
-	if isCompressedEntry(data) {
-		return directory.FeatureLevelCompressedEntries
+	if IsCompressedEntry(data) {
+		entry, _ := compression.AppendDecompressed(nil, data[1:], maxCompressibleEntryBytes)
+		return max(directory.FeatureLevelCompressedEntries, GetFeatureLevel(entry))
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)

@@ -19,7 +19,7 @@ slot [borrows one of its leader](split-in-isolated-region-refuses-etcd-transacti
 | Failing each read whose rows tie | kube-apiserver resumes from its own cache, and a list would fail for as long as both objects exist. |
 
 **Cost.** A second has a million revisions for all cells. A cell takes 15,625 such transactions per second instead of 62,500, and later cells
-[fewer](../../docs/etcd.md#distinct-revisions). Further ones [wait in a queue](hot-late-cell-fails-etcd-writes.md).
+fewer. Further ones [wait in a queue](hot-late-cell-fails-etcd-writes.md).
 
 **Test.** `TestRevisionSlotsAreStableAndDisjoint`, `TestEtcdTransactionsOfDistantCellsHaveDistinctRevisions`,
 `TestEtcdTransactionKeepsItsSlotAtRaisedCostLimit`, `TestEtcdLeasedPutsOfDistantCellsShareNoRevision`.

@@ -15,7 +15,7 @@ above its deadline has no effect, so the slot is free again after the last deadl
 | A slot from the hash of the child's ID | Two children could share it. |
 | A spare slot for each cell | It covers one split. |
 
-**Cost.** Such a cell takes 122 etcd transactions per second, and [fewer](../../docs/etcd.md#distinct-revisions) on a node that joined late.
+**Cost.** Such a cell takes 122 etcd transactions per second, and fewer on a node that joined late.
 
 **What remains.** A node has 2 to 16 slots, and none from the 1,105th on. Further cells refuse (`TestKnownBugUnrecordedCellsExhaustProvisionalSlots`). A restart forgets the loans.
 A tie would then need revisions that lead the clock by more than the restart and an election, on a write that no surveyed node has applied; no test produced one.

@@ -123,7 +123,7 @@ func (s *survey) checkRepeatedSplit(cell *directory.Cell, source *replicaReport)
 // level, so only that of this node counts. The directory has no new field for a donor.
 func (s *survey) checkDonor(cell *directory.Cell, donor *replicaReport) error {
 	node := donor.ID.GetNode()
-	if s.reports[node].FeatureLevel >= directory.FeatureLevelRecoveryPositions {
+	if s.reports[node].FeatureLevel >= directory.FeatureLevelRecoveryDonors {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,

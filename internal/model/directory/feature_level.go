@@ -33,9 +33,9 @@ const (
 	// FeatureLevelStrictApply adds the entries and fields whose apply checks more, or keeps more state, than that of
 	// their predecessors. The predecessors keep their results, so that released logs replay unchanged.
 	FeatureLevelStrictApply
-	// FeatureLevelCheckedState adds further entries, fields and state of that kind.
+	// FeatureLevelCheckedState adds more of that kind: checked apply rules, recorded lock holders and the creation time.
 	FeatureLevelCheckedState
-	// FeatureLevelExtendedState adds the entries, fields and state of that kind that follow a30d092.
+	// FeatureLevelExtendedState adds more of that kind: the tracking of all locks of a lease, revision slots and lost pins.
 	FeatureLevelExtendedState
 
 	// FeatureLevelRaisedCreationTime lets the root raise the creation time that it has estimated for a cluster of 33a7810.
@@ -59,11 +59,12 @@ const (
 	// FeatureLevelRestoredClusters adds clusters that a restore creates, and the principal that restored a row.
 	FeatureLevelRestoredClusters
 
-	// FeatureLevelRecoveryPositions extends a lost interval by the drift that its cell can have had while it was silent.
-	FeatureLevelRecoveryPositions
+	// FeatureLevelRecoveryDonors lets a cell continue from a replica of another, and extends a lost interval by the
+	// drift that its cell can have had while it was silent.
+	FeatureLevelRecoveryDonors
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelRecoveryPositions
+	SupportedFeatureLevel = FeatureLevelRecoveryDonors
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake

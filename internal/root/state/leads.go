@@ -78,7 +78,7 @@ func (s *State) findIntervalEnds(recoveries []CellRecovery) map[directory.GroupI
 		if s.Directory.FeatureLevel >= directory.FeatureLevelStrictApply {
 			through = max(through, recovery.Recovery.LostThrough)
 		}
-		if s.Directory.FeatureLevel >= directory.FeatureLevelRecoveryPositions && s.Latest.Positions.Values[index] > 0 {
+		if s.Directory.FeatureLevel >= directory.FeatureLevelRecoveryDonors && s.Latest.Positions.Values[index] > 0 {
 			// The region may have followed fast wall clocks for as long as it was cut off.
 			through += s.getSilence(index) / clock.StepBudgetDivisor
 		}

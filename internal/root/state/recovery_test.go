@@ -119,8 +119,8 @@ func TestRecoveryOfCellWhoseTimeIsAhead(t *testing.T) {
 func TestLostIntervalCoversDriftDuringSilence(t *testing.T) {
 	const startTime, silence, maxDrift = 1_000_000_000, 20_000_000_000, 10_000_000
 	for level, expected := range map[directory.FeatureLevel]int64{
-		directory.FeatureLevelExtendedState:     startTime + silence,
-		directory.FeatureLevelRecoveryPositions: startTime + silence + maxDrift,
+		directory.FeatureLevelExtendedState:  startTime + silence,
+		directory.FeatureLevelRecoveryDonors: startTime + silence + maxDrift,
 	} {
 		cluster := newDirectory(1)
 		cluster.FeatureLevel = level

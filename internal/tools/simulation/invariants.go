@@ -118,7 +118,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if cell.IsSplitEntry(data) {
 			i.applySplitEntry(applier, log, index, data)
 		} else if len(data) > 0 {
-			i.hasCompressedEntry = i.hasCompressedEntry || cell.GetFeatureLevel(data) == directory.FeatureLevelCompressedEntries
+			i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
 			i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: i.runningTTLs})
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
