@@ -91,6 +91,8 @@ control, and of 2.13 s with it. A timeline of the queues showed three causes, an
 | A, B, C | 0 | 1.78 | 0 |
 
 Seeds 7-16 took no part in that choice. One of their 20 runs misses the target, with 2.10 s at seed 13, and none has an election.
+Of seeds 1-48 with two slow nodes, three miss it at 14cca3b and five after it, with equal means of 1.67 s. The three misses that were traced begin in the first 500 ms, in which about 2,300 puts are
+admitted at the earlier rate, and then drain at 1,440 per second. Later outages are about 1 s. A shorter initial queue was not tried.
 
 The runs with real processes above used 50,000 puts/s, about a fifth of the 232,000-243,000 that 33a7810 reached there in a closed loop. Half of that
 capacity was only rehearsed, once, on a shared machine where 117,000 puts/s were an overload before the fault. The outages were 4.5 s with two slow nodes

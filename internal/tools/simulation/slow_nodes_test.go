@@ -21,27 +21,49 @@ func TestFlowControlWithOneSlowLinkOfSix(t *testing.T) {
 	checkOneSlowNodeOfSix(t, func(slowed *Node) { slowed.AddPacketDelay(100 * time.Millisecond) })
 }
 
+const (
+	slowMajorityValueBytes = 512
+	slowMajorityCellCount  = 24
+	maxSlowMajorityOutage  = 2 * time.Second
+)
+
+// measureSlowMajority stops slowCount of three nodes for 85% of the time, at half of their capacity.
+func measureSlowMajority(t *testing.T, seed uint64, slowCount int) TrafficReport {
+	c := newSeededLimitedCluster(t, seed, 3, slowMajorityCellCount, newMachineForValues(slowMajorityValueBytes))
+	traffic := c.StartTraffic(TrafficConfig{Rate: measureCapacity(t, c, slowMajorityValueBytes) / 2, ValueBytes: slowMajorityValueBytes})
+	for _, slowed := range c.Nodes[:slowCount] {
+		// The nodes never run at the same time, so each message waits for its receiver.
+		c.Scheduler.RunFor(33 * time.Millisecond)
+		stopPeriodically(slowed, 85*time.Millisecond, 100*time.Millisecond)
+	}
+	window := c.RunWindow(12 * time.Second)
+	// Later puts end the outages that the window leaves open.
+	c.Scheduler.RunFor(2 * time.Second)
+	traffic.Stop()
+	return logWindow(t, "slow", traffic, window)
+}
+
 func TestFlowControlWithSlowMajority(t *testing.T) {
 	t.Parallel()
-	const valueBytes, cellCount = 512, 24
 	for name, slowCount := range map[string]int{"two_of_three": 2, "all": 3} {
 		t.Run(name, func(t *testing.T) {
-			c := startLimitedCluster(t, 3, cellCount, newMachineForValues(valueBytes))
-			traffic := c.StartTraffic(TrafficConfig{Rate: measureCapacity(t, c, valueBytes) / 2, ValueBytes: valueBytes})
-			for _, slowed := range c.Nodes[:slowCount] {
-				// The nodes never run at the same time, so each message waits for its receiver.
-				c.Scheduler.RunFor(33 * time.Millisecond)
-				stopPeriodically(slowed, 85*time.Millisecond, 100*time.Millisecond)
-			}
-			window := c.RunWindow(12 * time.Second)
-			// Later puts end the outages that the window leaves open.
-			c.Scheduler.RunFor(2 * time.Second)
-			traffic.Stop()
-
-			slow := logWindow(t, "slow", traffic, window)
-			checkAtMost(t, "the write outage", slow.LongestWriteOutage, 2*time.Second)
+			reserveClusterSlot(t)
+			slow := measureSlowMajority(t, *firstSeed, slowCount)
+			checkAtMost(t, "the write outage", slow.LongestWriteOutage, maxSlowMajorityOutage)
 			// More than one election per group is a storm.
-			checkAtMost(t, "the election count", slow.ElectionCount, cellCount+1)
+			checkAtMost(t, "the election count", slow.ElectionCount, slowMajorityCellCount+1)
 		})
 	}
+}
+
+// The queue that is admitted before the first late result has the length for the earlier capacity.
+func TestKnownBugSlowMajorityExceedsOutageLimit(t *testing.T) {
+	const maxSeed = 100
+	reserveClusterSlot(t)
+	for seed := uint64(1); seed <= maxSeed; seed++ {
+		if measureSlowMajority(t, seed, 2).LongestWriteOutage > maxSlowMajorityOutage {
+			return
+		}
+	}
+	t.Fatalf("none of %d seeds has a write outage above %v, so the known bug is fixed", maxSeed, maxSlowMajorityOutage)
 }
