@@ -28,8 +28,9 @@ type ChangeRequest struct {
 	IsKeyHistory bool
 	// CanWait lets the replica wait up to MaxChangeWait for a position above After.
 	CanWait bool
-	// IsOverdue exempts a read within the region from the throttle. A peer receives it as CanWait.
-	IsOverdue bool
+	// OverdueBytes, if positive, exempts a read within the region from the throttle. A peer receives it as
+	// CanWait, and as a limit of MaxBytes.
+	OverdueBytes int
 	// WindowBytes is the size up to which a throttled page may grow with the round trip to another region, or 0.
 	WindowBytes int
 }

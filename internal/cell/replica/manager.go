@@ -30,6 +30,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/latency"
 	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/history"
 )
 
 const (
@@ -72,6 +73,7 @@ type Config struct {
 type Manager struct {
 	config    Config
 	memory    *arena.Arena
+	readAhead history.ChangeReadAhead
 	retention atomic.Pointer[cut.Retention]
 	keyGroups atomic.Pointer[keyspace.KeyGroups]
 	// positionListener is nil unless the node is idle.

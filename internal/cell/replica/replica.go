@@ -135,6 +135,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	versions, restored, err := openHistory(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
+		ReadAhead:           &m.readAhead,
 		SkipsCompression:    m.config.UsesTLS,
 		IsSpaceLow:          func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
 	}, m.newRandom(group.GetID()).Uint64())

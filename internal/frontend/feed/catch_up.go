@@ -36,7 +36,8 @@ type catchUpQueue struct {
 	// readCount is the number of reads in progress, and startedReadCount that of all reads so far.
 	readCount        int
 	startedReadCount uint64
-	overdueReadCount int
+	// These count the unthrottled reads of overdue cursors that are in progress.
+	overdueLocalReadCount, overduePeerReadCount int
 	// cursorCount is the number of cursors outside of tails, which share maxCatchUpBytes.
 	cursorCount  int
 	chargedBytes int
@@ -121,10 +122,7 @@ func (h *Hub) startRead(read *sharedRead) {
 	queue.startedReadCount++
 	read.number = queue.startedReadCount
 	read.startedAt = h.now
-	read.isOverdue = queue.overdueReadCount < maxOverdueReadCount && slices.ContainsFunc(read.members, (*cursor).isOverdue)
-	if read.isOverdue {
-		queue.overdueReadCount++
-	}
+	releaseOverdueSlot := h.takeOverdueSlot(read)
 	for _, c := range read.members {
 		c.readStartedAt = h.now
 	}
@@ -136,9 +134,7 @@ func (h *Hub) startRead(read *sharedRead) {
 	}
 	h.extendPage(read, read.query, history.ChangePage{}, func(page history.ChangePage, err error) {
 		queue.readCount--
-		if read.isOverdue {
-			queue.overdueReadCount--
-		}
+		releaseOverdueSlot()
 		queue.chargedBytes -= chargedBytes
 		queue.endJoins(read)
 		if err == nil {
@@ -155,7 +151,7 @@ func (h *Hub) extendPage(read *sharedRead, query history.ChangeQuery, head histo
 	query.MaxPartBytes = c.partBytes
 	// A merged read replaces the polls of many watches that were live a moment ago, so it is no background work.
 	canWait := read.key.isMerged && query.After < h.config.Gateway.GetClusterTime()-2*replica.MaxChangeWait.Microseconds()
-	request := replica.ChangeRequest{ChangeQuery: query, CanWait: canWait, IsOverdue: read.isOverdue}
+	request := replica.ChangeRequest{ChangeQuery: query, CanWait: canWait, OverdueBytes: read.overdueBytes}
 	h.config.Gateway.ReadChanges(request, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			c.adjustPartBytes(h.now-startedAt, len(page.NextKey) > 0, err)
@@ -208,7 +204,7 @@ func (h *Hub) dividesSmallRevision(c *cursor, page *history.ChangePage) bool {
 			}
 		}
 	})
-	// handlePage reports a corrupt page.
+	// finishRead reports a corrupt page.
 	return err == nil && partBytes < maxRevisionBytes
 }
 

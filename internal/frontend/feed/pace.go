@@ -13,13 +13,41 @@ const (
 	// A cursor is at most maxPaceDeficit behind its pace, and at most maxPaceLead ahead of it.
 	maxPaceDeficit = time.Second
 	maxPaceLead    = 10 * time.Second
-	// maxOverdueReadCount bounds the unthrottled reads in progress, each of which may take a pass over a history file.
-	maxOverdueReadCount = 4
+	// These bound the unthrottled reads in progress. Concurrent ones from peers would fill the network interface.
+	maxOverdueLocalReadCount = 4
+	maxOverduePeerReadCount  = 1
+	// A page from a peer delays the requests on its link, so an overdue one has minOverdueBytes. Its size doubles
+	// with each overdueDoublingInterval that the cursor is behind its pace.
+	minOverdueBytes         = 16 << 10
+	overdueDoublingInterval = maxPaceDeficit / 4
 )
 
-func (c *cursor) isOverdue() bool {
+// takeOverdueSlot sets read.overdueBytes if a member is overdue and a slot is free. A read of another
+// region is always throttled, so it takes no slot. The caller must call releaseSlot when the read ends.
+func (h *Hub) takeOverdueSlot(read *sharedRead) (releaseSlot func()) {
+	readCount, maxReadCount := &h.catchUp.overduePeerReadCount, maxOverduePeerReadCount
+	if _, isLocal := h.config.Gateway.FindLocalCell(read.query.Range.Start, read.query.After); isLocal {
+		readCount, maxReadCount = &h.catchUp.overdueLocalReadCount, maxOverdueLocalReadCount
+	}
+	if *readCount < maxReadCount && h.config.Gateway.HasRegionalReplica(read.query.Range.Start) {
+		for _, c := range read.members {
+			read.overdueBytes = max(read.overdueBytes, c.getOverdueBytes())
+		}
+	}
+	if read.overdueBytes == 0 {
+		return func() {}
+	}
+	*readCount++
+	return func() { *readCount-- }
+}
+
+// getOverdueBytes returns the size of an unthrottled page from a peer, or 0 if c is not overdue.
+func (c *cursor) getOverdueBytes() int {
 	hub := c.subscription.consumer.hub
-	return !c.subscription.hasLastCut && hub.now >= c.readDueAt && c.position >= hub.config.Gateway.GetClusterTime()-maxPacedLag
+	if c.subscription.hasLastCut || hub.now < c.readDueAt || c.position < hub.config.Gateway.GetClusterTime()-maxPacedLag {
+		return 0
+	}
+	return minOverdueBytes << (min(hub.now-c.readDueAt, maxPaceDeficit) / overdueDoublingInterval)
 }
 
 // updatePace precedes a rise of the position of c to position.

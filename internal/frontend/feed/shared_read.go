@@ -51,8 +51,8 @@ type sharedRead struct {
 	startedAt time.Duration
 	// query has only After while the read waits.
 	query history.ChangeQuery
-	// isOverdue is set if the read counts towards maxOverdueReadCount.
-	isOverdue bool
+	// overdueBytes is positive if the read bypasses the throttle.
+	overdueBytes int
 }
 
 // joinRead makes c a member of a read, which may be a new one.

@@ -19,10 +19,6 @@ const (
 	firstPageDivisor = 4
 	// A feed that is more than maxLiveFeedLag behind is catching up, which is background work.
 	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
-	// A page of changes takes a pass over a history file whatever its size, so within a region it has the allowance of
-	// changePageDuration. An overdue page from a peer has at most maxOverduePageBytes, since it delays requests on that link.
-	changePageDuration  = 100 * time.Millisecond
-	maxOverduePageBytes = 256 << 10
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
 	// The throttled feeds that a node reads from other regions share remotePageWindowBytes, because the rate may exceed
@@ -98,10 +94,10 @@ func (g *Gateway) readThrottledChanges(
 		return
 	}
 	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func(int, time.Duration) {}
-	if request.IsOverdue && roundTrip == 0 {
+	if request.OverdueBytes > 0 && roundTrip == 0 {
 		if partner != g.self {
 			request.CanWait = true
-			request.MaxBytes = min(request.MaxBytes, maxOverduePageBytes)
+			request.MaxBytes = min(request.MaxBytes, request.OverdueBytes)
 		}
 		readChanges(request, done)
 		return
@@ -110,11 +106,7 @@ func (g *Gateway) readThrottledChanges(
 		request.WindowBytes, finishPage = g.startRemotePage(partner, roundTrip)
 	}
 	throttle := g.config.Background
-	if roundTrip == 0 {
-		request.MaxBytes = throttle.GetPageBytes(request.MaxBytes, changePageDuration)
-	} else {
-		request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
-	}
+	request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {

@@ -44,6 +44,13 @@ func (g *Gateway) FindCellRange(key []byte) keyspace.Range {
 	return g.routes.Load().findRoute(key).cell.Range
 }
 
+// HasRegionalReplica reports whether the cell that owns key has a voter or a mirror in the region of this node.
+func (g *Gateway) HasRegionalReplica(key []byte) bool {
+	owner := g.routes.Load().findRoute(key)
+	isRegional := func(node directory.NodeID) bool { return node == g.self || g.config.Endpoint.IsRegional(node) }
+	return owner.remoteNodes == nil || findMirror(owner.cell, 0, isRegional) != 0
+}
+
 // CheckRevision returns an error if revision, the value of the field name, is negative or
 // above every revision that a cell can have assigned.
 func (g *Gateway) CheckRevision(name string, revision int64) *cutlinev1.Error {

@@ -43,6 +43,8 @@ type Config struct {
 	Store *checkpoint.Store
 	// Memory holds the unflushed versions. nil selects an arena of its own.
 	Memory *arena.Arena
+	// ReadAhead, if set, is shared by the histories of a node.
+	ReadAhead *ChangeReadAhead
 	// Range holds the keys of the cell. Records outside it are never read or merged.
 	Range keyspace.Range
 	// MinBaseIntervalBytes is the least uncompressed size of the deltas between two consecutive

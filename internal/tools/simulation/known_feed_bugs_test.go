@@ -10,6 +10,25 @@ import (
 	"github.com/muralto/cutline/internal/node"
 )
 
+// The ranges overlap but differ, so each watch reads every write itself. Together they would need more than the network interface.
+func TestKnownBugManyOverlappingReplaysStayBehindOnBusyNode(t *testing.T) {
+	const watchCount, initialLag, duration = 16, 6 * time.Second, 3 * time.Second
+	c := startLimitedCluster(t, 4, 1, smallMachine)
+	cell := c.Initial.Cells[0]
+	traffic := c.StartTraffic(TrafficConfig{Rate: 650, ValueBytes: 4 << 10})
+	c.Scheduler.RunFor(initialLag)
+	gateway := excludeNodes(c.Nodes, c.ListReplicaNodes(cell.ID)...)[0]
+	live := runReplays(gateway, "", c.GetTrueTime(), watchCount, duration)
+	lagging := runReplays(gateway, "", c.GetTrueTime()-initialLag.Microseconds(), watchCount, duration)
+	traffic.Stop()
+	if len(live.failures)+len(lagging.failures) > 0 || lagging.changeCount == 0 {
+		t.Fatalf("the live watches have the result %+v, and the lagging ones %+v", live, lagging)
+	}
+	if lagging.changeCount > live.changeCount {
+		t.Errorf("the lagging watches have %d changes and the live ones %d, so the known bug is fixed", lagging.changeCount, live.changeCount)
+	}
+}
+
 // The ranges differ, so the watches share no read. No node serves foreground requests, so
 // each page has 1 MiB whatever its window, and the queued pages exceed their timeout.
 func TestKnownBugConcurrentRemoteReplaysTimeOutOnNarrowLink(t *testing.T) {

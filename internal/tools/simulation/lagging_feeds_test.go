@@ -7,8 +7,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/storage/history"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // replayResult sums up the updates of all watches of one session.
@@ -118,6 +120,38 @@ func TestLaggingWatchersShareTheirReads(t *testing.T) {
 	}
 }
 
+// The remote replays are overdue too, and always have a read in progress.
+func TestRemoteReplaysLeaveOverdueReadsToRegionalWatch(t *testing.T) {
+	const putCount, valueBytes, remoteWatchCount = 512, 4 << 10, 6
+	config := Config{RegionCount: 2, Retention: 5 * time.Minute, Tuning: node.Tuning{PageBytes: 8 << 10, FlushBytes: 8 << 20}}
+	runSeeds(t, scenarioOptions{Config: config}, func(s *scenario) {
+		s.StopLoad()
+		gateway := s.ListRegionNodes(0)[0]
+		regionalCell := s.Initial.Cells[slices.IndexFunc(s.Initial.Cells, func(cell directory.Cell) bool { return cell.Region == formatRegion(0) })]
+		start := s.GetTrueTime()
+		var last *checker.Operation
+		for index := range putCount {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, index), valueBytes, s.ListReplicaNodes(s.cell.ID)...))
+			last = s.requireAcknowledged(s.putRandomValue(formatKey(regionalCell, index), valueBytes, gateway))
+		}
+		s.Scheduler.RunFor(6 * time.Second)
+		for _, owner := range s.ListRegionNodes(1) {
+			link := s.Network.GetLink(owner.Machine, gateway.Machine)
+			link.Latency += 300 * time.Millisecond
+			s.Network.SetLink(owner.Machine, gateway.Machine, link)
+		}
+		_, stopReplays := startReplays(gateway, formatKey(s.cell, ""), start, remoteWatchCount)
+		defer stopReplays()
+		s.Scheduler.RunFor(3 * time.Second)
+		initialBytes := gateway.GetRunning().Background.GetStatus().TotalBytes
+		reader := s.startFeed(checker.Feed{Kind: checker.FeedWatch, FromRevision: &start}, getScenarioRange(regionalCell), gateway)
+		reader.ResponseDelay = 10 * time.Millisecond // The watch stays behind its pace.
+		s.waitForDelivery(time.Minute, last, reader)
+		throttledBytes := gateway.GetRunning().Background.GetStatus().TotalBytes - initialBytes
+		s.require(throttledBytes < putCount*valueBytes, "%d bytes were throttled; expected less than the regional watch has read", throttledBytes)
+	})
+}
+
 // Two watches of one cell are 9 s behind, and must outpace its writes, while puts and gets use 70% of the capacity.
 func TestFlowControlOfOverdueReplays(t *testing.T) {
 	const duration = 4 * time.Second
@@ -140,6 +174,7 @@ func TestFlowControlOfOverdueReplays(t *testing.T) {
 	replayWindow := c.RunWindow(duration)
 	for _, result := range results {
 		advance := time.Duration(result.highestRevision-start) * time.Microsecond
+		t.Logf("a replay has advanced by %v", advance)
 		if len(result.failures) > 0 || advance <= duration {
 			t.Errorf("a replay has advanced by %v in %v, with the errors %v", advance, duration, result.failures)
 		}
