@@ -1,6 +1,6 @@
 # The cost of the correctness fixes
 
-[The comparison with 7bd288b](../docs/performance.md#against-7bd288b) has the current figures, and each file in [bugs/](bugs) the cost of its fix. Nothing was tuned for it.
+[The comparison with 7bd288b](#against-7bd288b) has the final figures, and each file in [bugs/](bugs) the cost of its fix. Nothing was tuned for it.
 
 An earlier comparison with the same commands, of dfd3e8e, ran on a host that kept the CPUs waiting for 71 to 426 s in each run of the three commands. It was repeated for that reason: there the wait was 1 to 10 s.
 The lists are in the order of the runs, and no run had a wrong answer.
@@ -13,3 +13,27 @@ The lists are in the order of the runs, and no run had a wrong answer.
 | Write outage after a kill, ms | 51, 247, 100 | 1,109, 132, 231 |
 | Failed requests in that run | 0, 0, 0 | 7,778, 0, 0 |
 | Time to serve after a restart, s | 1.84, 2.36, 1.90 | 2.76, 2.33, 2.33 |
+
+## Against 7bd288b
+
+These runs show what the correctness fixes cost. 7bd288b alternated with bd68ab7, each with its own client. No request failed.
+
+```sh
+make bench $C KEYS=6000000 RATE=920000 WARMUP=3 DURATION=8
+make bench-kill $C KEYS=2000000 RATE=640000 WARMUP=2 DURATION=8
+make bench-restart $C KEYS=6000000 RATE=920000 WARMUP=1 DURATION=5
+```
+
+| Figure | bd68ab7 | 7bd288b |
+| --- | --- | --- |
+| Main job: server CPU, s | 106.0, **106.9**, 106.0 | **106.0**, 105.1, 104.6 |
+| Write p50, ms | **4.2**, 4.1, 3.9 | 4.3, 4.2, **4.4** |
+| Write p99, ms | 9.17, 8.66, **9.24** | 10.35, 10.95, **13.93** |
+| Read p99, ms | 7.07, 6.57, **7.14** | 7.74, 8.22, **9.25** |
+| Cut lag p99, ms | 12, 13, **17** | 14, **15**, 13 |
+| Steal, CPU seconds | **0.8**, 0.4, 0.5 | 0.9, 5.2, **8.4** |
+| Write outage after a kill, ms | 35, **37**, 36 | 35, 34, **36** |
+| Time to serve after a restart, s | 1.82, **2.09**, 1.95 | **2.08**, 1.87, 2.05 |
+
+The main job takes about 1% more CPU. The runs of 7bd288b had more steal, so their latencies show no gain. On a host that kept the CPUs waiting, [both versions failed requests](cost-of-fixes.md).
+The job has no leases and no TLS, which the fixes slow down more.

@@ -43,3 +43,8 @@ The rolling restart now takes 50-100% longer, because each stop waits for the pr
 - Two of three nodes at 65% of the peak run at about 97% of their own. Any other load on their cores then fails requests.
 - The survivors supply the catch-up without a rate limit, when they have the least to spare.
 - A node that was paused or cut off, and not restarted, gets no penalty.
+
+## Rolling restarts on two machines
+
+On three one-core nodes of a busy machine, where two nodes carry 97% of their capacity, 8157c3c5 failed 1,694, 284 and 0 thousand requests, and 14cca3b 973, 0 and 0. On six two-core nodes of an idle
+machine, neither version failed a request, and both stayed within three times their p99 (docs/performance.md). So no benchmark has yet shown a gain of the gradual return, which triples the duration of the restart. Only its simulation tests do.

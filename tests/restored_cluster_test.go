@@ -50,9 +50,16 @@ func (c *testCluster) requireServesNoClient(region string) {
 		"get key", "put key value", "list key", "scan key --as-of " + now, "scan key --cut 1", "history key", "watch key",
 		"changes key --from-cut 0", "cut latest", "lease grant --ttl 1h", "pin create audit --cut 1", "rule set key/ --retention 2h",
 	} {
-		result := c.runCommandInRegion(region, append(strings.Fields(line), "--timeout", "1s")...)
-		result.requireMessage(c.t, 5, "serves no client")
-		requireEqual(c.t, "the output of "+line, result.stdout, "")
+		// Every attempt must be refused. A node that has just started may not name the reason within the timeout.
+		waitUntil(c.t, line+" names the restore", func() error {
+			result := c.runCommandInRegion(region, append(strings.Fields(line), "--timeout", "1s")...)
+			result.requireExitCode(c.t, 5)
+			requireEqual(c.t, "the output of "+line, result.stdout, "")
+			if !strings.Contains(result.stderr, "serves no client") {
+				return fmt.Errorf("the message is %q", result.stderr)
+			}
+			return nil
+		})
 	}
 	etcd := etcdpb.NewKVClient(c.openNodeChannel(region))
 	_, err := etcd.Range(newContext(c.t, waitTimeout), &etcdpb.RangeRequest{Key: []byte("key")})

@@ -65,6 +65,42 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 	})
 }
 
+// The first cut of the new epoch has the last position that the survivors know of a cut-off cell, which has collected past it.
+func TestKnownBugFirstCutsOfRecoveredRootAreExpiredForReturningRegion(t *testing.T) {
+	options := scenarioOptions{Config: shortRetention}
+	options.RegionCount, options.HasRecoveries = 2, true
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.cell = s.Initial.Cells[0]
+		lostNodes, survivors := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		overwriteKey := func() {
+			for range 100 {
+				s.putRandomValue(formatKey(s.cell, "key"), 4<<10, lostNodes[0])
+				s.Scheduler.RunFor(200 * time.Millisecond)
+			}
+		}
+		overwriteKey()
+		s.partitionNodes(lostNodes...)
+		s.Scheduler.RunFor(3 * time.Second)
+		overwriteKey()
+		cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		reader := s.NewClient("reader", survivors...)
+		s.Scheduler.RunFor(15 * time.Second)
+		cut := Await(s.Cluster, func(done func(*checker.CutObservation)) { reader.GetCut(&cutlinev1.GetCutRequest{}, done) })
+		s.Heal()
+		var read *checker.SnapshotRead
+		for attemptCount := 0; attemptCount < 10 && (read == nil || read.Outcome == checker.OutcomeRefused); attemptCount++ {
+			read = Await(s.Cluster, func(done func(*checker.SnapshotRead)) {
+				reader.Scan(ScanOptions{Target: Target{Cut: cut.Number}, Keys: s.cell.Range}, done)
+			})
+		}
+		age := time.Duration(s.GetTrueTime()-cut.SealedAt) * time.Microsecond
+		s.require(age < shortRetention.Retention, "cut %d is %v old; expected one within its window", cut.Number, age)
+		s.require(read.Outcome == checker.OutcomeExpired, "a scan at the cut ends as %s, so the known bug is fixed", read.Outcome)
+	})
+}
+
 // recoverRootThatMissedPin creates the pin "audit" while one root voter is down, and recovers the root from that voter.
 // It returns a survivor, the write that the pin keeps, and the loss that the plan has reported.
 func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *checker.Operation, *cutlinev1.PinLoss) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ func (s *scenario) planPinLoss(gateways ...*Node) (loss *cutlinev1.PinLoss) {
 		loss = response.GetPinLoss()
 		return loss != nil
 	})
+	// Whether the plan also names pins of the load depends on the seed.
+	loss.Pins = slices.DeleteFunc(loss.Pins, func(name string) bool { return strings.HasPrefix(name, "pin-") })
 	return loss
 }
 
