@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"strings"
 
-	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -24,7 +23,7 @@ type txnShape struct {
 	putCount, valueBytes int
 }
 
-// measureTransactions times transactions through each interface, and the reads of the etcd API.
+// measureTransactions times transactions through each interface.
 func measureTransactions(ctx context.Context, e *environment) (string, error) {
 	if err := e.startCluster(ctx, provision.Plan{}); err != nil {
 		return "", err
@@ -75,7 +74,6 @@ func measureTransactions(ctx context.Context, e *environment) (string, error) {
 		})
 		if s.putCount == 1 {
 			timeCase(s.name+"/client-1024", 1024, viaClient)
-			measureEtcdReads(connection, timeCase)
 		}
 	}
 	return fmt.Sprintf("cases=%d", caseCount), err
@@ -87,25 +85,4 @@ func (s txnShape) buildTxn(prefix string, value []byte) client.Txn {
 		txn.Then = append(txn.Then, client.OpPut(fmt.Sprint(prefix, index), value))
 	}
 	return txn
-}
-
-func measureEtcdReads(connection *grpc.ClientConn, timeCase func(string, int, func(context.Context, string) error)) {
-	readPrefix := func(ctx context.Context, prefix string) error {
-		_, err := etcdpb.NewKVClient(connection).Range(ctx, &etcdpb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(client.Prefix(prefix).End)})
-		return err
-	}
-	timeCase("etcd/range-2-rows-1-cell", 1, readPrefix)
-	timeCase("etcd/range-2048-rows-10-cells", 1, func(ctx context.Context, _ string) error { return readPrefix(ctx, "tenant/") })
-	timeCase("etcd/watch-created", 1, func(ctx context.Context, prefix string) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := etcdpb.NewWatchClient(connection).Watch(ctx)
-		if err == nil {
-			err = stream.Send(&etcdpb.WatchRequest{RequestUnion: &etcdpb.WatchRequest_CreateRequest{CreateRequest: &etcdpb.WatchCreateRequest{Key: []byte(prefix)}}})
-		}
-		if err == nil {
-			_, err = stream.Recv()
-		}
-		return err
-	})
 }
