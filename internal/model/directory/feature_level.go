@@ -63,8 +63,19 @@ const (
 	// drift that its cell can have had while it was silent.
 	FeatureLevelRecoveryDonors
 
+	// FeatureLevelCrossCellTransactions adds the commands and state of two-phase commit, the cross-cell rule and the
+	// horizon of a cut.
+	FeatureLevelCrossCellTransactions
+
+	// FeatureLevelPushedCuts adds the peer messages that carry cuts and directory deltas down the aggregator tree.
+	FeatureLevelPushedCuts
+
+	// FeatureLevelPeerStreams adds the peer messages that replicate, confirm reads and forward requests for all cells
+	// of a pair of loops at once.
+	FeatureLevelPeerStreams
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelRecoveryDonors
+	SupportedFeatureLevel = FeatureLevelPeerStreams
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake
