@@ -111,6 +111,8 @@ bench: build
 		CELLS='$(CELLS)' WARMUP='$(WARMUP)' DURATION='$(DURATION)' RETENTION='$(RETENTION)' CPUS_PER_NODE='$(CPUS_PER_NODE)' \
 		DEV_FLAGS='$(DEV_FLAGS)' BENCH_FLAGS='$(BENCH_FLAGS)' scripts/bench.sh
 
+bench-scaling: override SCENARIO_FLAGS := -nodes 12 $(SCENARIO_FLAGS)
+
 # One scenario, such as bench-kill; see docs/benchmarking.md.
 bench-%: build
 	@go build -o bin/benchmarks ./tests/benchmarks

@@ -64,6 +64,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	collectWarnings(metrics, running, &health)
 	collectOperations(metrics, running)
 	collectFlowControl(metrics, running)
+	collectPeerTraffic(metrics, running)
 	collectMirrors(metrics, running)
 	collectStorage(metrics, running, &health)
 	collectReports(metrics, running.GetReportTotals())

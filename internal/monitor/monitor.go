@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -37,6 +38,7 @@ type Running struct {
 	FrontEnd FrontEnd
 	// GetPeerQueueBytes returns the size of the messages that wait to be sent to peers.
 	GetPeerQueueBytes func() int64
+	GetPeerTraffic    func() transport.Traffic
 }
 
 // Config holds the dependencies of the handler.

@@ -224,7 +224,9 @@ func (i *instance) runNode(
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
 				Placement: ready, Access: ready, Namespaces: ready,
 			})
-			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes})
+			i.running.Store(&monitor.Running{
+				Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes, GetPeerTraffic: i.mesh.GetTraffic,
+			})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },

@@ -56,6 +56,7 @@ var scenarios = map[string]scenario{
 	"replace":    measureReplacement,
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
+	"scaling":    measureScaling,
 
 	"peak":            measurePeak,
 	"stall":           newOutageScenario(pauseAllNodes),

@@ -127,6 +127,7 @@ func (f *FrontEnd) sendRequestMessage(target *link) {
 		return
 	}
 	isSent := f.port.Send(target.node, peer.KindForward, target.message)
+	f.gateway.statistics.ForwardedCount.Add(uint64(target.unsentCount))
 	firstIndex := len(target.attempts) - target.unsentCount
 	target.message = emptyBuffer(target.message, maxRetainedMessageBytes)
 	target.unsentCount = 0

@@ -23,6 +23,8 @@ type Statistics struct {
 	Reads, Writes latency.Histogram
 	// FailureCounts counts, by error code, all operations that no cell has evaluated.
 	FailureCounts [cutlinev1.ErrorCode_ERROR_CODE_INTERNAL + 1]atomic.Uint64
+	// ForwardedCount counts the attempts that went to a peer, including those of relayed operations.
+	ForwardedCount atomic.Uint64
 }
 
 // GetStatistics returns the live totals since the start.

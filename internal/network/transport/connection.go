@@ -63,6 +63,7 @@ func (c *connection) writeFrame(frame *[]byte) {
 	if _, usesTLS := c.stream.(*securedStream); !usesTLS && (!isRegional || c.link.mesh.isCompressing.Load()) {
 		header.isCompressed = compressFrame(frame)
 	}
+	c.link.owner.traffic.countFrame(len(*frame))
 	if err := c.stream.Write(header.finishFrame(*frame)); err != nil {
 		c.HandleEnd(err)
 	} else if !c.isWritable() {

@@ -19,6 +19,7 @@ type owner struct {
 	unflushed []*link
 	// flushTask is flushLinks, created once so that deferring it does not allocate.
 	flushTask func()
+	traffic   trafficCounter
 }
 
 func (o *owner) scheduleFlush(scheduled *link) {
