@@ -11,10 +11,12 @@ region or a clock. Each had an expected-failure test. Each design below replaces
 | `certs ca` chooses the cluster ID | Rejected. A second `init` or a restore with that authority would create two clusters with one ID. |
 | `init` claims the authority in `ca.crt` | Rejected. The copies on other machines do not change, and the certificates of the nodes precede `init`. |
 | A setting, else the certificate, else its authority | Undone. An authority that signs for two clusters identifies neither, no party can detect that, and a restore usually reuses the authority. |
-| Every cluster refuses certificates that name none | Rejected. The last restart of a rolling upgrade would stop all running clients. |
+| Every cluster refuses certificates that name none, from a feature level on | Rejected. The last restart of a rolling upgrade would stop all running clients, when there is no way back. |
+| Only clusters that this version creates refuse them | Undone. Two older clusters with one authority still answered each other's etcd clients. |
+| Each upgraded node refuses them at once | Chosen. 14cca3b accepts the new certificates, so they precede the upgrade. A forgotten client shows at the first node, while the others still serve it. |
 | A setting, else the certificate, else a refusal | Chosen. |
 
-Nodes enforce it for clients without the Go library, unless the cluster precedes the rule. A restored cluster accepts neither the header nor loopback in place of the certificate:
+Nodes enforce it for clients without the Go library. A restored cluster accepts neither the header nor loopback in place of the certificate:
 the Go client of 14cca3b sends the ID of the first node that answers, and no earlier client of such a cluster exists. `status` is exempt, because it names its cluster and is the way to learn the ID. A founding node is identified by its disk ID in the initial directory, so
 `join` can stay in the settings during `init`. A joining node still asks its endpoint first: another cluster may run 7bd288b, which ignores the header.
 

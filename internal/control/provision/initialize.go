@@ -60,7 +60,6 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 		return err
 	}
 	initial.CreatedAt = computeCreationTime(descriptions)
-	initial.RequiresClusterID = initial.FeatureLevel >= directory.FeatureLevelBoundIdentities
 	if plan.IsForRestore {
 		if initial.FeatureLevel < directory.FeatureLevelRestoredClusters {
 			return newInvalid("the nodes support feature level %d, and a restore needs level %d; upgrade all nodes",

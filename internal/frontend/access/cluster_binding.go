@@ -37,7 +37,7 @@ func (c *Caller) CheckUnboundCall(remoteAddress string) *cutlinev1.Error {
 		return nil
 	}
 	current := c.guard.getDirectory()
-	if current == nil || !current.RequiresClusterID || !certificates.NeedsClusterID(remoteAddress) {
+	if current == nil || !certificates.NeedsClusterID(remoteAddress) {
 		return nil
 	}
 	return c.newUnboundError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -15,14 +15,10 @@ import (
 // unboundCall describes a call for checkCluster. No connection is opened to remoteHost.
 type unboundCall struct {
 	remoteHost, method, certificateCluster, header string
-	isEarlierCluster                               bool
 }
 
 func (call unboundCall) checkCluster(t *testing.T) error {
 	f := startGuardedServer(t, &fakeBackend{})
-	current := f.current.Load().Clone()
-	current.RequiresClusterID = !call.isEarlierCluster
-	f.current.Store(current)
 	checkSuccess(t, f.authority.SetClusterID(certificates.Identity{Role: certificates.RoleClient, Name: "service"}, call.certificateCluster))
 	caller, err := f.guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, "service"))
 	checkSuccess(t, err)
@@ -50,9 +46,4 @@ func TestCallFromOutsideLoopbackMustNameItsCluster(t *testing.T) {
 			t.Errorf("the call %+v has the error %v; expected acceptance: %t", call, err, isAccepted)
 		}
 	}
-}
-
-// A refusal would stop the running clients of such a cluster during its upgrade.
-func TestKnownBugEarlierClusterAcceptsCallThatNamesNoCluster(t *testing.T) {
-	checkSuccess(t, unboundCall{remoteHost: "192.0.2.1", method: etcdpb.KV_Put_FullMethodName, isEarlierCluster: true}.checkCluster(t))
 }

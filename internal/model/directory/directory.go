@@ -76,9 +76,6 @@ type Directory struct {
 	// CreatedAt is a time below every revision of the cluster, in Unix microseconds. It is 0 if the
 	// version that created the cluster did not record it.
 	CreatedAt int64 `json:"created_at,omitempty"`
-	// RequiresClusterID is set if the cluster was created at FeatureLevelBoundIdentities. Under TLS, a gRPC call from outside
-	// loopback must then name it. The clients of an older cluster keep working without that.
-	RequiresClusterID bool `json:"requires_cluster_id,omitempty"`
 	// Restore is nil unless the cluster was created for a restore. It needs FeatureLevelRestoredClusters.
 	Restore *Restore `json:"restore,omitempty"`
 	// LegacyRestoredAt, unless it is 0, is the time before which a restore of 14cca3b or earlier has expired all times.
