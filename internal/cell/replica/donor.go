@@ -43,37 +43,40 @@ func (r *replica) DeriveCheckpoint(request multiraft.Derivation, done func(error
 func (m *Manager) writeDerivedCheckpoint(
 	versions *history.History, donorState *cell.State, hashSeed uint64, request multiraft.Derivation,
 ) error {
-	// LoadLatest reads only what is flushed.
-	if err := versions.StartFlush(donorState.Revision).Run(checkpoint.Metadata{}, donorState); err != nil {
-		return err
-	}
 	donorCopy, err := cell.Restore(donorState.Encode(), hashSeed, m.memory)
 	if err != nil {
 		return err
 	}
 	defer donorCopy.Release()
+	// LoadLatest reads only what is flushed.
+	flush := versions.StartResolvedFlush(donorState.Revision, donorCopy.GetResolvedRevision(donorCopy.GetRange()))
+	if err := flush.Run(checkpoint.Metadata{}, donorState); err != nil {
+		return err
+	}
 	if err := versions.LoadLatest(donorCopy.LoadRecord); err != nil {
 		return err
 	}
 	versions.SetRange(request.Keys)
-	appender := historyAppender{versions: versions, keys: request.Keys}
+	appender := historyAppender{versions: versions, keys: request.Keys, source: donorCopy}
 	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, appender)
 	if err != nil {
 		return err
 	}
 	defer state.Release()
-	return versions.StartFlush(state.Revision).Run(request.Metadata, state)
+	flush = versions.StartResolvedFlush(state.Revision, donorCopy.GetResolvedRevision(request.Keys))
+	return flush.Run(request.Metadata, state)
 }
 
 // historyAppender is a cell.Observer that appends the versions of keys to a history.
 type historyAppender struct {
 	versions *history.History
 	keys     keyspace.Range
+	source   *cell.Cell
 }
 
 func (a historyAppender) HandleVersion(version *record.Record) {
 	if a.keys.Contains(version.Key) {
-		a.versions.Append(version)
+		a.versions.AppendApplied(version, a.source.GetRevision())
 	}
 }
 

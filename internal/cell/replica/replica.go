@@ -280,7 +280,7 @@ func (r *replica) publishPosition(data []byte) {
 
 // HandleVersion implements cell.Observer.
 func (r *replica) HandleVersion(version *record.Record) {
-	r.history.Append(version)
+	r.history.AppendApplied(version, r.cell.GetRevision())
 	if r.split.prepared != nil {
 		r.split.prepared.HandleVersion(version)
 	}

@@ -81,7 +81,7 @@ func (r *replica) postponeFlush(now time.Duration) bool {
 // Checkpoint implements multiraft.Machine.
 func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	state := r.cell.CaptureState()
-	flush := r.history.StartFlush(state.Revision)
+	flush := r.history.StartResolvedFlush(state.Revision, r.cell.GetResolvedRevision(r.cell.GetRange()))
 	r.scheduleFlush(flushSpread)
 	r.idle.flushSkipCount = idleFlushFactor - 1
 	r.config.FlushWorkers.Post(func() {

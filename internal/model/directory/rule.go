@@ -31,6 +31,8 @@ type Rule struct {
 	EarlierGroupDepths []int `json:"earlier_group_depths,omitempty"`
 	// GroupsOmitLeases is keyspace.GroupRule.OmitsLeases. It needs FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
+	// CrossCell needs FeatureLevelCrossCellTransactions.
+	CrossCell *CrossCellDeclaration `json:"cross_cell,omitempty"`
 	// AuthorID is the principal against whose quota this counts, or 0.
 	AuthorID uint32 `json:"author_id,omitempty"`
 }
@@ -74,6 +76,7 @@ func (r *Rule) overrideSettings(rule Rule) {
 	r.ReplicaCount = cmp.Or(rule.ReplicaCount, r.ReplicaCount)
 	r.Retention = cmp.Or(rule.Retention, r.Retention)
 	r.GroupDepth = cmp.Or(rule.GroupDepth, r.GroupDepth)
+	r.CrossCell = cmp.Or(rule.CrossCell, r.CrossCell)
 	if len(rule.Mirrors) > 0 {
 		r.Mirrors = rule.Mirrors
 	}

@@ -58,9 +58,9 @@ func (p CopyPlanner) TrimFile(version *checkpoint.Version, position uint64) (tri
 	}
 	encoder := History{config: Config{BlockBytes: defaultBlockBytes, SkipsCompression: p.SkipsCompression}}
 	var buffer bytes.Buffer
-	described, err := encoder.writeTable(&buffer,
-		description{afterRevision: head, revision: deltas[0].revision, coverage: deltas[0].coverage},
-		filePart{sources: listFileSources(version, deltas[:1])})
+	shortened := deltas[0].startAfter(head)
+	shortened.isFormat4 = false
+	described, err := encoder.writeTable(&buffer, shortened, filePart{sources: listFileSources(version, deltas[:1])})
 	if err != nil || int64(buffer.Len()) > deltas[0].size-deltas[0].size/minTrimmedDivisor {
 		return trimmed, nil, err
 	}
@@ -86,6 +86,10 @@ func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetche
 	bases := peer.bases[countThrough(peer.bases, head):]
 	if isGapless(deltas, head, peer.headRevision) {
 		bases = selectSparseBases(bases, deltas)
+	} else if ownHead, _ := own.findHeadChain(); ownHead.getResolvedRevision() < head {
+		// The chain of a pin between the two revisions would end in the gap.
+		return nil, nil, fmt.Errorf("the peer has collected versions after revision %d, which is resolved only through %d",
+			head, ownHead.getResolvedRevision())
 	}
 	selected := make(map[uint64]*tableFile, len(deltas)+len(bases))
 	for _, file := range slices.Concat(deltas, bases) {
@@ -94,15 +98,21 @@ func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetche
 	for _, listed := range remote.Files {
 		file := selected[listed.Number]
 		if file != nil && !file.isBase && file.afterRevision < head {
-			shortened := file.description
-			shortened.afterRevision = head
-			listed.Description = shortened.encodeDescription()
+			listed.Description = file.startAfter(head).encodeDescription()
 		}
 		if file != nil || isStateFile(listed) {
 			fetched = append(fetched, listed)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(local.Files), isStateFile), fetched, nil
+}
+
+// startAfter returns d, a delta, without the versions that were applied through head.
+func (d description) startAfter(head int64) description {
+	lowerBound := max(d.getLowerBound(), head-d.maxDelay)
+	d.afterRevision = head
+	d.lateSpan = head - lowerBound
+	return d
 }
 
 // isGapless reports whether deltas hold the versions of all keys in (afterRevision, revision].

@@ -4,7 +4,8 @@
 // Recent versions are in append-only memory segments. A flush turns segments into a
 // delta, a file with every version in a revision interval. A base is a file with the
 // live records at one revision. The chain of a position is the newest base at or
-// below it (or the empty state at revision 0) and the deltas from there on.
+// below it (or the empty state at revision 0) and the deltas from there on. late_versions.go
+// extends that to versions that are appended out of revision order.
 //
 // Invariants:
 //   - Deltas are disjoint, and a file never omits a version of the keys that it covers,
@@ -75,6 +76,8 @@ type History struct {
 	ownedKeys keyspace.Range
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
+	// resolvedRevision is that of the last StartResolvedFlush.
+	resolvedRevision int64
 
 	// sealedBytes is the size of sealed.
 	sealedBytes atomic.Int64

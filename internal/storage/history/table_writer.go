@@ -41,7 +41,7 @@ func (h *History) writeTable(file io.Writer, content description, parts ...fileP
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
 	writer.savedBytes, writer.skipsCompression = 0, h.config.SkipsCompression
 	writeEntry := func(current *entry) (bool, error) {
-		if current.revision <= content.afterRevision || content.isBase && record.IsTombstone(current.body) {
+		if current.revision <= content.getLowerBound() || content.isBase && record.IsTombstone(current.body) {
 			return true, nil
 		}
 		if !content.isBase && (len(writer.keyHashes) == 0 || !bytes.Equal(current.key, writer.lastKey)) {
