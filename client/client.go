@@ -25,6 +25,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/clientenv"
 	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const defaultMaxOutstanding = 1 << 16
@@ -74,7 +75,9 @@ type Client struct {
 	getElapsed func() time.Duration
 	random     *rand.Rand
 	// simulation is nil outside the simulation.
-	simulation      *clientenv.Environment
+	simulation *clientenv.Environment
+	// loop is set by NewOnLoop.
+	loop            executor.Loop
 	highestRevision atomic.Int64
 	// directoryVersion is the highest that SetRule or a change of a node has returned.
 	directoryVersion atomic.Int64

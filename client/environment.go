@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/network/clientenv"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // NewSimulated returns a Client whose operations on keys run deterministically in environment. It exists for
@@ -17,6 +18,17 @@ func NewSimulated(config Config, environment *clientenv.Environment) (*Client, e
 	c.simulation = environment
 	c.getElapsed = environment.GetElapsed
 	c.random = environment.Random
+	return c, nil
+}
+
+// NewOnLoop returns a Client whose operation streams use loop, which must run until Close. If loop is nil, it is New.
+// It exists for Cutline's own load generator, and other modules have no use for it.
+func NewOnLoop(config Config, loop executor.Loop) (*Client, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	c.loop = loop
 	return c, nil
 }
 

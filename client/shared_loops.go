@@ -28,11 +28,19 @@ var sharedLoops loopPool
 
 // runFrames carries the stream of owner on connection until it fails.
 func runFrames(owner streamOwner, connection net.Conn) error {
+	if loop := owner.client.loop; loop != nil {
+		return runLoopTransport(owner, loop, connection)
+	}
 	loop := sharedLoops.addConnection()
 	defer sharedLoops.removeConnection()
 	if loop == nil {
 		return runGoroutineTransport(owner, connection)
 	}
+	return runLoopTransport(owner, loop, connection)
+}
+
+// runLoopTransport carries the stream of owner on connection and loop until it fails.
+func runLoopTransport(owner streamOwner, loop executor.Loop, connection net.Conn) error {
 	taken, err := socket.Take(connection)
 	if err != nil {
 		return runGoroutineTransport(owner, connection)

@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // CutlineStore is the driver of a Cutline cluster.
@@ -54,11 +55,16 @@ func (s *CutlineStore) ListSplitKeys() [][]byte { return s.splitKeys }
 
 // Connect returns a client that knows only the nodes of region.
 func (s *CutlineStore) Connect(region, group int) (Connection, error) {
+	return s.ConnectOnLoop(region, group, nil)
+}
+
+// ConnectOnLoop implements LoopConnector.
+func (s *CutlineStore) ConnectOnLoop(region, group int, loop executor.Loop) (Connection, error) {
 	config := s.ClientConfig
 	config.ClusterID = s.clusterID
 	// The run bounds the outstanding operations itself.
 	config.Endpoints, config.MaxOutstanding = orderEndpoints(s.endpoints[region], group), maxInFlight
-	connected, err := client.New(config)
+	connected, err := client.NewOnLoop(config, loop)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
@@ -98,13 +99,21 @@ func (g *generator) countConnections() int {
 func (g *generator) openConnections() error {
 	groupCount := g.countConnections()
 	for group := range groupCount {
-		connection, err := g.run.openConnection(g.region, g.stripe*groupCount+group)
+		connection, err := g.run.openConnection(g.region, g.stripe*groupCount+group, g.findLoop(group))
 		if err != nil {
 			return err
 		}
 		g.connections = append(g.connections, connection)
 	}
 	return nil
+}
+
+// findLoop returns the loop of the worker that draws the first client of group, or nil.
+func (g *generator) findLoop(group int) executor.Loop {
+	if len(g.workers) == 0 {
+		return nil
+	}
+	return g.workers[group*g.run.options.Workload.ClientsPerConnection*len(g.workers)/g.clientCount].loop
 }
 
 // prepareTraffic restores the state of the classes, and sends one get on every

@@ -29,7 +29,7 @@ type Options struct {
 	ProcessIndex, ProcessCount int
 	// StartAt is the start of warm-up. The zero value starts once the process is ready.
 	StartAt time.Time
-	// UsesKernelTimer schedules arrivals more precisely than the timers of the Go runtime.
+	// UsesKernelTimer schedules arrivals on event loops, more precisely than the timers of the Go runtime.
 	// A test with a simulated clock must not set it.
 	UsesKernelTimer bool
 	// HasTimeline adds the goodput and the p99 of each measured second to the result.

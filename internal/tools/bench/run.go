@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
@@ -25,6 +26,9 @@ type run struct {
 	splitKeys   [][]byte
 	generators  []*generator
 	connections []Connection
+	// pacers is empty in a closed loop. loops runs their event loops.
+	pacers []*pacer
+	loops  executor.Goroutines
 	// cutReaders has one element per region, or none if the store has no snapshots.
 	cutReaders []*regionReader
 	// outages has one element per cell.
@@ -54,6 +58,13 @@ func Run(ctx context.Context, store Store, options Options) (*Result, error) {
 	r, err := newRun(store, options)
 	if err != nil {
 		return nil, err
+	}
+	r.loops.SharesProcessors = true
+	defer r.loops.Stop()
+	if options.InFlight == 0 && !options.LoadOnly {
+		if err := r.startPacers(); err != nil {
+			return nil, err
+		}
 	}
 	defer r.closeConnections()
 	if err := r.openConnections(); err != nil {
@@ -108,8 +119,13 @@ func newRun(store Store, options Options) (*run, error) {
 	return r, nil
 }
 
-func (r *run) openConnection(region, group int) (Connection, error) {
-	connection, err := r.store.Connect(region, group)
+// openConnection returns a connection that uses loop, unless that is nil or the store is no LoopConnector.
+func (r *run) openConnection(region, group int, loop executor.Loop) (connection Connection, err error) {
+	if connector, hasLoops := r.store.(LoopConnector); hasLoops && loop != nil {
+		connection, err = connector.ConnectOnLoop(region, group, loop)
+	} else {
+		connection, err = r.store.Connect(region, group)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to region %s: %w", workload.GetRegionName(region), err)
 	}
@@ -119,7 +135,7 @@ func (r *run) openConnection(region, group int) (Connection, error) {
 
 func (r *run) openConnections() error {
 	for region := range r.dataset.RegionCount {
-		connection, err := r.openConnection(region, r.options.ProcessIndex)
+		connection, err := r.openConnection(region, r.options.ProcessIndex, nil)
 		if err != nil {
 			return err
 		}
@@ -176,11 +192,7 @@ func (r *run) runTraffic(ctx context.Context) {
 	r.printProgress(fmt.Sprintf("traffic: %v of warm-up, then %v measured", spec.Warmup, spec.Duration))
 	defer r.startProgress(r.describeTraffic)()
 	var workers, scans sync.WaitGroup
-	for _, generator := range r.generators {
-		for _, worker := range generator.workers {
-			workers.Go(func() { worker.issueRequests(ctx) })
-		}
-	}
+	workers.Go(func() { r.issueRequests(ctx) })
 	for entryIndex := range spec.Scans {
 		scans.Go(func() { r.runScans(ctx, entryIndex) })
 	}
@@ -200,12 +212,41 @@ func (r *run) runTraffic(ctx context.Context) {
 	r.result.Generators = []GeneratorReport{usage}
 }
 
-func (r *run) visitMeasurements(visit func(*Measurements)) {
+// issueRequests returns at the end of the run, once all requests have finished.
+func (r *run) issueRequests(ctx context.Context) {
+	var issuers sync.WaitGroup
+	for _, pacer := range r.pacers {
+		issuers.Go(func() { pacer.issueArrivals(ctx) })
+	}
+	if r.options.InFlight > 0 {
+		for _, worker := range r.listWorkers() {
+			issuers.Go(func() { worker.runClosedLoop(ctx) })
+		}
+	}
+	issuers.Wait()
+	for _, worker := range r.listWorkers() {
+		if ctx.Err() == nil {
+			worker.outstanding.Wait()
+		}
+	}
+}
+
+func (r *run) listWorkers() (workers []*worker) {
 	for _, generator := range r.generators {
-		for _, worker := range generator.workers {
-			worker.mutex.Lock()
-			visit(&worker.measurements)
-			worker.mutex.Unlock()
+		workers = append(workers, generator.workers...)
+	}
+	return workers
+}
+
+// visitMeasurements visits each recorder once. The workers that share one are adjacent.
+func (r *run) visitMeasurements(visit func(*Measurements)) {
+	var visited *recorder
+	for _, worker := range r.listWorkers() {
+		if worker.recorder != visited {
+			visited = worker.recorder
+			visited.mutex.Lock()
+			visit(&visited.measurements)
+			visited.mutex.Unlock()
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // answer and measures the run. docs/benchmarking.md defines the results.
 //
 // A process runs one generator for each of its regions. A generator has
-// workers, each a goroutine that issues requests. A request has no goroutine: its
+// workers, each a seeded source of requests. A request has no goroutine: its
 // answer is checked and recorded in the callback of Connection.Submit, which never
 // blocks. A check reports a wrong answer only if no correct store could give it.
 package bench
@@ -13,6 +13,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // Store is the driver of the system under test.
@@ -23,6 +24,12 @@ type Store interface {
 	// ListSplitKeys returns the sorted boundaries between the store's independently
 	// replicated key ranges. It may return nil.
 	ListSplitKeys() [][]byte
+}
+
+// LoopConnector is implemented by a Store whose connections can use an event loop of the generator.
+type LoopConnector interface {
+	// ConnectOnLoop is Store.Connect for a connection that sends and receives on loop.
+	ConnectOnLoop(region, group int, loop executor.Loop) (Connection, error)
 }
 
 // Connection is one client library instance. It is safe for concurrent use.

@@ -3,26 +3,21 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (
-	// minWakeupInterval separates the wake-ups of a worker, each of which costs as much as
-	// several requests. The resulting send delay is part of the measured latency.
-	minWakeupInterval = 200 * time.Microsecond
-	// maxSleep bounds how long a worker overlooks the end of its context.
-	maxSleep = 50 * time.Millisecond
 	// An arrival that a worker reaches later than maxSendDelay fails. Otherwise a generator that lacks CPU time would
 	// fall behind until no request had the time to succeed.
 	maxSendDelay = requestTimeout / 2
-	// Such a worker never sleeps, so it yields to the readers of responses after yieldDropCount of those arrivals.
-	yieldDropCount = 64
+	// maxTurnArrivalCount bounds the arrivals of a worker in one turn, so that a late pacer still reads responses.
+	maxTurnArrivalCount = 256
 )
 
 // worker issues requests on one goroutine, and collects their measurements from any.
@@ -48,6 +43,15 @@ type worker struct {
 	weightsEnd  time.Duration
 	outstanding sync.WaitGroup
 
+	// arrivals holds the next arrival of each class in an open loop.
+	arrivals []time.Duration
+	// loop is that of the worker's pacer, or nil.
+	loop executor.Loop
+	*recorder
+}
+
+// recorder holds the measurements of one pacer, or of one worker of a closed loop.
+type recorder struct {
 	mutex        sync.Mutex
 	measurements Measurements
 }
@@ -58,6 +62,7 @@ func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
 	w := &worker{
 		generator:     g,
 		index:         index,
+		recorder:      new(recorder),
 		nextRequest:   takeRequest(),
 		random:        rand.New(rand.NewPCG(uint64(spec.Seed), stream)),
 		ratePerWeight: rate / spec.GetWeight(),
@@ -70,51 +75,28 @@ func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
 	return w
 }
 
-// issueRequests returns at the end of the run, once all requests have finished.
-func (w *worker) issueRequests(ctx context.Context) {
-	if w.slotReleases == nil {
-		w.runOpenLoop(ctx)
-	} else {
-		w.runClosedLoop(ctx)
-	}
-	if ctx.Err() == nil {
-		w.outstanding.Wait()
+func (w *worker) drawFirstArrivals() {
+	for _, class := range w.generator.classes {
+		w.arrivals = append(w.arrivals, w.drawArrival(class, 0))
 	}
 }
 
-// runOpenLoop merges one Poisson process per class. After each sleep it issues all
-// arrivals that are due, so the timer's granularity does not limit the rate.
-func (w *worker) runOpenLoop(ctx context.Context) {
+// issueDueArrivals merges one Poisson process per class. It issues the arrivals through turnStart, so the timer's
+// granularity does not limit the rate.
+func (w *worker) issueDueArrivals(turnStart time.Duration) (nextArrival time.Duration, arrivalCount int) {
 	run, classes := w.generator.run, w.generator.classes
-	arrivals := make([]time.Duration, len(classes))
-	for index, class := range classes {
-		arrivals[index] = w.drawArrival(class, 0)
-	}
-	timer := newSleeper(run.options.UsesKernelTimer)
-	defer timer.closeTimer()
-	var lastWakeup time.Duration
-	var droppedCount int
-	for ctx.Err() == nil {
-		arrival := slices.Min(arrivals)
-		if arrival >= run.end {
-			return
+	for ; ; arrivalCount++ {
+		arrival := slices.Min(w.arrivals)
+		if arrival > turnStart || arrival >= run.end || arrivalCount == maxTurnArrivalCount {
+			return arrival, arrivalCount
 		}
-		now := run.getElapsed()
-		if now < arrival {
-			timer.sleepFor(min(max(arrival, lastWakeup+minWakeupInterval)-now, maxSleep))
-			lastWakeup = run.getElapsed()
-			continue
-		}
-		index := slices.Index(arrivals, arrival)
-		if now-arrival > maxSendDelay {
+		index := slices.Index(w.arrivals, arrival)
+		if now := run.getElapsed(); now-arrival > maxSendDelay {
 			w.dropRequest(classes[index], arrival, now)
-			if droppedCount++; droppedCount%yieldDropCount == 0 {
-				runtime.Gosched()
-			}
 		} else {
 			w.startRequest(classes[index], arrival, now)
 		}
-		arrivals[index] = w.drawArrival(classes[index], arrival)
+		w.arrivals[index] = w.drawArrival(classes[index], arrival)
 	}
 }
 
