@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"container/heap"
-	"context"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -21,17 +20,25 @@ const (
 	timeoutReason       = "timed out"
 )
 
-// call is one operation on keys, across all its attempts. Until it is finished, it
+// callKind determines who owns a call and its result.
+type callKind uint8
+
+const (
+	// The callback of an owningKind call gets a copy of the result. The call then returns to callPool.
+	owningKind callKind = iota
+	// borrowingKind is owningKind without the copy.
+	borrowingKind
+	// A blockingKind call is part of a blockingCall, whose goroutine may reuse it while the callback still runs.
+	blockingKind
+)
+
+// call is one operation on keys, across all its attempts. From admitCall until it is finished, it
 // is in exactly one of Client.backlogs, Client.delayed, Client.throttled, connection.queue and
 // connection.inFlight. A call that its context has ended may remain in the first four.
 type call struct {
-	// operation has the ID and the timeout of the current attempt.
-	operation cutlinev1.Operation
-	requestID [cutlinev1.RequestIDBytes]byte
+	operation cutlinev1.PreparedOperation
 	callerID  uint64
 	done      func(*cutlinev1.Result)
-	// isBorrowing is set if done does not retain the result, and nothing else references the call.
-	isBorrowing bool
 
 	// No attempt starts after sendBy, and the call fails at expiresAt.
 	sendBy, expiresAt time.Duration
@@ -57,11 +64,13 @@ type call struct {
 	wasRouted bool
 	// isThrottled is set if the call moves to Client.throttled at retryAt.
 	isThrottled bool
+	kind        callKind
 
 	// A finished call has either the result of a node, or a failure of the Client.
-	result       *cutlinev1.Result
-	failure      *cutlinev1.Error
-	nextFinished *call
+	result  *cutlinev1.Result
+	failure *cutlinev1.Error
+	// next links Client.submitted, and later the finished calls.
+	next *call
 }
 
 func (p *call) isFinished() bool { return p.result != nil || p.failure != nil }
@@ -85,95 +94,79 @@ var (
 // Submit neither modifies nor retains operation, but the memory that its fields
 // reference must not change until done runs.
 func (c *Client) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, false)
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, owningKind)
 }
 
 // SubmitBorrowing is Submit without allocations: the result, and all memory that it
 // references other than its Error, is valid only until done returns. Results may share
 // an Error, so done must not modify it.
 func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, true)
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, borrowingKind)
 }
 
-// startCall implements Submit. It returns nil if operation is invalid.
-func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), isBorrowing bool) *call {
-	if failure := operation.Validate(); failure != nil {
-		c.runImmediateCallbacks(&call{done: done, callerID: operation.GetId(), failure: failure})
-		return nil
-	}
-	now := c.getElapsed()
-	timeout = min(timeout, maxOperationTimeout)
+// startCall implements Submit.
+func (c *Client) startCall(
+	operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), kind callKind,
+) {
 	pending := callPool.Get().(*call)
-	*pending = call{
-		operation: cutlinev1.Operation{
-			Type: operation.Type, Key: operation.Key, Value: operation.Value, IfRevision: operation.IfRevision,
-			RequestId: operation.RequestId, Deadline: operation.Deadline, Delta: operation.Delta,
-			Min: operation.Min, Max: operation.Max, End: operation.End, Limit: operation.Limit,
-		},
-		callerID: operation.Id, done: done, isBorrowing: isBorrowing,
-		sendBy: now + timeout - getResponseMargin(timeout), expiresAt: now + timeout,
+	pending.done = done
+	pending.kind = kind
+	pending.callerID = operation.GetId()
+	pending.failure = operation.Validate()
+	if pending.failure != nil {
+		c.runImmediateCallbacks(pending)
+		return
 	}
-	pending.backlog = c.selectBacklog(pending)
-	if operation.Type.IsWrite() {
-		pending.operation.AfterRevision = max(operation.AfterRevision, c.GetHighestRevision())
-	}
-
+	now := c.prepareCall(pending, operation, timeout)
 	c.mutex.Lock()
 	defer c.finishSubmission()
+	c.admitCall(pending, now)
+}
+
+// prepareCall stores operation, which is valid, in pending, which is unused. It does not need the mutex.
+func (c *Client) prepareCall(pending *call, operation *cutlinev1.Operation, timeout time.Duration) (now time.Duration) {
+	now = c.getElapsed()
+	timeout = min(timeout, maxOperationTimeout)
+	pending.operation.Prepare(operation, c.GetHighestRevision())
+	pending.expiresAt = now + timeout
+	pending.sendBy = pending.expiresAt - getResponseMargin(timeout)
+	pending.backlog = c.selectBacklog(pending)
+	return now
+}
+
+// admitCall routes pending, which is prepared, or fails it if Config.MaxOutstanding is exceeded.
+func (c *Client) admitCall(pending *call, now time.Duration) {
 	c.outstandingCount++
 	pending.backlog.window.RecordSubmission()
 	if c.outstandingCount > c.config.MaxOutstanding {
 		c.failCall(pending, c.limitFailure)
-		return pending
+		return
 	}
 	c.routeCall(pending, now)
 	c.requestTicks(now)
-	return pending
 }
 
-// executeOperation runs operation until it finishes or ctx ends.
-func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, &Error{Detail: newUnavailable("%v", err), cause: err}
-	}
-	results := make(chan *cutlinev1.Result, 1)
-	pending := c.startCall(operation, c.getTimeout(ctx), func(result *cutlinev1.Result) { results <- result }, false)
-	var result *cutlinev1.Result
-	var cause error
-	select {
-	case result = <-results:
-	case <-ctx.Done():
-		c.mutex.Lock()
-		if pending != nil && !pending.isFinished() {
-			cause = ctx.Err()
-			c.abandonCall(pending, cause.Error())
-			// The call may stay in a queue until its timeout, and no longer counts for Config.MaxOutstanding.
-			pending.operation.Value = nil
-		}
-		c.unlockAndFlush()
-		result = <-results
-	}
-	if result.Error != nil {
-		return nil, &Error{Detail: result.Error, cause: cause}
-	}
-	return result, nil
+// resetCall makes p unused.
+func (p *call) resetCall() {
+	p.operation.Reset()
+	*p = call{operation: p.operation}
 }
 
-// startAttempt registers an attempt of pending on carrier, and fills in its operation.
-func (c *Client) startAttempt(pending *call, carrier *connection, now time.Duration) {
+// startAttempt registers an attempt of pending on carrier, and returns its timeout.
+func (c *Client) startAttempt(pending *call, carrier *connection, now time.Duration) time.Duration {
 	operation := &pending.operation
-	if operation.Type.IsWrite() && operation.Deadline == 0 {
-		binary.LittleEndian.PutUint64(pending.requestID[:8], c.random.Uint64())
-		binary.LittleEndian.PutUint64(pending.requestID[8:], c.random.Uint64())
-		operation.RequestId = pending.requestID[:]
-		operation.Deadline = carrier.clock.convertElapsed(pending.expiresAt + deadlineSlack)
+	if operation.Type.IsWrite() && !operation.HasRequestID {
+		var requestID [cutlinev1.RequestIDBytes]byte
+		binary.LittleEndian.PutUint64(requestID[:8], c.random.Uint64())
+		binary.LittleEndian.PutUint64(requestID[8:], c.random.Uint64())
+		operation.SetRequestID(requestID[:], carrier.clock.convertElapsed(pending.expiresAt+deadlineSlack))
 	}
 	timeout := min(pending.sendBy-now, getAttemptTimeout(pending.failureCount))
-	operation.TimeoutMs = convertTimeout(timeout)
 	pending.attemptSentAt, pending.attemptExpiresAt = now, now+timeout+attemptGracePeriod
 	pending.connection = carrier
 	carrier.nextExpiryAt = min(carrier.nextExpiryAt, pending.expiresAt, pending.attemptExpiresAt)
 	carrier.inFlight.addCall(pending)
+	return timeout
 }
 
 // endAttempt unregisters the attempt in flight. Unless isDefinite, the attempt may
@@ -286,14 +279,6 @@ func (c *Client) abandonCall(pending *call, reason string) {
 	c.failCall(pending, c.failures.getFinalFailure(reason, lastFailure, pending.isUncertain))
 }
 
-// prefetchCallback prepares runCallback, since a callback usually reads its key. p may be nil.
-func (p *call) prefetchCallback() {
-	if p != nil {
-		cpucache.PrefetchClosure(p.done)
-		cpucache.PrefetchSlice(p.operation.Key, cpucache.LineBytes)
-	}
-}
-
 // runCallback passes on the result, which may be in the buffer of a connection. It does
 // not need the mutex.
 func (p *call) runCallback() {
@@ -304,12 +289,16 @@ func (p *call) runCallback() {
 		*result = cutlinev1.Result{Error: p.failure}
 	}
 	result.Id = p.callerID
-	if !p.isBorrowing {
-		p.done(result.Clone())
+	switch p.kind {
+	case blockingKind:
+		p.done(result)
 		return
+	case owningKind:
+		p.done(result.Clone())
+	case borrowingKind:
+		p.done(result)
 	}
-	p.done(result)
-	*p = call{}
+	p.resetCall()
 	callPool.Put(p)
 }
 
@@ -326,11 +315,12 @@ func (c *Client) failCall(pending *call, failure *cutlinev1.Error) {
 }
 
 func (c *Client) scheduleCallback(pending *call) {
+	cpucache.PrefetchClosure(pending.done)
 	pending.releaseWindow()
 	if c.firstFinished == nil {
 		c.firstFinished = pending
 	} else {
-		c.lastFinished.nextFinished = pending
+		c.lastFinished.next = pending
 	}
 	c.lastFinished = pending
 	c.outstandingCount--

@@ -26,9 +26,8 @@ func runCallbacks(finished *call) {
 				runtime.Gosched()
 			}
 		}
-		next := finished.nextFinished
-		finished.nextFinished = nil
-		next.prefetchCallback()
+		next := finished.next
+		finished.next = nil
 		finished.runCallback()
 		finished = next
 	}

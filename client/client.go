@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/clientenv"
 	"github.com/muralto/cutline/internal/platform/certificates"
@@ -93,6 +95,10 @@ type Client struct {
 	scanShare, feedShare scanShare
 	// immediateCallbackCount is the number of calls of runImmediateCallbacks in progress, on all goroutines.
 	immediateCallbackCount atomic.Int64
+	_                      cpu.CacheLinePad
+	// submitted is the newest of the blocking calls that wait for admitCall.
+	submitted atomic.Pointer[call]
+	_         cpu.CacheLinePad
 
 	mutex     sync.Mutex
 	isClosed  bool

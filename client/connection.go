@@ -25,9 +25,7 @@ type connection struct {
 	cancel     context.CancelFunc
 	// transport is set before the first response.
 	transport transport
-	// responseBuffer belongs to the transport.
-	responseBuffer cutlinev1.ResponseBuffer
-	openedAt       time.Duration
+	openedAt  time.Duration
 	// isIdentified is set once the node has named the expected cluster. Only the reader of the stream uses it.
 	isIdentified bool
 

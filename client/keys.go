@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -39,26 +40,34 @@ func newAbsentKeyError(key string, revision int64) error {
 
 // Get returns the row of key, or ErrNotFound. Without AtSnapshot it is linearizable.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Row, error) {
-	var row *cutlinev1.Row
-	var revision int64
-	if settings := collectReadOptions(options); settings == (readSettings{}) {
-		result, err := c.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
-		if err != nil {
-			return Row{}, err
-		}
-		row, revision = result.Row, result.Revision
-	} else {
-		request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
-		if failure := cutlinev1.ValidateKey(request.Key); failure != nil {
-			return Row{}, ConvertError(failure)
-		}
-		response, err := callUnary[cutlinev1.GetResponse](ctx, c, cutlinev1.Store_Get_FullMethodName, request)
-		if err != nil {
-			return Row{}, err
-		}
-		row, revision = response.Row, response.Revision
-		c.observeRevision(max(revision, row.GetRevision()))
+	settings := collectReadOptions(options)
+	if settings == (readSettings{}) {
+		return c.awaitRow(ctx, key, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET})
 	}
+	request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
+	if failure := cutlinev1.ValidateKey(request.Key); failure != nil {
+		return Row{}, ConvertError(failure)
+	}
+	response, err := callUnary[cutlinev1.GetResponse](ctx, c, cutlinev1.Store_Get_FullMethodName, request)
+	if err != nil {
+		return Row{}, err
+	}
+	c.observeRevision(max(response.Revision, response.Row.GetRevision()))
+	return convertOptionalRow(key, response.Row, response.Revision)
+}
+
+// awaitRow runs operation, a get, for key.
+func (c *Client) awaitRow(ctx context.Context, key string, operation *cutlinev1.Operation) (Row, error) {
+	var row Row
+	var absenceErr error
+	operation.Key = borrowBytes(key)
+	err := c.awaitOperation(ctx, operation, func(result *cutlinev1.Result) {
+		row, absenceErr = convertOptionalRow(key, result.Row, result.Revision)
+	})
+	return row, cmp.Or(err, absenceErr)
+}
+
+func convertOptionalRow(key string, row *cutlinev1.Row, revision int64) (Row, error) {
 	if row == nil {
 		return Row{}, newAbsentKeyError(key, revision)
 	}
@@ -68,38 +77,55 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 // Put stores value under key and returns the revision of the write. The caller may
 // reuse value once Put has returned.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (revision int64, err error) {
-	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
-		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(key), Value: value}, options)
-	return result.GetRevision(), err
+	written, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: borrowBytes(key), Value: value}, options)
+	return written.revision, err
 }
 
 // Delete removes key and returns the revision of the write, or ErrNotFound.
 func (c *Client) Delete(ctx context.Context, key string, options ...WriteOption) (revision int64, err error) {
-	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
-		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: []byte(key)}, options)
-	return result.GetRevision(), err
+	written, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: borrowBytes(key)}, options)
+	return written.revision, err
 }
 
 // Increment adds delta to the counter at key, which is a value that holds a decimal
 // int64, and returns the sum. An absent key counts as 0.
 func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...WriteOption) (value, revision int64, err error) {
-	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
-		Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: []byte(key), Delta: delta}, options)
-	return result.GetCounter(), result.GetRevision(), err
+	written, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: borrowBytes(key), Delta: delta}, options)
+	return written.counter, written.revision, err
 }
 
-func (c *Client) executeWrite(ctx context.Context, operation *cutlinev1.Operation, options []WriteOption) (*cutlinev1.Result, error) {
-	if len(options) == 0 {
-		return c.executeOperation(ctx, operation)
+// writeResult holds the fields of the Result of a successful write.
+type writeResult struct {
+	revision, counter int64
+	nextKey           []byte
+}
+
+func convertWriteResult(result *cutlinev1.Result) writeResult {
+	return writeResult{revision: result.GetRevision(), counter: result.GetCounter(), nextKey: result.GetNextKey()}
+}
+
+func (c *Client) executeWrite(
+	ctx context.Context, operation *cutlinev1.Operation, options []WriteOption,
+) (written writeResult, err error) {
+	if len(options) > 0 {
+		// Options move their operation to the heap. With a copy, a write without options does not pay for that.
+		settings := applyWriteOptions(&cutlinev1.Operation{
+			Type: operation.Type, Key: operation.Key, Value: operation.Value, Delta: operation.Delta}, options)
+		operation = settings.Operation
+		hasBounds := operation.Min != nil || operation.Max != nil
+		if hasBounds && operation.Type != cutlinev1.OperationType_OPERATION_TYPE_INCREMENT {
+			return writeResult{}, newInvalidError("WithMin and WithMax apply only to Increment")
+		}
+		if settings.expirySettings != (expirySettings{}) {
+			result, err := c.executeAsTxn(ctx, settings)
+			return convertWriteResult(result), err
+		}
 	}
-	settings := applyWriteOptions(operation, options)
-	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_INCREMENT && (operation.Min != nil || operation.Max != nil) {
-		return nil, newInvalidError("WithMin and WithMax apply only to Increment")
-	}
-	if settings.expirySettings != (expirySettings{}) {
-		return c.executeAsTxn(ctx, settings)
-	}
-	return c.executeOperation(ctx, operation)
+	err = c.awaitOperation(ctx, operation, func(result *cutlinev1.Result) { written = convertWriteResult(result) })
+	return written, err
 }
 
 // List yields the current rows of keys in key order: at most limit, or all if limit

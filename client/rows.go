@@ -23,7 +23,7 @@ func (c *Client) WriteRowBatch(ctx context.Context, batch []byte, options ...Wri
 	operation := &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, Key: getFirstKey(batch), Value: batch}
 	result, err := c.executeWrite(ctx, operation, options)
-	return RowBatchResult{Revision: result.GetRevision(), StoredCount: int(result.GetCounter()), NextKey: result.GetNextKey()}, err
+	return RowBatchResult{Revision: result.revision, StoredCount: int(result.counter), NextKey: result.nextKey}, err
 }
 
 // RestoreRows makes WriteRowBatch keep the version and the principal of each row that creates its key.

@@ -100,8 +100,8 @@ func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.D
 			c.expireCall(pending)
 			continue
 		}
-		c.startAttempt(pending, carrier, now)
-		frame = cutlinev1.AppendOperation(frame, &pending.operation)
+		timeout := c.startAttempt(pending, carrier, now)
+		frame = pending.operation.AppendAttempt(frame, convertTimeout(timeout))
 	}
 	if len(frame) > frames.HeaderBytes {
 		carrier.window.sentCount++

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -50,9 +51,13 @@ func (o streamOwner) setTransport(opened transport) error {
 
 func (o streamOwner) takeFrame() []byte { return o.client.takeFrame(o.connection) }
 
+// responseBufferPool lets the connections of one processor share a buffer, which therefore stays in its cache.
+var responseBufferPool = sync.Pool{New: func() any { return new(cutlinev1.ResponseBuffer) }}
+
 // handleMessage does not retain message, an encoded BatchResponse.
 func (o streamOwner) handleMessage(message []byte) error {
-	buffer := &o.connection.responseBuffer
+	buffer := responseBufferPool.Get().(*cutlinev1.ResponseBuffer)
+	defer responseBufferPool.Put(buffer)
 	if err := buffer.Decode(message); err != nil {
 		return err
 	}

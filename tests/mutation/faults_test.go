@@ -64,7 +64,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "retry_with_new_request_id", path: "client/call.go",
-		original:    "operation.Type.IsWrite() && operation.Deadline == 0",
+		original:    "operation.Type.IsWrite() && !operation.HasRequestID",
 		replacement: "operation.Type.IsWrite()",
 	},
 	{

@@ -366,7 +366,24 @@ func AppendClusterID(buffer []byte, clusterID string) []byte {
 
 // Clone returns a copy of the known fields that shares no memory with r.
 func (r *Result) Clone() *Result {
-	cloned := &Result{Id: r.Id, Revision: r.Revision, Row: r.Row.Clone(), Counter: r.Counter, NextKey: bytes.Clone(r.NextKey)}
+	cloned := new(Result)
+	var row *Row
+	if r.Row != nil {
+		row = new(Row)
+	}
+	r.CloneInto(cloned, row)
+	return cloned
+}
+
+// CloneInto is Clone with the memory of the copy and of its Row. Both must be zero.
+func (r *Result) CloneInto(cloned *Result, row *Row) {
+	cloned.Id = r.Id
+	cloned.Revision = r.Revision
+	cloned.Counter = r.Counter
+	cloned.NextKey = bytes.Clone(r.NextKey)
+	if r.Row != nil {
+		cloned.Row = r.Row.cloneInto(row)
+	}
 	if failure := r.Error; failure != nil {
 		cloned.Error = &Error{Code: failure.Code, Message: failure.Message, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision}
 		cloned.Error.NodeWide, cloned.Error.LeaseEndRevision = failure.NodeWide, failure.LeaseEndRevision
@@ -378,7 +395,6 @@ func (r *Result) Clone() *Result {
 	for _, row := range r.Rows {
 		cloned.Rows = append(cloned.Rows, row.Clone())
 	}
-	return cloned
 }
 
 // Clone returns a copy of the known fields that shares no memory with r, or nil if r is nil.
@@ -386,9 +402,14 @@ func (r *Row) Clone() *Row {
 	if r == nil {
 		return nil
 	}
-	return &Row{
+	return r.cloneInto(new(Row))
+}
+
+func (r *Row) cloneInto(cloned *Row) *Row {
+	*cloned = Row{
 		Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision,
 		Version: r.Version, SourceRevision: r.SourceRevision, Principal: r.Principal,
 		ExpiresAt: r.ExpiresAt, Lease: r.Lease,
 	}
+	return cloned
 }

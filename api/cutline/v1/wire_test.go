@@ -97,3 +97,32 @@ func FuzzDecodeScan(f *testing.F) {
 	seed, _ := proto.Marshal(&ScanResponse{Rows: []*Row{fullRow}, NextKey: []byte("n"), Snapshot: &Snapshot{Selector: &Snapshot_Cut{Cut: 1}}})
 	fuzzDecoder(f, seed, new(ScanResponse), func(data []byte) (proto.Message, error) { return &buffer.Response, buffer.Decode(data) })
 }
+
+func TestPreparedOperationKeepsAllFieldsOfClient(t *testing.T) {
+	zeroOptionals := &Operation{
+		Type: OperationType_OPERATION_TYPE_INCREMENT, IfRevision: new(int64), Min: new(int64), Max: new(int64),
+	}
+	large := &Operation{Type: OperationType_OPERATION_TYPE_PUT, Key: make([]byte, 300), Value: make([]byte, 1<<15)}
+	var prepared PreparedOperation
+	for _, source := range []*Operation{fullOperation, zeroOptionals, large, {Type: OperationType_OPERATION_TYPE_LIST}} {
+		expected := source.CloneVT()
+		expected.Id = 300
+		expected.TimeoutMs = 1000
+		expected.Principal = 0
+		prepared.Prepare(source, 0)
+		prepared.Id = expected.Id
+		if !prepared.HasRequestID {
+			expected.RequestId = make([]byte, RequestIDBytes)
+			expected.Deadline = 7
+			prepared.SetRequestID(expected.RequestId, expected.Deadline)
+		}
+		var request BatchRequest
+		err := proto.Unmarshal(prepared.AppendAttempt(nil, expected.TimeoutMs), &request)
+		if err != nil || !proto.Equal(&request, &BatchRequest{Operations: []*Operation{expected}}) {
+			t.Errorf("the request is %v with error %v; expected the operation %v", &request, err, expected)
+		}
+		if string(prepared.Key) != string(source.Key) {
+			t.Errorf("Key is %q; expected %q", prepared.Key, source.Key)
+		}
+	}
+}
