@@ -29,6 +29,7 @@ type answer struct {
 
 func (r *request) handleResult(result *cutlinev1.Result) {
 	cpucache.PrefetchValueForWrite(r)
+	cpucache.PrefetchSlice(r.key, cpucache.LineBytes)
 	switch {
 	case r.isWriting:
 		r.handleWrite(result)
@@ -49,7 +50,7 @@ func (r *request) handleGet(result *cutlinev1.Result) {
 		return
 	}
 	r.start, r.knownRevision, r.condition = outcome.time, result.Row.Revision, result.Row.Revision
-	r.buildWrite()
+	r.startWrite()
 	r.submitOperation(outcome.time)
 }
 
@@ -85,7 +86,7 @@ func (r *request) handleList(result *cutlinev1.Result) {
 		if len(r.list.rows)+len(result.Rows) < r.class.keys.ListLimit && len(result.NextKey) > 0 {
 			page := result.Clone()
 			r.list.rows = append(r.list.rows, page.Rows...)
-			r.buildList(page.NextKey)
+			r.list.nextKey = page.NextKey
 			r.submitOperation(outcome.time)
 			return
 		}

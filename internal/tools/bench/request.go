@@ -33,8 +33,12 @@ type request struct {
 	kind       workload.Operation
 	isRemote   bool
 	isStable   bool
-	presence   presence
-	key        []byte
+	// isWriting is set once the current operation is a write.
+	isWriting bool
+	presence  presence
+	// delta is that of an increment.
+	delta int8
+	key   []byte
 	// keyID identifies a stable key, and position a transient one.
 	keyID, position uint64
 	// knownRevision is a revision that the key had before the request was sent.
@@ -45,16 +49,15 @@ type request struct {
 	arrival, start time.Duration
 	sendDelay      time.Duration
 	// outage is nil unless the request is a measured write.
-	outage    *outageTracker
-	list      *listState
-	operation cutlinev1.Operation
-	// condition is the memory of operation.IfRevision or operation.Min.
+	outage *outageTracker
+	list   *listState
+	// operation is nil unless connection retains the operations that it is given.
+	operation *cutlinev1.Operation
+	// condition is the memory of Operation.IfRevision or Operation.Min.
 	condition int64
 	value     []byte
 	// done is handleResult, bound once for all uses of this memory.
 	done func(*cutlinev1.Result)
-	// isWriting is set once the current operation is a write.
-	isWriting bool
 }
 
 // maxRetainedValueBytes bounds the buffer that an unused request keeps.
@@ -82,18 +85,17 @@ func (r *request) releaseRequest() {
 type listState struct {
 	keys workload.PrefixRange
 	rows []*cutlinev1.Row
+	// nextKey is the start of the current page.
+	nextKey []byte
 }
 
-// startRequest draws a request of class and sends it.
-func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
+// drawRequest returns a request of class, or nil if that is a skipped delete.
+func (w *worker) drawRequest(class *classState, arrival time.Duration) *request {
 	g := w.generator
-	r := w.nextRequest
-	w.nextRequest = takeRequest()
-	cpucache.PrefetchValueForWrite(w.nextRequest)
-	cpucache.PrefetchSpareCapacity(r.key[:0], cpucache.LineBytes)
+	r := takeRequest()
 	*r = request{
-		key: r.key, value: r.value, done: r.done,
-		worker: w, class: class, arrival: arrival, start: arrival, sendDelay: now - arrival, writeID: w.nextWriteID,
+		key: r.key, value: r.value, done: r.done, operation: r.operation,
+		worker: w, class: class, arrival: arrival, start: arrival, writeID: w.nextWriteID,
 		kind:       workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight)),
 		connection: w.drawConnection(),
 	}
@@ -102,20 +104,30 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 		w.recordSkippedDelete(arrival)
 		w.releaseSlot()
 		r.releaseRequest()
-		return
+		return nil
+	}
+	if r.kind == workload.Increment {
+		r.delta = int8(workload.DrawDelta(w.random))
 	}
 	if r.kind.IsWrite() && g.run.isMeasured(arrival) {
 		r.outage = &g.run.outages[findCell(g.run.splitKeys, r.key)]
-		r.outage.recordArrival(arrival)
+		cpucache.PrefetchValueForWrite(r.outage)
 	}
-	w.outstanding.Add(1)
-	switch r.kind {
-	case workload.Get, workload.CompareAndSwap:
-		r.operation.Type, r.operation.Key = cutlinev1.OperationType_OPERATION_TYPE_GET, r.key
-	case workload.List:
-		r.buildList(r.list.keys.Prefix)
-	default:
-		r.buildWrite()
+	return r
+}
+
+// sendRequest reads the shared state that drawRequest has prefetched, and submits the first operation.
+func (r *request) sendRequest(now time.Duration) {
+	r.sendDelay = now - r.arrival
+	if r.isStable {
+		r.knownRevision = r.worker.generator.run.revisions.getRevision(r.keyID)
+	}
+	if r.outage != nil {
+		r.outage.recordArrival(r.arrival)
+	}
+	r.worker.outstanding.Add(1)
+	if r.kind.IsWrite() && r.kind != workload.CompareAndSwap {
+		r.startWrite()
 	}
 	r.submitOperation(now)
 }
@@ -165,7 +177,9 @@ func (r *request) setKey(region int, index uint64) {
 
 func (r *request) setTransientKey(position uint64, expected presence) {
 	r.setKey(r.worker.generator.region, r.class.queue.getIndex(position))
-	r.position, r.presence, r.isStable, r.knownRevision = position, expected, false, 0
+	r.position = position
+	r.presence = expected
+	r.isStable = false
 }
 
 func (r *request) drawStableKey() {
@@ -176,43 +190,64 @@ func (r *request) drawStableKey() {
 	r.setKey(region, index)
 	r.presence = presenceRequired
 	r.isStable = true
-	r.knownRevision = g.run.revisions.getRevision(r.keyID)
 	if r.kind == workload.List {
 		r.list = &listState{keys: keys.GetListRange(r.key, region, index)}
+		r.list.nextKey = r.list.keys.Prefix
 	}
 }
 
-func (r *request) buildWrite() {
-	keys, operation := r.class.keys, &r.operation
-	r.operation, r.isWriting = cutlinev1.Operation{Key: r.key}, true
-	switch r.kind {
-	case workload.Delete:
+func (r *request) startWrite() {
+	r.isWriting = true
+	if r.kind != workload.Delete && r.kind != workload.Increment {
+		r.value = r.class.keys.AppendValue(r.value[:0], r.key, r.writeID)
+	}
+}
+
+// buildOperation stores the current operation in operation, which is zero.
+func (r *request) buildOperation(operation *cutlinev1.Operation) {
+	operation.Key = r.key
+	switch {
+	case r.kind == workload.List:
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
+		operation.Key = r.list.nextKey
+		operation.End = keyspace.NewPrefixRange(r.list.keys.Prefix).End
+		operation.Limit = uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows))
+	case !r.isWriting:
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_GET
+	case r.kind == workload.Delete:
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE
-	case workload.Increment:
-		operation.Type, operation.Delta = cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, workload.DrawDelta(r.worker.random)
-		operation.Min, operation.Max = &r.condition, &keys.CounterLimit
+	case r.kind == workload.Increment:
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_INCREMENT
+		operation.Delta = int64(r.delta)
+		operation.Min = &r.condition
+		operation.Max = &r.class.keys.CounterLimit
 	default:
-		r.value = keys.AppendValue(r.value[:0], r.key, r.writeID)
-		operation.Type, operation.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, r.value
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_PUT
+		operation.Value = r.value
 		if r.kind == workload.Insert || r.kind == workload.CompareAndSwap {
 			operation.IfRevision = &r.condition
 		}
 	}
 }
 
-// buildList requests the page that begins at start.
-func (r *request) buildList(start []byte) {
-	r.operation = cutlinev1.Operation{
-		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: start, End: keyspace.NewPrefixRange(r.list.keys.Prefix).End,
-		Limit: uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows)),
-	}
-}
-
 // submitOperation does not send an operation that has already timed out.
 func (r *request) submitOperation(now time.Duration) {
-	if timeout := r.start + requestTimeout - now; timeout > 0 {
-		r.connection.Submit(&r.operation, timeout, r.done)
+	timeout := r.start + requestTimeout - now
+	if timeout <= 0 {
+		r.handleResult(&cutlinev1.Result{Error: errNotSent})
 		return
 	}
-	r.handleResult(&cutlinev1.Result{Error: errNotSent})
+	// The Go client does not retain an operation. On the stack, it takes no cache lines while the request waits.
+	if cutline, isCutline := r.connection.(cutlineConnection); isCutline {
+		var operation cutlinev1.Operation
+		r.buildOperation(&operation)
+		cutline.Submit(&operation, timeout, r.done)
+		return
+	}
+	if r.operation == nil {
+		r.operation = new(cutlinev1.Operation)
+	}
+	*r.operation = cutlinev1.Operation{}
+	r.buildOperation(r.operation)
+	r.connection.Submit(r.operation, timeout, r.done)
 }

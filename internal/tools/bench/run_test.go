@@ -343,7 +343,7 @@ func BenchmarkGenerator(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		now := r.getElapsed()
-		g.workers[0].startRequest(g.classes[0], now, now)
+		g.workers[0].drawRequest(g.classes[0], now).sendRequest(now)
 	}
 }
 

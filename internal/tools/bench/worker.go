@@ -28,14 +28,12 @@ type worker struct {
 	ratePerWeight float64
 	nextWriteID   uint64
 	index         int
-	// nextRequest is prefetched, because another core has finished its previous use.
-	nextRequest *request
 	// In a closed loop, ownedSlotCount and releasedSlotCount add up to the number of requests
 	// that may start, and slotReleases signals that the latter has left 0. It is nil in an open loop.
 	ownedSlotCount    int64
 	releasedSlotCount atomic.Int64
 	slotReleases      chan struct{}
-	// issueMutex guards random, nextWriteID, nextRequest and the weights of the classes, which hold until
+	// issueMutex guards random, nextWriteID and the weights of the classes, which hold until
 	// weightsEnd, in a closed loop.
 	issueMutex  sync.Mutex
 	weights     []float64
@@ -45,6 +43,8 @@ type worker struct {
 
 	// arrivals holds the next arrival of each class in an open loop.
 	arrivals []time.Duration
+	// drawnRequests is the buffer of issueDueArrivals.
+	drawnRequests []*request
 	// loop is that of the worker's pacer, or nil.
 	loop executor.Loop
 	*recorder
@@ -63,7 +63,6 @@ func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
 		generator:     g,
 		index:         index,
 		recorder:      new(recorder),
-		nextRequest:   takeRequest(),
 		random:        rand.New(rand.NewPCG(uint64(spec.Seed), stream)),
 		ratePerWeight: rate / spec.GetWeight(),
 		// An unseeded origin keeps write IDs unique across workers and runs.
@@ -86,18 +85,25 @@ func (w *worker) drawFirstArrivals() {
 func (w *worker) issueDueArrivals(turnStart time.Duration) (nextArrival time.Duration, arrivalCount int) {
 	run, classes := w.generator.run, w.generator.classes
 	for ; ; arrivalCount++ {
-		arrival := slices.Min(w.arrivals)
-		if arrival > turnStart || arrival >= run.end || arrivalCount == maxTurnArrivalCount {
-			return arrival, arrivalCount
+		nextArrival = slices.Min(w.arrivals)
+		if nextArrival > turnStart || nextArrival >= run.end || arrivalCount == maxTurnArrivalCount {
+			break
 		}
-		index := slices.Index(w.arrivals, arrival)
-		if now := run.getElapsed(); now-arrival > maxSendDelay {
-			w.dropRequest(classes[index], arrival, now)
-		} else {
-			w.startRequest(classes[index], arrival, now)
+		index := slices.Index(w.arrivals, nextArrival)
+		if turnStart-nextArrival > maxSendDelay {
+			w.dropRequest(classes[index], nextArrival, turnStart)
+		} else if drawn := w.drawRequest(classes[index], nextArrival); drawn != nil {
+			w.drawnRequests = append(w.drawnRequests, drawn)
 		}
-		w.arrivals[index] = w.drawArrival(classes[index], arrival)
+		w.arrivals[index] = w.drawArrival(classes[index], nextArrival)
 	}
+	// Drawing all requests first lets their cache misses overlap.
+	now := run.getElapsed()
+	for _, drawn := range w.drawnRequests {
+		drawn.sendRequest(now)
+	}
+	w.drawnRequests = w.drawnRequests[:0]
+	return nextArrival, arrivalCount
 }
 
 // drawArrival returns the arrival of class that follows previous, or the end of the
@@ -156,7 +162,9 @@ func (w *worker) useSlot() bool {
 		w.releaseSlot()
 		return false
 	}
-	w.startRequest(w.generator.classes[drawIndex(w.random, w.weights, w.weightSum)], now, now)
+	if drawn := w.drawRequest(w.generator.classes[drawIndex(w.random, w.weights, w.weightSum)], now); drawn != nil {
+		drawn.sendRequest(now)
+	}
 	return true
 }
 
