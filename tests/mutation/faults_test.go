@@ -42,12 +42,12 @@ var mutations = []mutation{
 	},
 	{
 		name: "skip_read_confirmation", path: "internal/consensus/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
-		original:    "if !t.hasQuorumForRound(read.round) {",
-		replacement: "if !isLeader && !t.hasQuorumForRound(read.round) {",
+		original:    "case round > t.quorumRound:",
+		replacement: "case !t.isLeader && round > t.quorumRound:",
 	},
 	{
-		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/reads.go",
-		original:    " && g.watchAppliedIndex(t.reads[0].index, c.bit)",
+		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/pending_reads.go",
+		original:    " && tracker.watchAppliedIndex(read.index, c)",
 		replacement: "",
 	},
 	{

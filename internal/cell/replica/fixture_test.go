@@ -87,12 +87,14 @@ func (f *fixture) Defer(task func())              { f.Post(task) }
 func (f *fixture) DeferOutput(task func())        { f.Post(task) }
 func (f *fixture) NewTimer(func()) executor.Timer { return nil }
 
-func (*fixture) ClaimLeadership(*multiraft.Confirmer, func(error)) multiraft.LeaderClaim {
+func (*fixture) IsBehind() bool { return false }
+
+func (*fixture) ClaimLeadership(*multiraft.Confirmer, uint32, multiraft.ReadCallback) multiraft.LeaderClaim {
 	return multiraft.LeaderClaim{}
 }
 
-func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error)) {
-	f.pendingConfirmations = append(f.pendingConfirmations, done)
+func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, tag uint32, _ bool, done multiraft.ReadCallback) {
+	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { done(tag, err) })
 }
 
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
@@ -201,7 +203,6 @@ func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {
 		}
 	}
 	f.writer.SubmitWrites()
-	f.reader.ConfirmReads()
 	f.runTasks()
 	return calls
 }

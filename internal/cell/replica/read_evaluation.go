@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -12,8 +14,7 @@ import (
 const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 
 type confirmedRead struct {
-	*Read
-	queue *readQueue
+	readSlot
 	claim multiraft.LeaderClaim
 }
 
@@ -21,16 +22,12 @@ type confirmedRead struct {
 // others, and then holds no other lock.
 func (r *Reader) evaluateReads() {
 	r.txns.taskCost = 0
-	for _, round := range r.confirmed {
-		for index := range round.reads {
-			r.batch = append(r.batch, confirmedRead{Read: &round.reads[index], queue: round.queue, claim: round.claim})
-			if len(r.batch) == table.PrefetchBatchSize {
-				r.evaluateBatch(r.batch, false)
-				r.batch = r.batch[:0]
-			}
+	for slotIndexes := range slices.Chunk(r.sortConfirmedReads(), len(r.batch)) {
+		for index, slotIndex := range slotIndexes {
+			r.takeRead(slotIndex, &r.batch[index])
 		}
+		r.evaluateBatch(r.batch[:len(slotIndexes)], false)
 	}
-	r.evaluateBatch(r.batch, false)
 	for remaining := r.contended; len(remaining) > 0; {
 		count := 1
 		for count < min(len(remaining), table.PrefetchBatchSize) && remaining[count].queue == remaining[0].queue {
@@ -39,14 +36,39 @@ func (r *Reader) evaluateReads() {
 		r.evaluateBatch(remaining[:count], true)
 		remaining = remaining[count:]
 	}
-	for _, round := range r.confirmed {
-		r.releaseRound(round)
-	}
-	clear(r.confirmed)
+	clear(r.batch[:min(len(r.batch), len(r.sorted))])
 	clear(r.contended)
-	r.confirmed = r.confirmed[:0]
-	r.batch = r.batch[:0]
 	r.contended = r.contended[:0]
+}
+
+// sortConfirmedReads empties r.confirmed, and returns its elements grouped by cell, with a counting sort. The reads of
+// a cell then share its lock and its cache lines.
+func (r *Reader) sortConfirmedReads() []uint32 {
+	queues := r.sortedQueues[:0]
+	for _, slotIndex := range r.confirmed {
+		queue := r.slots[slotIndex].queue
+		if queue.confirmedCount == 0 {
+			queues = append(queues, queue)
+		}
+		queue.confirmedCount++
+	}
+	startIndex := int32(0)
+	for _, queue := range queues {
+		queue.sortedIndex = startIndex
+		startIndex += queue.confirmedCount
+		queue.confirmedCount = 0
+		queue.resultBytes = 0
+	}
+	r.sorted = slices.Grow(r.sorted[:0], len(r.confirmed))[:len(r.confirmed)]
+	for _, slotIndex := range r.confirmed {
+		queue := r.slots[slotIndex].queue
+		r.sorted[queue.sortedIndex] = slotIndex
+		queue.sortedIndex++
+	}
+	clear(queues)
+	r.sortedQueues = queues
+	r.confirmed = r.confirmed[:0]
+	return r.sorted
 }
 
 // evaluateBatch answers reads, or adds them to contended unless mayWait is set.
@@ -57,7 +79,7 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		cpucache.PrefetchSlice(read.Key, cpucache.LineBytes)
 		if index == 0 || read.queue != batch[index-1].queue {
 			cpucache.PrefetchValueForWrite(&read.queue.target.cellMutex)
-			read.queue.target.cell.PrefetchHeader()
+			read.queue.cell.PrefetchHeader()
 		}
 	}
 	for index := range batch {
@@ -72,7 +94,7 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	}
 	for index := range batch {
 		if read := &batch[index]; read.queue.isLocked {
-			read.queue.target.cell.PrefetchKey(&r.prefetcher, read.Key)
+			read.queue.cell.PrefetchKey(&r.prefetcher, read.Key)
 		}
 	}
 	r.prefetcher.LoadBatch()
@@ -80,7 +102,7 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		if read := &batch[index]; !read.queue.isLocked {
 			r.contended = append(r.contended, *read)
 		} else if !r.deferTxn(read) {
-			read.queue.releaseRead(read.Read)
+			read.queue.releaseRead(&read.Read)
 			read.Done.FinishRead(r.evaluateRead(read), read.claim)
 		}
 	}

@@ -1,24 +1,17 @@
 package replica
 
 import (
-	"errors"
-	"maps"
-	"slices"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/idmap"
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
-const (
-	// A Reader keeps up to maxSpareRounds rounds for reuse, each with the memory of up to maxRetainedReads reads.
-	maxSpareRounds   = 2048
-	maxRetainedReads = 256
-)
+// An idle Reader keeps up to maxRetainedSlots slots, which exceeds the operations that the streams of a loop may have.
+const maxRetainedSlots = 64 << 10
 
 // Read is one attempt of an operation that is no write, on the local replica of a cell.
 type Read struct {
@@ -55,56 +48,71 @@ type Reader struct {
 	manager   *Manager
 	loop      executor.Loop
 	confirmer *multiraft.Confirmer
-	// queues has only replicas of registry.
-	registry *registry
-	queues   map[directory.GroupID]*readQueue
-	// openRounds have not been passed to the confirmer.
-	openRounds  []*readRound
-	spareRounds []*readRound
-	// While confirmed is not empty, evaluateTask is deferred. It is bound once, so that deferring it does
-	// not allocate.
-	confirmed    []*readRound
-	evaluateTask func()
+	// slots holds the reads without a result. The index of its slot is the tag of a read in the confirmer.
+	slots     []readSlot
+	freeSlots []uint32
+	// claims has an element for each slot, which is valid if the read there has AcceptsClaim.
+	claims []multiraft.LeaderClaim
+	// confirmed holds indexes of slots. While it is not empty, evaluateTask is deferred.
+	confirmed []uint32
+	// The callbacks are bound once, so that passing them does not allocate.
+	evaluateTask    func()
+	confirmCallback multiraft.ReadCallback
 
 	txns txnReads
 
 	// Scratch space of evaluateReads.
-	batch, contended []confirmedRead
-	getOperation     cutlinev1.Operation
-	results          cell.ResultBuffer
-	prefetcher       table.Prefetcher
+	sorted       []uint32
+	sortedQueues []*readQueue
+	batch        [table.PrefetchBatchSize]confirmedRead
+	contended    []confirmedRead
+	getOperation cutlinev1.Operation
+	results      cell.ResultBuffer
+	prefetcher   table.Prefetcher
+
+	// queues has only replicas of registry.
+	registry *registry
+	queues   idmap.Map[directory.GroupID, readQueue]
 }
 
-// readQueue holds the reads of one cell in one Reader.
+// readQueue holds the state of one cell in one Reader.
 type readQueue struct {
 	target *replica
-	usage  queueUsage
-	// These are the open rounds of the reads without and with AcceptsClaim, or nil.
-	quorumRound, claimRound *readRound
-	// resultBytes is the size of the results in the current evaluateReads.
-	resultBytes    int
-	unsampledCount int
+	// group and cell are those of target, whose cache lines a read then need not load.
+	group raftGroup
+	cell  *cell.Cell
+	usage queueUsage
+	// unsampledCount counts the reads since the last sample of the load.
+	unsampledCount int32
 	isLocked       bool
+	// confirmedCount is the number of reads in Reader.confirmed. They start at sortedIndex once that is sorted.
+	confirmedCount, sortedIndex int32
+	// resultBytes is the size of the results in the current evaluateReads.
+	resultBytes int
 }
 
-// readRound holds the reads of one cell that wait for one confirmation.
-type readRound struct {
-	queue           *readQueue
-	reads           []Read
-	reroutableCount int
-	claim           multiraft.LeaderClaim
-	done            func(error)
+// readSlot has the size of a cache line.
+type readSlot struct {
+	Read
+	queue *readQueue
 }
 
 // NewReader returns a Reader that belongs to loop, as confirmer does.
 func (m *Manager) NewReader(loop executor.Loop, confirmer *multiraft.Confirmer) *Reader {
-	r := &Reader{manager: m, loop: loop, confirmer: confirmer, queues: make(map[directory.GroupID]*readQueue)}
+	r := &Reader{manager: m, loop: loop, confirmer: confirmer}
 	r.evaluateTask = r.evaluateReads
+	r.confirmCallback = r.handleConfirmation
 	r.getOperation.Type = cutlinev1.OperationType_OPERATION_TYPE_GET
 	return r
 }
 
-// AddRead adds read to the next ConfirmReads.
+// IsCurrent reports whether the cell has a local replica that knows its leader, and is not behind that.
+func (r *Reader) IsCurrent(cellID directory.GroupID) bool {
+	queue := r.findQueue(cellID)
+	return queue != nil && queue.group.GetLeader() != 0 && !queue.group.IsBehind()
+}
+
+// AddRead starts the confirmation of read.
 func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
 	queue := r.findQueue(cellID)
 	if queue == nil {
@@ -123,18 +131,44 @@ func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
 		queue.unsampledCount = 0
 		queue.target.load.addSample(read.Key, false)
 	}
-	open := &queue.quorumRound
+	slotIndex := r.allocateSlot()
+	r.slots[slotIndex] = readSlot{Read: read, queue: queue}
 	if read.AcceptsClaim {
-		open = &queue.claimRound
+		// Even if the callback has run, the read is evaluated only in a later task.
+		r.claims[slotIndex] = queue.group.ClaimLeadership(r.confirmer, slotIndex, r.confirmCallback)
+		if r.claims[slotIndex].Term != 0 {
+			return
+		}
 	}
-	if *open == nil {
-		*open = r.openRound(queue)
+	queue.group.ConfirmReadWith(r.confirmer, slotIndex, read.IsReroutable, r.confirmCallback)
+}
+
+func (r *Reader) allocateSlot() uint32 {
+	last := len(r.freeSlots) - 1
+	if last < 0 {
+		r.slots = append(r.slots, readSlot{})
+		r.claims = append(r.claims, multiraft.LeaderClaim{})
+		return uint32(len(r.slots) - 1)
 	}
-	round := *open
-	round.reads = append(round.reads, read)
-	cpucache.PrefetchSpareCapacity(round.reads, cpucache.LineBytes)
-	if read.IsReroutable {
-		round.reroutableCount++
+	slotIndex := r.freeSlots[last]
+	r.freeSlots = r.freeSlots[:last]
+	return slotIndex
+}
+
+// takeRead moves the read in the slot at slotIndex to taken, and frees the slot.
+func (r *Reader) takeRead(slotIndex uint32, taken *confirmedRead) {
+	slot := &r.slots[slotIndex]
+	taken.readSlot = *slot
+	taken.claim = multiraft.LeaderClaim{}
+	if slot.AcceptsClaim {
+		taken.claim = r.claims[slotIndex]
+	}
+	*slot = readSlot{}
+	r.freeSlots = append(r.freeSlots, slotIndex)
+	if len(r.freeSlots) > maxRetainedSlots && len(r.freeSlots) == len(r.slots) {
+		r.slots = nil
+		r.freeSlots = nil
+		r.claims = nil
 	}
 }
 
@@ -152,96 +186,32 @@ func (q *readQueue) releaseRead(read *Read) {
 func (r *Reader) findQueue(id directory.GroupID) *readQueue {
 	if current := r.manager.registry.Load(); current != r.registry {
 		r.registry = current
-		maps.DeleteFunc(r.queues, func(id directory.GroupID, queue *readQueue) bool {
+		r.queues.DeleteValues(func(id directory.GroupID, queue *readQueue) bool {
 			return current.byID[id] != queue.target
 		})
 	}
-	queue := r.queues[id]
+	queue := r.queues.GetValue(id)
 	if queue == nil {
 		if target := r.registry.byID[id]; target != nil && target.group.IsAdmitted() {
-			queue = &readQueue{target: target}
-			r.queues[id] = queue
+			queue = &readQueue{target: target, group: target.group, cell: target.cell}
+			r.queues.SetValue(id, queue)
 		}
 	}
 	return queue
 }
 
-func (r *Reader) openRound(queue *readQueue) *readRound {
-	if len(r.spareRounds) == 0 {
-		created := new(readRound)
-		created.done = func(err error) { r.finishRound(created, err) }
-		r.spareRounds = append(r.spareRounds, created)
-	}
-	last := len(r.spareRounds) - 1
-	round := r.spareRounds[last]
-	r.spareRounds = r.spareRounds[:last]
-	round.queue = queue
-	r.openRounds = append(r.openRounds, round)
-	return round
-}
-
-func (r *Reader) releaseRound(round *readRound) {
-	clear(round.reads)
-	*round = readRound{reads: round.reads[:0], done: round.done}
-	if len(r.spareRounds) < maxSpareRounds && cap(round.reads) <= maxRetainedReads {
-		r.spareRounds = append(r.spareRounds, round)
-	}
-}
-
-// ConfirmReads starts the confirmation of the reads that have been added.
-func (r *Reader) ConfirmReads() {
-	// A handler may add reads.
-	for index := 0; index < len(r.openRounds); index++ {
-		r.confirmRound(r.openRounds[index])
-	}
-	clear(r.openRounds)
-	r.openRounds = r.openRounds[:0]
-}
-
-func (r *Reader) confirmRound(round *readRound) {
-	queue := round.queue
-	var claim multiraft.LeaderClaim
-	if round == queue.claimRound {
-		queue.claimRound = nil
-		claim = queue.target.group.ClaimLeadership(r.confirmer, round.done)
-	} else {
-		queue.quorumRound = nil
-	}
-	// Even if done has run, the reads are evaluated only in a later task.
-	round.claim = claim
-	if claim.Term == 0 {
-		queue.target.group.ConfirmReadWith(r.confirmer, round.reroutableCount, round.done)
-	}
-}
-
-// finishRound defers confirmed reads to one task for all cells, in which their cache misses
+// handleConfirmation defers a confirmed read to one task for all cells, in which the cache misses of the reads
 // overlap. Any instant after its confirmation is a valid linearization point for a read.
-func (r *Reader) finishRound(round *readRound, err error) {
+func (r *Reader) handleConfirmation(slotIndex uint32, err error) {
 	if err != nil {
-		r.failRound(round, err)
+		var read confirmedRead
+		r.takeRead(slotIndex, &read)
+		read.queue.releaseRead(&read.Read)
+		read.failRead(read.queue.target.convertGroupError(err))
 		return
 	}
 	if len(r.confirmed) == 0 {
 		r.loop.Defer(r.evaluateTask)
 	}
-	r.confirmed = append(r.confirmed, round)
-	round.queue.resultBytes = 0
-	cpucache.PrefetchSlice(round.reads, 4*cpucache.LineBytes)
-}
-
-// failRound ends the reads of round. multiraft.ErrLate ends only the reroutable ones, and the round stays pending.
-func (r *Reader) failRound(round *readRound, err error) {
-	isFinal := !errors.Is(err, multiraft.ErrLate)
-	refusal := round.queue.target.convertGroupError(err)
-	round.reads = slices.DeleteFunc(round.reads, func(read Read) bool {
-		if !isFinal && !read.IsReroutable {
-			return false
-		}
-		round.queue.releaseRead(&read)
-		read.failRead(cloneError(refusal))
-		return true
-	})
-	if isFinal {
-		r.releaseRound(round)
-	}
+	r.confirmed = append(r.confirmed, slotIndex)
 }

@@ -43,8 +43,9 @@ type raftGroup interface {
 	CountUncommittedEntries() int
 	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
-	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
-	ClaimLeadership(confirmer *multiraft.Confirmer, done func(error)) multiraft.LeaderClaim
+	IsBehind() bool
+	ConfirmReadWith(confirmer *multiraft.Confirmer, tag uint32, isReroutable bool, done multiraft.ReadCallback)
+	ClaimLeadership(confirmer *multiraft.Confirmer, tag uint32, done multiraft.ReadCallback) multiraft.LeaderClaim
 }
 
 // replica is the multiraft.Machine of one cell.

@@ -132,11 +132,12 @@ func TestReadsWaitForTheirOwnConfirmation(t *testing.T) {
 	f := newFixture(t)
 	f.commitWrite(f.newPut("key", "value"))
 	first, second := f.submitOperations(newGet("key"), newGet("missing")), f.submitOperations(newGet("key"))
-	if len(f.pendingConfirmations) != 2 || first[0].result != nil {
+	if len(f.pendingConfirmations) != 3 || first[0].result != nil {
 		t.Fatalf("%d confirmations are pending, and the result is %v", len(f.pendingConfirmations), first[0].result)
 	}
 	f.pendingConfirmations[0](nil)
-	f.pendingConfirmations[1](multiraft.ErrUnavailable)
+	f.pendingConfirmations[1](nil)
+	f.pendingConfirmations[2](multiraft.ErrUnavailable)
 	f.pendingConfirmations = nil
 	f.runTasks()
 	f.checkCodes(succeeded, first...)

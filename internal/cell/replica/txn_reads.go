@@ -45,10 +45,8 @@ func (r *Reader) deferTxn(read *confirmedRead) bool {
 	if r.txns.taskCost < maxTxnCostPerTask || !isPaced(read.Operation) {
 		return false
 	}
-	// The round that holds the attempt is reused.
-	copied := confirmedRead{Read: new(*read.Read), queue: read.queue, claim: read.claim}
 	expiresAt := r.manager.config.Clock.GetElapsed() + maxTxnDelay
-	r.txns.deferred = append(r.txns.deferred, deferredTxn{read: copied, expiresAt: expiresAt})
+	r.txns.deferred = append(r.txns.deferred, deferredTxn{read: *read, expiresAt: expiresAt})
 	r.scheduleDeferredTxns()
 	return true
 }
@@ -73,7 +71,7 @@ func (r *Reader) evaluateDeferredTxns() {
 			continue
 		}
 		queue := oldest.read.queue
-		queue.releaseRead(oldest.read.Read)
+		queue.releaseRead(&oldest.read.Read)
 		oldest.read.failRead(newOverloadedError(
 			"a read-only transaction of cell %d has waited %v for earlier ones", queue.target.id, maxTxnDelay))
 	}

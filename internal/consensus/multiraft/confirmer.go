@@ -1,16 +1,14 @@
 package multiraft
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
-	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/idmap"
 )
 
 // A Confirmer keeps its state for a group for idleTimeout after the last read. That exceeds the time for
@@ -37,27 +35,26 @@ type Confirmer struct {
 	// mayAdvance is set by each event of the turn that could finish a read.
 	mayAdvance bool
 
-	// trackers holds active, and those that have had a read within idleTimeout.
-	trackers map[directory.GroupID]*readTracker
-	active   []*readTracker
-	claims   []pendingClaim
-	polls    termPolls
+	pendingReads
+	claims []pendingClaim
+	polls  termPolls
 
 	prober    prober
 	responder probeResponder
 	// rerouteBudget limits the reads that fail early or bypass their replica.
 	rerouteBudget flow.RerouteBudget
+	// trackers holds the groups that have a read, or have had one within idleTimeout.
+	trackers idmap.Map[directory.GroupID, readTracker]
 }
 
 // NewConfirmer returns the Confirmer for the loop of port. It must precede the start of the endpoint.
 func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	c := &Confirmer{
-		host:     h,
-		port:     port,
-		bit:      1 << (len(h.confirmers) % 64),
-		trackers: make(map[directory.GroupID]*readTracker),
-		polls:    termPolls{byGroup: make(map[directory.GroupID]*termPoll)},
-		prober:   prober{firstRound: h.firstReadRound, nextRound: h.firstReadRound},
+		host:   h,
+		port:   port,
+		bit:    1 << (len(h.confirmers) % 64),
+		polls:  termPolls{byGroup: make(map[directory.GroupID]*termPoll)},
+		prober: prober{firstRound: h.firstReadRound, nextRound: h.firstReadRound},
 	}
 	c.rerouteBudget.FloorPerSecond = minReroutesPerSecond
 	c.wakeSignal = executor.NewSignal(port.GetLoop(), c.scheduleAdvance)
@@ -70,28 +67,27 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	return c
 }
 
-// ConfirmReadWith is ConfirmRead for the loop of c, which must be the caller and runs done.
-// The Machine may have been closed when done runs. readCount is the number of waiting client reads that
-// could go to another replica. If that is not 0, done may run with ErrLate before it runs with the result.
-func (g *Group) ConfirmReadWith(c *Confirmer, readCount int, done func(error)) {
+// ConfirmReadWith is ConfirmRead for the loop of c, which must be the caller and runs done once, with tag.
+// The Machine may have been closed when done runs. If isReroutable is set, the read could go to another replica, and
+// may end with ErrLate.
+func (g *Group) ConfirmReadWith(c *Confirmer, tag uint32, isReroutable bool, done ReadCallback) {
 	c.openTurn()
-	tracker := c.trackers[g.id]
+	tracker := c.trackers.GetValue(g.id)
 	if tracker == nil || tracker.group != g {
 		tracker = &readTracker{group: g}
-		c.trackers[g.id] = tracker
+		c.trackers.SetValue(g.id, tracker)
 	}
-	read := pendingRead{round: c.prober.nextRound, arrivedAt: c.now, readCount: readCount, done: done}
-	tracker.reads = append(tracker.reads, read)
+	c.reads = append(c.reads, pendingRead{
+		tracker: tracker, round: c.prober.nextRound, arrivedAt: c.now, done: done, tag: tag, isReroutable: isReroutable,
+	})
 	tracker.lastReadAt = c.now
-	c.rerouteBudget.RecordReads(readCount)
-	if !tracker.isActive {
-		tracker.isActive = true
-		c.active = append(c.active, tracker)
+	if isReroutable {
+		c.rerouteBudget.RecordReads(1)
 	}
-	tracker.refreshStatus()
-	tracker.addProbes(&c.prober)
-	// A single voter needs no reply.
-	if len(tracker.status.membership.Voters) <= 1 {
+	tracker.refreshStatus(&c.prober)
+	tracker.addProbes()
+	if c.prober.nextRound <= tracker.quorumRound {
+		// A single voter gets no reply.
 		c.mayAdvance = true
 	}
 }
@@ -114,29 +110,14 @@ func (c *Confirmer) finishTurn() {
 	c.isTurnOpen = false
 	if c.mayAdvance {
 		c.mayAdvance = false
-		c.advanceTrackers()
+		c.advanceReads()
 		c.advanceClaims()
 	}
 	c.prober.sendProbes(c.port, c.now)
-	hasState := len(c.trackers) > 0 || len(c.claims) > 0 || len(c.polls.all) > 0
+	hasState := c.trackers.GetLength() > 0 || len(c.reads) > 0 || len(c.claims) > 0 || len(c.polls.all) > 0
 	if hasState && !c.tickTimer.IsSet() {
 		c.tickTimer.Reset(tickInterval)
 	}
-}
-
-func (c *Confirmer) advanceTrackers() {
-	for _, tracker := range c.active {
-		cpucache.PrefetchValue(&tracker.group.appliedIndex)
-		cpucache.PrefetchValue(&tracker.status.readIndex)
-	}
-	// A callback may add trackers.
-	for index := 0; index < len(c.active); index++ {
-		c.active[index].advanceReads(c)
-	}
-	c.active = slices.DeleteFunc(c.active, func(tracker *readTracker) bool {
-		tracker.isActive = len(tracker.reads) > 0
-		return !tracker.isActive
-	})
 }
 
 func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
@@ -151,8 +132,8 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 		if reader.Err() != nil {
 			return
 		}
-		if tracker := c.trackers[reply.group]; tracker != nil {
-			tracker.handleReply(reply, round)
+		if tracker := c.trackers.GetValue(reply.group); tracker != nil {
+			tracker.handleReply(&reply, round)
 		}
 		if poll := c.polls.byGroup[reply.group]; poll != nil {
 			poll.handleReply(reply, round)
@@ -162,19 +143,12 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 
 func (c *Confirmer) handleTick() {
 	c.scheduleAdvance()
-	for index := 0; index < len(c.active); index++ {
-		c.reportLateReads(c.active[index], c.now)
-		c.active[index].handleTick(&c.prober, c.now)
+	c.tickReads()
+	for index := range c.reads {
+		c.reads[index].tracker.lastReadAt = c.now
 	}
-	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool {
-		return !tracker.isActive && c.now-tracker.lastReadAt >= idleTimeout
+	c.trackers.DeleteValues(func(_ directory.GroupID, tracker *readTracker) bool {
+		return c.now-tracker.lastReadAt >= idleTimeout
 	})
 	c.expirePolls()
-}
-
-// failReads fails the reads of g.
-func (c *Confirmer) failReads(g *Group) {
-	if tracker := c.trackers[g.id]; tracker != nil && tracker.group == g {
-		tracker.expireReads(c.host.config.Clock.GetElapsed())
-	}
 }

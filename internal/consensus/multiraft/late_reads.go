@@ -22,7 +22,7 @@ const (
 	minReroutesPerSecond = 5000
 )
 
-// ErrLate reports that a confirmation is late. It is still pending.
+// ErrLate ends a reroutable read whose confirmation is late.
 var ErrLate = errors.New("the replica is late in confirming the read")
 
 type lagState struct {
@@ -65,36 +65,55 @@ func (g *Group) tickLag(now time.Duration) {
 	}
 }
 
-// reportLateReads runs on each tick of c.
-func (c *Confirmer) reportLateReads(tracker *readTracker, now time.Duration) {
-	g, leader := tracker.group, tracker.status.leader
-	// A read that was confirmed since the last tick is probably about to finish.
-	isApplyLate := tracker.awaitedIndex > g.appliedIndex.Load()
-	tracker.awaitedIndex = 0
-	if len(tracker.reads) == 0 || leader == g.replicaID {
+// trackerLateness is what the ticks of a Confirmer have observed of the reads of one group.
+type trackerLateness struct {
+	// passNumber identifies the last tick at which the group had a read.
+	passNumber uint64
+	// awaitedIndex is the read index that the oldest read had at that tick, or 0.
+	awaitedIndex uint64
+	// At that tick, a read was late if it had arrived by latestArrival.
+	latestArrival time.Duration
+	// isApplyLate is set if the awaitedIndex of the tick before was still not applied.
+	isApplyLate bool
+	// isFarBehind makes that tick fail all reads of the group.
+	isFarBehind bool
+}
+
+// checkLateRead runs on each tick of c, for each read in the order of arrival.
+func (c *Confirmer) checkLateRead(read *pendingRead) {
+	tracker := read.tracker
+	g, leader, lateness := tracker.group, tracker.status.leader, &tracker.lateness
+	if tracker.isLeader {
 		// No replica is faster than the leader.
+		*lateness = trackerLateness{}
 		return
 	}
-	tracker.awaitedIndex = tracker.reads[0].index
-	latestArrival := now - c.host.config.Endpoint.GetLateReadAge(leader.GetNode())
-	isRelapse := leader != 0 && int64(now) < g.relapseUntil.Load()
-	for index := 0; index < len(tracker.reads) && tracker.reads[index].arrivedAt <= latestArrival; index++ {
-		read := &tracker.reads[index]
-		if isApplyLate || isRelapse {
-			g.laggingIndex.Store(max(read.index, tracker.leaderCommit, g.laggingIndex.Load(), g.appliedIndex.Load()))
-			// The callers of ConfirmRead need this replica, so they keep waiting.
-			if (isRelapse || read.arrivedAt <= latestArrival-farBehindDelay) && c != g.loop.confirmer {
-				g.isFarBehind.Store(true)
-				tracker.expireReads(now)
-				return
-			}
-		} else if read.index != 0 || leader == 0 {
-			// No other replica could confirm a read during an election.
+	if lateness.passNumber != c.passNumber {
+		// A read that was confirmed since the last tick is probably about to finish.
+		isApplyLate := lateness.awaitedIndex > g.appliedIndex.Load()
+		*lateness = trackerLateness{passNumber: c.passNumber, awaitedIndex: read.index, isApplyLate: isApplyLate}
+		lateness.latestArrival = c.now - c.host.config.Endpoint.GetLateReadAge(leader.GetNode())
+	}
+	if read.arrivedAt > lateness.latestArrival || lateness.isFarBehind {
+		return
+	}
+	isRelapse := leader != 0 && int64(c.now) < g.relapseUntil.Load()
+	if lateness.isApplyLate || isRelapse {
+		g.laggingIndex.Store(max(read.index, tracker.leaderCommit, g.laggingIndex.Load(), g.appliedIndex.Load()))
+		// The callers of ConfirmRead need this replica, so they keep waiting.
+		if (isRelapse || read.arrivedAt <= lateness.latestArrival-farBehindDelay) && c != g.loop.confirmer {
+			g.isFarBehind.Store(true)
+			lateness.isFarBehind = true
 			return
 		}
-		if read.readCount > 0 && c.rerouteBudget.AdmitReads(read.readCount, now) {
-			read.readCount = 0
-			read.done(ErrLate)
-		}
+	} else if read.index != 0 || leader == 0 {
+		// No other replica could confirm a read during an election.
+		return
+	}
+	if read.isReroutable && c.rerouteBudget.AdmitReads(1, c.now) {
+		c.finished = append(c.finished, finishedRead{done: read.done, tag: read.tag, outcome: readLate})
+		// The entry stays without its caller, because its age shows when the replica is far behind.
+		read.isReroutable = false
+		read.done = func(uint32, error) {}
 	}
 }

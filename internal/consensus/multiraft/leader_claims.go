@@ -43,19 +43,20 @@ type pendingClaim struct {
 	status    *readStatus
 	index     uint64
 	arrivedAt time.Duration
-	done      func(error)
+	done      ReadCallback
+	tag       uint32
 }
 
-// ClaimLeadership replaces ConfirmReadWith for reads whose sender checks the returned claim. If that is zero,
+// ClaimLeadership replaces ConfirmReadWith for a read whose sender checks the returned claim. If that is zero,
 // the replica can make none, and done never runs. Otherwise done runs on the loop of c, possibly inline: with nil
-// once the reads may be evaluated under the claim, or with ErrUnavailable.
-func (g *Group) ClaimLeadership(c *Confirmer, done func(error)) LeaderClaim {
+// once the read may be evaluated under the claim, or with ErrUnavailable.
+func (g *Group) ClaimLeadership(c *Confirmer, tag uint32, done ReadCallback) LeaderClaim {
 	// Admission may raise the term, so it is checked before the status is loaded.
 	if !g.IsAdmitted() {
 		return LeaderClaim{}
 	}
 	status := g.readStatus.Load()
-	pending := pendingClaim{group: g, status: status, index: status.readIndex.Load(), done: done}
+	pending := pendingClaim{group: g, status: status, index: status.readIndex.Load(), done: done, tag: tag}
 	if pending.index == 0 || !isSimpleVoter(status.membership, g.replicaID) {
 		return LeaderClaim{}
 	}
@@ -78,9 +79,9 @@ func (p *pendingClaim) finishIfApplied(c *Confirmer) bool {
 	}
 	// One of the awaited entries may have replaced the membership that the claim names.
 	if p.group.readStatus.Load().membership != p.status.membership {
-		p.done(ErrUnavailable)
+		p.done(p.tag, ErrUnavailable)
 	} else {
-		p.done(nil)
+		p.done(p.tag, nil)
 	}
 	return true
 }
@@ -90,7 +91,7 @@ func (c *Confirmer) advanceClaims() {
 		if c.now-pending.arrivedAt < pending.group.getTiming().readTimeout {
 			return pending.finishIfApplied(c)
 		}
-		pending.done(ErrUnavailable)
+		pending.done(pending.tag, ErrUnavailable)
 		return true
 	})
 }

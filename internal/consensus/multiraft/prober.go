@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -45,27 +46,32 @@ type probedPeer struct {
 
 // probeMark records that a message has a probe of one group, so that further reads add none.
 type probeMark struct {
-	recipient    directory.ReplicaID
-	peer         *probedPeer
-	messageCount uint64
+	recipient directory.ReplicaID
+	peer      *probedPeer
+	// messageNumber is that of the last message with the probe, counted from 1.
+	messageNumber uint64
+}
+
+func (p *prober) newMark(recipient directory.ReplicaID) probeMark {
+	return probeMark{recipient: recipient, peer: p.getPeer(recipient.GetNode())}
+}
+
+// addProbe adds a probe of group to the next message for the recipient, unless that has one.
+func (m *probeMark) addProbe(group directory.GroupID) {
+	if target := m.peer; m.messageNumber <= target.messageCount {
+		m.messageNumber = target.messageCount + 1
+		target.probes = readProbe{group: group, recipient: m.recipient}.appendTo(target.probes)
+	}
 }
 
 // addProbe adds probe to the next message for its recipient, unless marks show that it is there.
 func (p *prober) addProbe(probe readProbe, marks *[]probeMark) {
-	var mark *probeMark
-	for index := range *marks {
-		if (*marks)[index].recipient == probe.recipient {
-			mark = &(*marks)[index]
-		}
+	index := slices.IndexFunc(*marks, func(mark probeMark) bool { return mark.recipient == probe.recipient })
+	if index < 0 {
+		index = len(*marks)
+		*marks = append(*marks, p.newMark(probe.recipient))
 	}
-	if mark == nil {
-		*marks = append(*marks, probeMark{recipient: probe.recipient, peer: p.getPeer(probe.recipient.GetNode())})
-		mark = &(*marks)[len(*marks)-1]
-	} else if mark.messageCount == mark.peer.messageCount {
-		return
-	}
-	mark.messageCount = mark.peer.messageCount
-	mark.peer.probes = probe.appendTo(mark.peer.probes)
+	(*marks)[index].addProbe(probe.group)
 }
 
 func (p *prober) getPeer(node directory.NodeID) *probedPeer {

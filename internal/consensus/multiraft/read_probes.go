@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/cpucache"
+	"github.com/muralto/cutline/internal/platform/idmap"
 )
 
 // One probe message asks a peer about many groups, and the loop that receives it answers from their readStatus.
@@ -58,16 +59,28 @@ func decodeReadReply(reader *codec.Reader, probed directory.NodeID) readReply {
 	}
 }
 
-// probeResponder holds the buffers of handleProbes.
+// probeResponder holds the state of handleProbes.
 type probeResponder struct {
 	probes  []receivedProbe
 	message []byte
+	// groups has only replicas of hostGroups, a value of Host.groups.
+	hostGroups *map[directory.GroupID]*Group
+	groups     idmap.Map[directory.GroupID, probedGroup]
 }
 
 type receivedProbe struct {
-	readProbe
-	// status is nil if the recipient must not answer.
+	// reply lacks only the read index.
+	reply readReply
+	// leaderStatus is nil unless the recipient is the leader.
+	leaderStatus *readStatus
+}
+
+// probedGroup caches the reply of one replica, whose parts are in five cache lines.
+type probedGroup struct {
+	group *Group
+	// answer is derived from status.
 	status *readStatus
+	answer receivedProbe
 }
 
 func (c *Confirmer) handleProbes(from peer.Address, payload []byte) {
@@ -83,39 +96,67 @@ func (c *Confirmer) handleProbes(from peer.Address, payload []byte) {
 func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
 	reader := codec.NewReader(payload)
 	round := reader.ReadUint()
+	r.dropRemovedGroups(host)
+	self := host.config.Endpoint.GetNodeID()
 	r.probes = r.probes[:0]
 	for reader.HasMore() {
-		probe := receivedProbe{readProbe: decodeReadProbe(reader, host.config.Endpoint.GetNodeID())}
-		// Admission may raise the term, so it is checked before the status is loaded.
-		if g := host.GetGroup(probe.group); g != nil && g.replicaID == probe.recipient && g.IsAdmitted() {
-			probe.status = g.readStatus.Load()
-			cpucache.PrefetchValue(&probe.status.readIndex)
-		}
-		r.probes = append(r.probes, probe)
+		r.addProbe(decodeReadProbe(reader, self))
 	}
 	if reader.Err() != nil {
 		return nil
 	}
 	r.message = codec.AppendUint(r.message[:0], round)
-	for _, probe := range r.probes {
-		r.message = probe.buildReply().appendTo(r.message)
+	for index := range r.probes {
+		probe := &r.probes[index]
+		if probe.leaderStatus != nil {
+			probe.reply.readIndex = probe.leaderStatus.readIndex.Load()
+		}
+		r.message = probe.reply.appendTo(r.message)
 	}
 	return r.message
 }
 
-func (p receivedProbe) buildReply() readReply {
-	reply := readReply{readProbe: p.readProbe}
-	if p.status == nil {
-		return reply
+func (r *probeResponder) dropRemovedGroups(host *Host) {
+	if current := host.groups.Load(); current != r.hostGroups {
+		r.hostGroups = current
+		r.groups.DeleteValues(func(id directory.GroupID, known *probedGroup) bool { return (*current)[id] != known.group })
 	}
-	membership := p.status.membership
-	reply.term = p.status.term
-	reply.readIndex = p.status.readIndex.Load()
-	reply.generation = membership.Generation
-	if isSimpleVoter(membership, p.recipient) {
-		reply.voterCount = uint32(len(membership.Voters))
+}
+
+// addProbe appends the answer to probe to r.probes.
+func (r *probeResponder) addProbe(probe readProbe) {
+	known := r.groups.GetValue(probe.group)
+	if known == nil {
+		if g := (*r.hostGroups)[probe.group]; g != nil {
+			known = &probedGroup{group: g}
+			r.groups.SetValue(probe.group, known)
+		}
 	}
-	return reply
+	// Admission may raise the term, so it is checked before the status is loaded.
+	if known == nil || known.group.replicaID != probe.recipient || !known.group.IsAdmitted() {
+		r.probes = append(r.probes, receivedProbe{reply: readReply{readProbe: probe}})
+		return
+	}
+	if status := known.group.readStatus.Load(); status != known.status {
+		known.status = status
+		known.answer = buildAnswer(probe, status)
+	}
+	if status := known.answer.leaderStatus; status != nil {
+		cpucache.PrefetchValue(&status.readIndex)
+	}
+	r.probes = append(r.probes, known.answer)
+}
+
+func buildAnswer(probe readProbe, status *readStatus) receivedProbe {
+	membership := status.membership
+	answer := receivedProbe{reply: readReply{readProbe: probe, term: status.term, generation: membership.Generation}}
+	if isSimpleVoter(membership, probe.recipient) {
+		answer.reply.voterCount = uint32(len(membership.Voters))
+	}
+	if status.leader == probe.recipient {
+		answer.leaderStatus = status
+	}
+	return answer
 }
 
 // isSimpleVoter reports whether membership is not joint, and has replica as a voter.

@@ -2,10 +2,10 @@ package multiraft
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // The replica that received a read runs the quorum round itself. The read is confirmed once, after its
@@ -18,158 +18,170 @@ import (
 // read index until it has committed in its term, because its commit index may be below its predecessor's.
 // It must also have the membership of this replica, or a majority of removed voters could confirm the read.
 
-// A queue of up to maxShiftedReads is shifted, which keeps its capacity.
-const maxShiftedReads = 16
-
-// readTracker holds the reads of one group in one Confirmer.
+// readTracker holds what one Confirmer has learned about the quorum of one group. It keeps only watermarks, which
+// cover any number of reads, and the usual read accesses nothing else of the group.
 type readTracker struct {
 	group *Group
-	// reads are in the order of arrival; the first confirmedCount have a read index.
-	reads          []pendingRead
-	confirmedCount int
-	marks          []probeMark
-	lastReadAt     time.Duration
-	// isActive is set while the tracker is in Confirmer.active.
-	isActive bool
-	// replies, leaderRound and leaderCommit are from the term and the membership of status.
-	status       *readStatus
-	replies      []answeredRound
-	leaderRound  uint64
-	leaderCommit uint64
-	// awaitedIndex is the read index that the oldest read had at the last tick, or 0.
-	awaitedIndex uint64
+	// The fields from term through voters are from the term and the membership of status.
+	status *readStatus
+	term   uint64
+	// A quorum has answered quorumRound or a later one. The leader had leaderCommit when it answered leaderRound.
+	quorumRound, leaderRound, leaderCommit uint64
+	generation                             uint32
+	isLeader                               bool
+	// needsOneReply is set if this replica and any one of voters are a quorum.
+	needsOneReply bool
+	// voters are the probed ones. In a group of three they are stored in voterStorage.
+	voters []probedVoter
+
+	// passNumber is that of the last pass over the pending reads that has called startPass. The next two fields are
+	// valid during that pass.
+	passNumber          uint64
+	admission           admissionState
+	isApplyWatchStarted bool
+	// appliedIndex is the highest read index that was found applied in that pass.
+	appliedIndex uint64
+
+	lastReadAt   time.Duration
+	voterStorage [2]probedVoter
+	lateness     trackerLateness
 }
 
-type pendingRead struct {
-	// round is the first round that started after the read arrived.
-	round     uint64
-	index     uint64
-	arrivedAt time.Duration
-	// readCount is that of ConfirmReadWith, and 0 once done has received ErrLate.
-	readCount int
-	done      func(error)
+type probedVoter struct {
+	probeMark
+	// answeredRound is the highest round that the voter has answered.
+	answeredRound uint64
 }
 
-// answeredRound is the highest round that a voter has answered.
-type answeredRound struct {
-	voter directory.ReplicaID
-	round uint64
-}
+// ReadCallback receives the outcome of a read, and the tag with which that was added.
+type ReadCallback func(tag uint32, err error)
 
 // ConfirmRead calls done on the loop: with nil once the Machine holds every entry
 // that was committed before this call, otherwise with ErrUnavailable.
-func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, 0, done) }
+func (g *Group) ConfirmRead(done func(error)) {
+	g.ConfirmReadWith(g.loop.confirmer, 0, false, func(_ uint32, err error) { done(err) })
+}
 
 // refreshStatus reports whether the term, the leader or the membership has changed, and then discards the replies.
-func (t *readTracker) refreshStatus() bool {
+func (t *readTracker) refreshStatus(sender *prober) bool {
 	status := t.group.readStatus.Load()
 	if status == t.status {
 		return false
 	}
-	t.status = status
-	t.replies = t.replies[:0]
-	t.marks = t.marks[:0]
-	t.leaderRound = 0
+	t.setStatus(status, sender)
 	return true
 }
 
-// addProbes requests a round for all reads that have arrived.
-func (t *readTracker) addProbes(sender *prober) {
-	g, leader, membership := t.group, t.status.leader, t.status.membership
+func (t *readTracker) setStatus(status *readStatus, sender *prober) {
+	self, leader, membership := t.group.replicaID, status.leader, status.membership
+	t.status = status
+	t.term = status.term
+	t.generation = membership.Generation
+	t.quorumRound = 0
+	t.leaderRound = 0
+	t.isLeader = leader == self
+	t.needsOneReply = len(membership.Voters) <= 3 && isSimpleVoter(membership, self)
+	t.voters = t.voterStorage[:0]
 	if leader == 0 {
 		return
 	}
-	isLeaderSufficient := leader != g.replicaID && len(membership.Voters) <= 3 && isSimpleVoter(membership, g.replicaID)
+	isLeaderSufficient := t.needsOneReply && !t.isLeader
 	for _, voter := range membership.ListVoters() {
-		if voter != g.replicaID && (voter == leader || !isLeaderSufficient) {
-			sender.addProbe(readProbe{group: g.id, recipient: voter}, &t.marks)
+		if voter != self && (voter == leader || !isLeaderSufficient) {
+			t.voters = append(t.voters, probedVoter{probeMark: sender.newMark(voter)})
+		}
+	}
+	// A single voter needs no reply.
+	if t.hasQuorumForRound(math.MaxUint64) {
+		t.quorumRound = math.MaxUint64
+	}
+}
+
+// addProbes requests a round for all reads that have arrived.
+func (t *readTracker) addProbes() {
+	for index := range t.voters {
+		t.voters[index].addProbe(t.group.id)
+	}
+}
+
+func (t *readTracker) handleReply(reply *readReply, round uint64) {
+	if reply.term != t.term {
+		return
+	}
+	for index := range t.voters {
+		if voter := &t.voters[index]; voter.recipient == reply.recipient {
+			voter.answeredRound = max(voter.answeredRound, round)
+			t.recordAnswer(reply, round)
 		}
 	}
 }
 
-func (t *readTracker) handleReply(reply readReply, round uint64) {
-	membership := t.status.membership
-	if reply.term != t.status.term || !membership.IsVoter(reply.recipient) {
-		return
+// recordAnswer follows the reply of a probed voter that is in the term of this replica.
+func (t *readTracker) recordAnswer(reply *readReply, round uint64) {
+	for index := range t.voters {
+		answered := t.voters[index].answeredRound
+		if answered > t.quorumRound && (t.needsOneReply || t.hasQuorumForRound(answered)) {
+			t.quorumRound = answered
+		}
 	}
-	index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.recipient })
-	if index >= 0 {
-		t.replies[index].round = max(t.replies[index].round, round)
-	} else {
-		t.replies = append(t.replies, answeredRound{voter: reply.recipient, round: round})
-	}
-	if reply.readIndex != 0 && reply.generation == membership.Generation && round > t.leaderRound {
+	if reply.readIndex != 0 && reply.generation == t.generation && round > t.leaderRound {
 		t.leaderRound = round
 		t.leaderCommit = reply.readIndex
+	}
+	// The pass at the end of this turn loads both, and the consensus loop has probably written them.
+	cpucache.PrefetchValue(&t.group.appliedIndex)
+	if t.isLeader {
+		cpucache.PrefetchValue(&t.status.readIndex)
 	}
 }
 
 func (t *readTracker) hasQuorumForRound(round uint64) bool {
 	return t.status.membership.HasQuorum(func(voter directory.ReplicaID) bool {
-		for _, reply := range t.replies {
-			if reply.voter == voter {
-				return reply.round >= round
+		for index := range t.voters {
+			if t.voters[index].recipient == voter {
+				return t.voters[index].answeredRound >= round
 			}
 		}
 		return voter == t.group.replicaID
 	})
 }
 
-// advanceReads confirms and finishes reads. If one then waits for apply, the loop of the group will wake c.
-func (t *readTracker) advanceReads(c *Confirmer) {
-	g := t.group
+// startPass observes this replica's own term. All reads of the pass with passNumber have arrived before that.
+func (t *readTracker) startPass(passNumber uint64, sender *prober) {
+	t.passNumber = passNumber
+	t.isApplyWatchStarted = false
+	t.appliedIndex = 0
 	// Admission may raise the term, so it is checked before the status is loaded.
-	isAdmitted := g.IsAdmitted()
-	if !isAdmitted && g.isDeleted() {
-		t.expireReads(math.MaxInt64)
-	}
-	if t.refreshStatus() && t.confirmedCount < len(t.reads) {
-		t.addProbes(&c.prober)
-	}
-	isLeader := t.status.leader == g.replicaID
-	for t.confirmedCount < len(t.reads) && isAdmitted {
-		read := &t.reads[t.confirmedCount]
-		if !t.hasQuorumForRound(read.round) {
-			break
-		}
-		if isLeader {
-			read.index = t.status.readIndex.Load()
-		} else if t.leaderRound >= read.round {
-			read.index = t.leaderCommit
-		}
-		if read.index == 0 {
-			break
-		}
-		t.confirmedCount++
-	}
-	for t.confirmedCount > 0 && g.watchAppliedIndex(t.reads[0].index, c.bit) {
-		t.finishOldestRead(nil)
+	t.admission = t.group.getAdmissionState()
+	if t.refreshStatus(sender) {
+		t.addProbes()
 	}
 }
 
-func (t *readTracker) finishOldestRead(err error) {
-	done := t.reads[0].done
-	t.confirmedCount = max(0, t.confirmedCount-1)
-	if len(t.reads) <= maxShiftedReads {
-		t.reads = slices.Delete(t.reads, 0, 1)
-	} else {
-		t.reads[0] = pendingRead{}
-		t.reads = t.reads[1:]
-	}
-	done(err)
-}
-
-// expireReads fails the reads that arrived at or before latestArrival.
-func (t *readTracker) expireReads(latestArrival time.Duration) {
-	for len(t.reads) > 0 && t.reads[0].arrivedAt <= latestArrival {
-		t.finishOldestRead(ErrUnavailable)
+// getReadIndex returns the read index of a read that waits for round, or 0 if that is not confirmed.
+func (t *readTracker) getReadIndex(round uint64) uint64 {
+	switch {
+	case t.admission != admissionGranted:
+		return 0
+	case round > t.quorumRound:
+		return 0
+	case t.isLeader:
+		return t.status.readIndex.Load()
+	case round > t.leaderRound:
+		return 0
+	default:
+		return t.leaderCommit
 	}
 }
 
-func (t *readTracker) handleTick(sender *prober, now time.Duration) {
-	t.expireReads(now - t.group.getTiming().readTimeout)
-	// A probe or its reply may have been lost.
-	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= probeTimeout {
-		t.addProbes(sender)
+// watchAppliedIndex reports whether index is applied. If not, the loop of the group will wake c.
+func (t *readTracker) watchAppliedIndex(index uint64, c *Confirmer) bool {
+	if index > t.appliedIndex && !t.isApplyWatchStarted {
+		if t.group.watchAppliedIndex(index, c.bit) {
+			t.appliedIndex = index
+		} else {
+			t.isApplyWatchStarted = true
+		}
 	}
+	return index <= t.appliedIndex
 }

@@ -100,7 +100,7 @@ func (s *readScript) runCommand(a scriptArguments) {
 	term := a.getNumber("term", 2)
 	generation := uint32(a.getNumber("generation", 1))
 	leader := directory.ReplicaID(a.getNumber("leader", 0))
-	finishRead := func(err error) { s.recordEvent("%s finished with error %v", name, err) }
+	finishRead := func(_ uint32, err error) { s.recordEvent("%s finished with error %v", name, err) }
 	switch a.Cmd {
 	case "publish":
 		membership := &directory.Membership{Generation: generation, Voters: a.getReplicas("voters"), Outgoing: a.getReplicas("outgoing")}
@@ -112,16 +112,16 @@ func (s *readScript) runCommand(a scriptArguments) {
 		s.group.applied.index = a.getNumber("index", 0)
 		s.group.publishApplied()
 	case "read":
-		s.group.ConfirmReadWith(s.confirmer, 0, finishRead)
+		s.group.ConfirmReadWith(s.confirmer, 0, false, finishRead)
 	case "read-repeatedly":
 		// Each read arrives in a turn of its own.
 		for index := range a.getNumber("count", 0) {
 			s.confirmer.port.GetLoop().PostAfter(time.Duration(index)*100*time.Microsecond, func() {
-				s.group.ConfirmReadWith(s.confirmer, 0, finishRead)
+				s.group.ConfirmReadWith(s.confirmer, 0, false, finishRead)
 			})
 		}
 	case "claim":
-		s.recordEvent("%s claims %+v", name, s.group.ClaimLeadership(s.confirmer, finishRead))
+		s.recordEvent("%s claims %+v", name, s.group.ClaimLeadership(s.confirmer, 0, finishRead))
 	case "query":
 		s.queries[name] = s.confirmer.QueryTerms(remoteGroupID, a.getReplicas("voters"), leader.GetNode())
 	case "check":
@@ -183,7 +183,9 @@ func FuzzReadProbesAndReplies(f *testing.F) {
 		}
 		s.confirmer.port.GetLoop().Post(func() {
 			// Without a leader no probe is sent, so no reply may confirm the read.
-			s.group.ConfirmReadWith(s.confirmer, 0, func(error) { t.Fatal("a reply without a probe confirmed the read") })
+			s.group.ConfirmReadWith(s.confirmer, 0, false, func(uint32, error) {
+				t.Fatal("a reply without a probe confirmed the read")
+			})
 			s.confirmer.handleReplies(peer.Address{Node: 2}, payload)
 		})
 		s.scheduler.RunFor(stepDuration)

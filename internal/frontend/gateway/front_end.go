@@ -117,7 +117,6 @@ func (f *FrontEnd) openTurn() {
 func (f *FrontEnd) finishTurn() {
 	f.isTurnOpen = false
 	f.writer.SubmitWrites()
-	f.reader.ConfirmReads()
 	f.sendRequests()
 	f.sendReplies()
 }

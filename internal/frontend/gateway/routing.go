@@ -127,8 +127,11 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
-	leader := directory.NodeID(c.route.leaderHint.Load())
 	isRead := !c.operation.Type.IsWrite()
+	if isRead && c.failureCount == 0 && c.route.hasLocalMember && f.reader.IsCurrent(c.route.cellID) {
+		return g.self, scopeReplica
+	}
+	leader := directory.NodeID(c.route.leaderHint.Load())
 	isLocalBehind := false
 	if group := g.config.Host.GetGroup(c.route.cellID); group != nil && group.GetLeader() != 0 {
 		isLocalBehind = group.IsBehind()
