@@ -94,7 +94,7 @@ func (c *Client) routeBacklogs(now time.Duration) {
 
 // queueAttempt requires canRouteCalls.
 func (c *Client) queueAttempt(pending *call, now time.Duration) {
-	selected := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
+	selected := c.selectAttemptConnection(pending, now)
 	pending.windowBytes = pending.getSizeBytes()
 	pending.backlog.window.AddUsedBytes(pending.windowBytes)
 	pending.queuedAt = now
@@ -108,4 +108,5 @@ func (c *Client) queueAttempt(pending *call, now time.Duration) {
 func (p *call) releaseWindow() {
 	p.backlog.window.AddUsedBytes(-p.windowBytes)
 	p.windowBytes = 0
+	p.releaseDirectNode()
 }

@@ -52,6 +52,8 @@ type call struct {
 	windowBytes int
 	// connection carries the attempt in flight; it is nil if there is none.
 	connection *connection
+	// directNode counts the queued or running attempt, or is nil.
+	directNode *directNode
 
 	failureCount int
 	lastFailure  *cutlinev1.Error

@@ -105,6 +105,7 @@ type Client struct {
 	endpoints []*endpoint
 	// primary and standby are the best two ready connections; either may be nil.
 	primary, standby *connection
+	directRoutes     directRoutes
 	// lingering holds the closed connections whose channels stay open until their changes end.
 	lingering []*connection
 	// connectionError describes the latest failure of a connection.

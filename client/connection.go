@@ -195,7 +195,8 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.hasAuthenticated = true
 		c.updateConnections(now)
 	}
-	if response.Redirect != "" {
+	// The keys of a direct route would stay on their node after its redirect.
+	if response.Redirect != "" && (source == c.primary || !c.directRoutes.isActive) {
 		c.followRedirect(response.Redirect, now)
 	}
 	for _, result := range response.Results {

@@ -51,9 +51,14 @@ func (c *Client) spillCall(pending *call, failure *cutlinev1.Error, now time.Dur
 	c.routeCall(pending, now)
 }
 
+// hasLateCall reports whether the oldest unsent operation of n has waited for maxSendDelay. n may be nil.
+func (n *connection) hasLateCall(now time.Duration) bool {
+	return n != nil && len(n.queue) > 0 && now-n.queue[0].queuedAt >= maxSendDelay
+}
+
 // checkOverload runs on each tick.
 func (c *Client) checkOverload(now time.Duration) {
-	isNodeLate := c.primary != nil && len(c.primary.queue) > 0 && now-c.primary.queue[0].queuedAt >= maxSendDelay
+	isNodeLate := c.primary.hasLateCall(now)
 	for index := range c.backlogs {
 		waiting := &c.backlogs[index]
 		if isNodeLate {

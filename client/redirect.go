@@ -9,23 +9,41 @@ import (
 const maxLearnedEndpointCount = 8
 
 // followRedirect makes address the most preferred endpoint. Calls move there once it is ready.
-//
-// Without Config.FollowRedirects it ignores an address that is not configured. Behind a tunnel, an
-// advertised address may belong to another cluster, which would then receive the writes.
 func (c *Client) followRedirect(address string, now time.Duration) {
-	if c.endpoints[0].isPinned || !c.config.FollowRedirects && !slices.Contains(c.config.Endpoints, address) {
+	if c.endpoints[0].isPinned || !c.mayConnectTo(address) {
 		return
 	}
-	preferred := &endpoint{address: address}
-	if index := slices.IndexFunc(c.endpoints, func(known *endpoint) bool { return known.address == address }); index >= 0 {
-		preferred = c.endpoints[index]
-		c.endpoints = slices.Delete(c.endpoints, index, index+1)
+	preferred := c.learnEndpoint(address)
+	c.endpoints = slices.DeleteFunc(c.endpoints, func(known *endpoint) bool { return known == preferred })
+	c.trimLearnedEndpoints()
+	c.endpoints = slices.Insert(c.endpoints, 0, preferred)
+	c.updateConnections(now)
+}
+
+// mayConnectTo reports whether operations may go to an address that a node has named. Behind a tunnel, an advertised
+// address may be unreachable, or belong to another cluster.
+func (c *Client) mayConnectTo(address string) bool {
+	return c.config.FollowRedirects || slices.Contains(c.config.Endpoints, address)
+}
+
+// learnEndpoint returns the endpoint with address, which it adds as the least preferred one if it is new.
+func (c *Client) learnEndpoint(address string) *endpoint {
+	for _, known := range c.endpoints {
+		if known.address == address {
+			return known
+		}
 	}
-	for index := len(c.endpoints) - 1; index >= 0 && len(c.endpoints) >= len(c.config.Endpoints)+maxLearnedEndpointCount; index-- {
+	added := &endpoint{address: address}
+	c.endpoints = append(c.endpoints, added)
+	return added
+}
+
+// trimLearnedEndpoints makes room for one more learned endpoint, by removing some that have no connection.
+func (c *Client) trimLearnedEndpoints() {
+	limit := len(c.config.Endpoints) + maxLearnedEndpointCount
+	for index := len(c.endpoints) - 1; index >= 0 && len(c.endpoints) >= limit; index-- {
 		if known := c.endpoints[index]; known.connection == nil && !slices.Contains(c.config.Endpoints, known.address) {
 			c.endpoints = slices.Delete(c.endpoints, index, index+1)
 		}
 	}
-	c.endpoints = slices.Insert(c.endpoints, 0, preferred)
-	c.updateConnections(now)
 }

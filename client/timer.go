@@ -110,6 +110,7 @@ func (c *Client) handleTick(now time.Duration) {
 		}
 	}
 	c.failBacklogs(now, c.expireCall)
+	c.updateDirectRoutes(now)
 	c.updateConnections(now)
 	c.checkOverload(now)
 	c.checkThrottledCalls(now)

@@ -558,6 +558,149 @@ func (x *CellLocation) GetLeaderEndpoint() string {
 	return ""
 }
 
+type ListRoutesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRoutesRequest) Reset() {
+	*x = ListRoutesRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRoutesRequest) ProtoMessage() {}
+
+func (x *ListRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRoutesRequest.ProtoReflect.Descriptor instead.
+func (*ListRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{8}
+}
+
+type ListRoutesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Disjoint and in key order, possibly with gaps.
+	Routes        []*KeyRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRoutesResponse) Reset() {
+	*x = ListRoutesResponse{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRoutesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRoutesResponse) ProtoMessage() {}
+
+func (x *ListRoutesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRoutesResponse.ProtoReflect.Descriptor instead.
+func (*ListRoutesResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListRoutesResponse) GetRoutes() []*KeyRoute {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type KeyRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty for the end of the key space.
+	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The advertised endpoint of a node that reads [start, end) without forwarding.
+	Endpoint      string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRoute) Reset() {
+	*x = KeyRoute{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRoute) ProtoMessage() {}
+
+func (x *KeyRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRoute.ProtoReflect.Descriptor instead.
+func (*KeyRoute) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeyRoute) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeyRoute) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *KeyRoute) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -566,7 +709,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +721,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +734,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 type GetSettingsResponse struct {
@@ -607,7 +750,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +762,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +775,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetSettingsResponse) GetRules() *ListRulesResponse {
@@ -671,7 +814,7 @@ type LeaseDefinition struct {
 
 func (x *LeaseDefinition) Reset() {
 	*x = LeaseDefinition{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +826,7 @@ func (x *LeaseDefinition) String() string {
 func (*LeaseDefinition) ProtoMessage() {}
 
 func (x *LeaseDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +839,7 @@ func (x *LeaseDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseDefinition.ProtoReflect.Descriptor instead.
 func (*LeaseDefinition) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaseDefinition) GetId() int64 {
@@ -738,7 +881,7 @@ type GetKeyLeaseRequest struct {
 
 func (x *GetKeyLeaseRequest) Reset() {
 	*x = GetKeyLeaseRequest{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +893,7 @@ func (x *GetKeyLeaseRequest) String() string {
 func (*GetKeyLeaseRequest) ProtoMessage() {}
 
 func (x *GetKeyLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +906,7 @@ func (x *GetKeyLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetKeyLeaseRequest) GetKey() []byte {
@@ -791,7 +934,7 @@ type RestoreLeaseRequest struct {
 
 func (x *RestoreLeaseRequest) Reset() {
 	*x = RestoreLeaseRequest{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +946,7 @@ func (x *RestoreLeaseRequest) String() string {
 func (*RestoreLeaseRequest) ProtoMessage() {}
 
 func (x *RestoreLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +959,7 @@ func (x *RestoreLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RestoreLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreLeaseRequest) GetLease() *LeaseDefinition {
@@ -841,7 +984,7 @@ type GetRestoreRequest struct {
 
 func (x *GetRestoreRequest) Reset() {
 	*x = GetRestoreRequest{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +996,7 @@ func (x *GetRestoreRequest) String() string {
 func (*GetRestoreRequest) ProtoMessage() {}
 
 func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1009,7 @@ func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 type UpdateRestoreRequest struct {
@@ -886,7 +1029,7 @@ type UpdateRestoreRequest struct {
 
 func (x *UpdateRestoreRequest) Reset() {
 	*x = UpdateRestoreRequest{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1041,7 @@ func (x *UpdateRestoreRequest) String() string {
 func (*UpdateRestoreRequest) ProtoMessage() {}
 
 func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1054,7 @@ func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRestoreRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{14}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateRestoreRequest) GetStep() RestoreStep {
@@ -966,7 +1109,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1121,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_bulk_proto_msgTypes[15]
+	mi := &file_cutline_v1_bulk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1134,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{15}
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreStatus) GetState() RestoreState {
@@ -1059,7 +1202,14 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\fCellLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
-	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"\x14\n" +
+	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"\x13\n" +
+	"\x11ListRoutesRequest\"B\n" +
+	"\x12ListRoutesResponse\x12,\n" +
+	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"N\n" +
+	"\bKeyRoute\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\"\x14\n" +
 	"\x12GetSettingsRequest\"\xac\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
@@ -1098,11 +1248,13 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\fRestoreState\x12\x1d\n" +
 	"\x19RESTORE_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18RESTORE_STATE_INCOMPLETE\x10\x01\x12\x1a\n" +
-	"\x16RESTORE_STATE_COMPLETE\x10\x022\xf7\x04\n" +
+	"\x16RESTORE_STATE_COMPLETE\x10\x022\xc4\x05\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
-	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12N\n" +
+	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12K\n" +
+	"\n" +
+	"ListRoutes\x12\x1d.cutline.v1.ListRoutesRequest\x1a\x1e.cutline.v1.ListRoutesResponse\x12N\n" +
 	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponse\x12J\n" +
 	"\vGetKeyLease\x12\x1e.cutline.v1.GetKeyLeaseRequest\x1a\x1b.cutline.v1.LeaseDefinition\x12J\n" +
 	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponse\x12F\n" +
@@ -1123,7 +1275,7 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cutline_v1_bulk_proto_goTypes = []any{
 	(RestoreStep)(0),                 // 0: cutline.v1.RestoreStep
 	(RestoreState)(0),                // 1: cutline.v1.RestoreState
@@ -1135,57 +1287,63 @@ var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*LocateCellsRequest)(nil),       // 7: cutline.v1.LocateCellsRequest
 	(*LocateCellsResponse)(nil),      // 8: cutline.v1.LocateCellsResponse
 	(*CellLocation)(nil),             // 9: cutline.v1.CellLocation
-	(*GetSettingsRequest)(nil),       // 10: cutline.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 11: cutline.v1.GetSettingsResponse
-	(*LeaseDefinition)(nil),          // 12: cutline.v1.LeaseDefinition
-	(*GetKeyLeaseRequest)(nil),       // 13: cutline.v1.GetKeyLeaseRequest
-	(*RestoreLeaseRequest)(nil),      // 14: cutline.v1.RestoreLeaseRequest
-	(*GetRestoreRequest)(nil),        // 15: cutline.v1.GetRestoreRequest
-	(*UpdateRestoreRequest)(nil),     // 16: cutline.v1.UpdateRestoreRequest
-	(*RestoreStatus)(nil),            // 17: cutline.v1.RestoreStatus
-	(*Row)(nil),                      // 18: cutline.v1.Row
-	(*WriteOptions)(nil),             // 19: cutline.v1.WriteOptions
-	(*KeyRange)(nil),                 // 20: cutline.v1.KeyRange
-	(*ListRulesResponse)(nil),        // 21: cutline.v1.ListRulesResponse
-	(*ListPinSchedulesResponse)(nil), // 22: cutline.v1.ListPinSchedulesResponse
-	(*Snapshot)(nil),                 // 23: cutline.v1.Snapshot
-	(*WriteResponse)(nil),            // 24: cutline.v1.WriteResponse
+	(*ListRoutesRequest)(nil),        // 10: cutline.v1.ListRoutesRequest
+	(*ListRoutesResponse)(nil),       // 11: cutline.v1.ListRoutesResponse
+	(*KeyRoute)(nil),                 // 12: cutline.v1.KeyRoute
+	(*GetSettingsRequest)(nil),       // 13: cutline.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 14: cutline.v1.GetSettingsResponse
+	(*LeaseDefinition)(nil),          // 15: cutline.v1.LeaseDefinition
+	(*GetKeyLeaseRequest)(nil),       // 16: cutline.v1.GetKeyLeaseRequest
+	(*RestoreLeaseRequest)(nil),      // 17: cutline.v1.RestoreLeaseRequest
+	(*GetRestoreRequest)(nil),        // 18: cutline.v1.GetRestoreRequest
+	(*UpdateRestoreRequest)(nil),     // 19: cutline.v1.UpdateRestoreRequest
+	(*RestoreStatus)(nil),            // 20: cutline.v1.RestoreStatus
+	(*Row)(nil),                      // 21: cutline.v1.Row
+	(*WriteOptions)(nil),             // 22: cutline.v1.WriteOptions
+	(*KeyRange)(nil),                 // 23: cutline.v1.KeyRange
+	(*ListRulesResponse)(nil),        // 24: cutline.v1.ListRulesResponse
+	(*ListPinSchedulesResponse)(nil), // 25: cutline.v1.ListPinSchedulesResponse
+	(*Snapshot)(nil),                 // 26: cutline.v1.Snapshot
+	(*WriteResponse)(nil),            // 27: cutline.v1.WriteResponse
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	18, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	21, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
 	2,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	19, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	20, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	20, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	22, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	23, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	23, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
 	9,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
-	21, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
-	22, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
-	23, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
-	12, // 9: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
-	19, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
-	0,  // 11: cutline.v1.UpdateRestoreRequest.step:type_name -> cutline.v1.RestoreStep
-	1,  // 12: cutline.v1.RestoreStatus.state:type_name -> cutline.v1.RestoreState
-	3,  // 13: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
-	5,  // 14: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
-	7,  // 15: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
-	10, // 16: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
-	13, // 17: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
-	14, // 18: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
-	15, // 19: cutline.v1.Bulk.GetRestore:input_type -> cutline.v1.GetRestoreRequest
-	16, // 20: cutline.v1.Bulk.UpdateRestore:input_type -> cutline.v1.UpdateRestoreRequest
-	4,  // 21: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	6,  // 22: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	8,  // 23: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
-	11, // 24: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
-	12, // 25: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
-	24, // 26: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
-	17, // 27: cutline.v1.Bulk.GetRestore:output_type -> cutline.v1.RestoreStatus
-	17, // 28: cutline.v1.Bulk.UpdateRestore:output_type -> cutline.v1.RestoreStatus
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 6: cutline.v1.ListRoutesResponse.routes:type_name -> cutline.v1.KeyRoute
+	24, // 7: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
+	25, // 8: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
+	26, // 9: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
+	15, // 10: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
+	22, // 11: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	0,  // 12: cutline.v1.UpdateRestoreRequest.step:type_name -> cutline.v1.RestoreStep
+	1,  // 13: cutline.v1.RestoreStatus.state:type_name -> cutline.v1.RestoreState
+	3,  // 14: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
+	5,  // 15: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
+	7,  // 16: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
+	10, // 17: cutline.v1.Bulk.ListRoutes:input_type -> cutline.v1.ListRoutesRequest
+	13, // 18: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
+	16, // 19: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
+	17, // 20: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
+	18, // 21: cutline.v1.Bulk.GetRestore:input_type -> cutline.v1.GetRestoreRequest
+	19, // 22: cutline.v1.Bulk.UpdateRestore:input_type -> cutline.v1.UpdateRestoreRequest
+	4,  // 23: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	6,  // 24: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	8,  // 25: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	11, // 26: cutline.v1.Bulk.ListRoutes:output_type -> cutline.v1.ListRoutesResponse
+	14, // 27: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
+	15, // 28: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
+	27, // 29: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
+	20, // 30: cutline.v1.Bulk.GetRestore:output_type -> cutline.v1.RestoreStatus
+	20, // 31: cutline.v1.Bulk.UpdateRestore:output_type -> cutline.v1.RestoreStatus
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_bulk_proto_init() }
@@ -1201,7 +1359,7 @@ func file_cutline_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

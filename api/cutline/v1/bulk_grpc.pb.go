@@ -22,6 +22,7 @@ const (
 	Bulk_WriteRows_FullMethodName      = "/cutline.v1.Bulk/WriteRows"
 	Bulk_ListBoundaries_FullMethodName = "/cutline.v1.Bulk/ListBoundaries"
 	Bulk_LocateCells_FullMethodName    = "/cutline.v1.Bulk/LocateCells"
+	Bulk_ListRoutes_FullMethodName     = "/cutline.v1.Bulk/ListRoutes"
 	Bulk_GetSettings_FullMethodName    = "/cutline.v1.Bulk/GetSettings"
 	Bulk_GetKeyLease_FullMethodName    = "/cutline.v1.Bulk/GetKeyLease"
 	Bulk_RestoreLease_FullMethodName   = "/cutline.v1.Bulk/RestoreLease"
@@ -44,6 +45,9 @@ type BulkClient interface {
 	// LocateCells names the nodes that can scan each part of a range without relaying
 	// its pages. They are hints: every node can scan every key.
 	LocateCells(ctx context.Context, in *LocateCellsRequest, opts ...grpc.CallOption) (*LocateCellsResponse, error)
+	// ListRoutes names a node with a replica for the keys in the region of the answering node, as far as the caller
+	// may read them. It prefers the zone of the answering node. Routes are hints: every node serves every key.
+	ListRoutes(ctx context.Context, in *ListRoutesRequest, opts ...grpc.CallOption) (*ListRoutesResponse, error)
 	// GetSettings returns the rules and the pin schedules. It works without the root.
 	GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*GetSettingsResponse, error)
 	// GetKeyLease describes the lease that a key has in a snapshot. It fails with
@@ -92,6 +96,16 @@ func (c *bulkClient) LocateCells(ctx context.Context, in *LocateCellsRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LocateCellsResponse)
 	err := c.cc.Invoke(ctx, Bulk_LocateCells_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) ListRoutes(ctx context.Context, in *ListRoutesRequest, opts ...grpc.CallOption) (*ListRoutesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRoutesResponse)
+	err := c.cc.Invoke(ctx, Bulk_ListRoutes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +177,9 @@ type BulkServer interface {
 	// LocateCells names the nodes that can scan each part of a range without relaying
 	// its pages. They are hints: every node can scan every key.
 	LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error)
+	// ListRoutes names a node with a replica for the keys in the region of the answering node, as far as the caller
+	// may read them. It prefers the zone of the answering node. Routes are hints: every node serves every key.
+	ListRoutes(context.Context, *ListRoutesRequest) (*ListRoutesResponse, error)
 	// GetSettings returns the rules and the pin schedules. It works without the root.
 	GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error)
 	// GetKeyLease describes the lease that a key has in a snapshot. It fails with
@@ -195,6 +212,9 @@ func (UnimplementedBulkServer) ListBoundaries(context.Context, *ListBoundariesRe
 }
 func (UnimplementedBulkServer) LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateCells not implemented")
+}
+func (UnimplementedBulkServer) ListRoutes(context.Context, *ListRoutesRequest) (*ListRoutesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRoutes not implemented")
 }
 func (UnimplementedBulkServer) GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSettings not implemented")
@@ -282,6 +302,24 @@ func _Bulk_LocateCells_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BulkServer).LocateCells(ctx, req.(*LocateCellsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Bulk_ListRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRoutesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).ListRoutes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_ListRoutes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).ListRoutes(ctx, req.(*ListRoutesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -394,6 +432,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateCells",
 			Handler:    _Bulk_LocateCells_Handler,
+		},
+		{
+			MethodName: "ListRoutes",
+			Handler:    _Bulk_ListRoutes_Handler,
 		},
 		{
 			MethodName: "GetSettings",

@@ -97,6 +97,21 @@ func (r *Rights) listRangesFrom(level cutlinev1.AccessLevel, key []byte) []keysp
 	return ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].EndsAfter(key) }):]
 }
 
+// ListGrantedParts returns the parts of keys on which the caller has level, in key order.
+func (r *Rights) ListGrantedParts(level cutlinev1.AccessLevel, keys keyspace.Range) (parts []keyspace.Range) {
+	if r == nil {
+		return []keyspace.Range{keys}
+	}
+	for _, granted := range r.listRangesFrom(level, keys.Start) {
+		part := keys.Intersect(granted)
+		if part.IsEmpty() {
+			break
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
 // HasKey reports whether the caller has level on key.
 func (r *Rights) HasKey(level cutlinev1.AccessLevel, key []byte) bool {
 	if r == nil {

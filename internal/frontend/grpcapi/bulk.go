@@ -53,6 +53,14 @@ func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.Lis
 	})
 }
 
+func (b *bulkService) ListRoutes(
+	ctx context.Context, _ *cutlinev1.ListRoutesRequest,
+) (*cutlinev1.ListRoutesResponse, error) {
+	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListRoutesResponse, error)) {
+		done(&cutlinev1.ListRoutesResponse{Routes: backend.cells.ListDirectRoutes()}, nil)
+	})
+}
+
 func (b *bulkService) LocateCells(
 	ctx context.Context, request *cutlinev1.LocateCellsRequest,
 ) (*cutlinev1.LocateCellsResponse, error) {

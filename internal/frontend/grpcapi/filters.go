@@ -60,6 +60,18 @@ func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesRespons
 	})}
 }
 
+// hideRoutes narrows the routes to the keys that the caller may read, because a boundary can be any key.
+func hideRoutes(rights *access.Rights, full *cutlinev1.ListRoutesResponse) *cutlinev1.ListRoutesResponse {
+	visible := new(cutlinev1.ListRoutesResponse)
+	for _, route := range full.Routes {
+		for _, part := range rights.ListGrantedParts(access.Read, keyspace.Range{Start: route.Start, End: route.End}) {
+			narrowed := &cutlinev1.KeyRoute{Start: part.Start, End: part.End, Endpoint: route.Endpoint}
+			visible.Routes = append(visible.Routes, narrowed)
+		}
+	}
+	return visible
+}
+
 func selectElements[Element any](elements []Element, isSelected func(Element) bool) []Element {
 	return slices.DeleteFunc(slices.Clone(elements), func(element Element) bool { return !isSelected(element) })
 }

@@ -57,6 +57,7 @@ var permissions = map[string]permission{
 
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
 	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
+	cutlinev1.Bulk_ListRoutes_FullMethodName:     anyGrant.addFilter(filterResponse(hideRoutes)),
 	cutlinev1.Bulk_GetSettings_FullMethodName:    anyGrant.addFilter(filterResponse(hideSettings)),
 	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
 	cutlinev1.Bulk_GetKeyLease_FullMethodName:    requireKey(access.Read, (*cutlinev1.GetKeyLeaseRequest).GetKey),

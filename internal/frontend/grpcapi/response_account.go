@@ -46,6 +46,7 @@ var metadataReadMethods = []string{
 	cutlinev1.Access_ListAccess_FullMethodName,
 	cutlinev1.Bulk_ListBoundaries_FullMethodName,
 	cutlinev1.Bulk_LocateCells_FullMethodName,
+	cutlinev1.Bulk_ListRoutes_FullMethodName,
 	cutlinev1.Bulk_GetSettings_FullMethodName,
 	cutlinev1.Bulk_GetKeyLease_FullMethodName,
 	cutlinev1.Placement_ListRules_FullMethodName,

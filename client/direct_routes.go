@@ -1,0 +1,224 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// A fast Client sends the first attempt of an operation to a node with a replica of its key, so that no node
+// forwards it. Routes are only hints: every node serves every key, and retries use the usual connections. A slower
+// Client keeps to one node, because dividing its batches would cost more packets than it saves
+// (journal/direct-routes.md).
+const (
+	// Routes are used from startRatePerNode operations per second for each of their nodes, and until the rate
+	// is below stopRatePerNode.
+	startRatePerNode = 2000
+	stopRatePerNode  = 1500
+	ratePeriod       = 500 * time.Millisecond
+	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
+	routeLifetime       = 10 * time.Second
+	unusedRouteLifetime = time.Minute
+	// A node gets no further operation while it has maxLoadFactor times its share of the running ones,
+	// and loadSlack more. By Little's law, its latency is then that many times the latency of the others.
+	maxLoadFactor = 2
+	loadSlack     = 64
+)
+
+// directNode is a node that routes name.
+type directNode struct {
+	endpoint *endpoint
+	// routedCount counts the recent operations for the keys of the node, wherever they went.
+	routedCount int
+	// runningCount counts the first attempts that are queued or in flight on the node.
+	runningCount int
+	// isLate is set if an operation had waited maxSendDelay for the connection at the last tick.
+	isLate bool
+}
+
+func (n *directNode) isUsable(now time.Duration) bool {
+	current := n.endpoint.connection
+	isHealthy := current != nil && current.isReady() && !current.isSlow
+	return isHealthy && !n.isLate && now >= n.endpoint.demotedUntil
+}
+
+// routeTable maps keys to nodes. The zero value has no nodes.
+type routeTable struct {
+	rangeIndex keyspace.RangeIndex
+	// rangeNodes has an element for each range of rangeIndex, which is nil if the range has no route.
+	rangeNodes []*directNode
+	nodes      []*directNode
+}
+
+// directRoutes is guarded by the mutex of its Client.
+type directRoutes struct {
+	routeTable
+	isActive bool
+	// operationCount counts the first attempts since periodStartAt.
+	operationCount int
+	periodStartAt  time.Duration
+	// nextFetchAt is endOfTime while routes are being fetched.
+	nextFetchAt time.Duration
+}
+
+// selectNode returns the node for the first attempt of an operation on key, or nil for the primary connection.
+func (d *directRoutes) selectNode(key []byte, now time.Duration) *directNode {
+	d.operationCount++
+	if !d.isActive {
+		return nil
+	}
+	owner := d.rangeNodes[d.rangeIndex.FindRange(key)]
+	if owner == nil {
+		return nil
+	}
+	owner.routedCount++
+	if owner.isUsable(now) && !d.isOverloaded(owner) {
+		return owner
+	}
+	// The primary connection may be the one to avoid.
+	var leastLoaded *directNode
+	for _, node := range d.nodes {
+		if node.isUsable(now) && (leastLoaded == nil || node.runningCount < leastLoaded.runningCount) {
+			leastLoaded = node
+		}
+	}
+	return leastLoaded
+}
+
+// isOverloaded reports whether checked answers much later than the other nodes. Without this check, one slow
+// machine would collect the outstanding operations of all clients in its zone, and so set the rate of the zone.
+func (t *routeTable) isOverloaded(checked *directNode) bool {
+	if checked.runningCount <= loadSlack {
+		return false
+	}
+	otherRoutedCount, otherRunningCount := -checked.routedCount, -checked.runningCount
+	for _, node := range t.nodes {
+		otherRoutedCount += node.routedCount
+		otherRunningCount += node.runningCount
+	}
+	return (checked.runningCount-loadSlack)*otherRoutedCount > maxLoadFactor*otherRunningCount*checked.routedCount
+}
+
+// selectAttemptConnection returns the connection for the next attempt of pending. It requires canRouteCalls.
+func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *connection {
+	if !pending.wasRouted {
+		if node := c.directRoutes.selectNode(pending.operation.Key, now); node != nil {
+			node.runningCount++
+			pending.directNode = node
+			return node.endpoint.connection
+		}
+	}
+	return c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
+}
+
+// releaseDirectNode reverses selectAttemptConnection. It may be repeated.
+func (p *call) releaseDirectNode() {
+	if p.directNode != nil {
+		p.directNode.runningCount--
+		p.directNode = nil
+	}
+}
+
+// updateDirectRoutes runs on each tick, before updateConnections.
+func (c *Client) updateDirectRoutes(now time.Duration) {
+	d := &c.directRoutes
+	if elapsed := now - d.periodStartAt; elapsed >= ratePeriod {
+		rate := float64(d.operationCount) / elapsed.Seconds()
+		d.startPeriod(rate, now)
+		if rate >= 2*stopRatePerNode && now >= d.nextFetchAt && c.mayUseRoutes() {
+			d.nextFetchAt = endOfTime
+			go c.fetchRoutes()
+		}
+	}
+	if !d.isActive {
+		return
+	}
+	for _, node := range d.nodes {
+		node.endpoint.requiredUntil = now + demotionPeriod
+		node.isLate = node.endpoint.connection.hasLateCall(now)
+	}
+}
+
+// startPeriod ends a period that had rate operations per second.
+func (d *directRoutes) startPeriod(rate float64, now time.Duration) {
+	ratePerNode := startRatePerNode
+	if d.isActive {
+		ratePerNode = stopRatePerNode
+	}
+	d.isActive = len(d.nodes) > 1 && rate >= float64(ratePerNode*len(d.nodes))
+	d.operationCount = 0
+	d.periodStartAt = now
+	for _, node := range d.nodes {
+		node.routedCount /= 2
+	}
+}
+
+// mayUseRoutes is false in the simulation, which has no gRPC channels, and for the Clients of a RowWriter.
+func (c *Client) mayUseRoutes() bool {
+	hasAlternatives := c.config.FollowRedirects || len(c.endpoints) > 1
+	return hasAlternatives && c.simulation == nil && !c.endpoints[0].isPinned
+}
+
+// fetchRoutes replaces the routes by those of the primary node. It locks the mutex.
+func (c *Client) fetchRoutes() {
+	ctx, cancel := context.WithTimeout(context.Background(), routeLifetime)
+	defer cancel()
+	response, err := callUnary[cutlinev1.ListRoutesResponse](
+		ctx, c, cutlinev1.Bulk_ListRoutes_FullMethodName, new(cutlinev1.ListRoutesRequest))
+
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	d := &c.directRoutes
+	// After a failure the old routes stay. An overloaded node may refuse the call, and forwarding would add to its load.
+	if err == nil {
+		d.routeTable = c.buildRouteTable(response.Routes)
+	}
+	lifetime := routeLifetime
+	if len(d.nodes) < 2 {
+		lifetime = unusedRouteLifetime
+	}
+	d.nextFetchAt = c.getElapsed() + lifetime
+}
+
+// buildRouteTable keeps the counts of the nodes that the current table has. routes are ascending and disjoint.
+func (c *Client) buildRouteTable(routes []*cutlinev1.KeyRoute) routeTable {
+	nodesByAddress := make(map[string]*directNode)
+	for _, node := range c.directRoutes.nodes {
+		nodesByAddress[node.endpoint.address] = node
+	}
+	starts := [][]byte{nil}
+	table := routeTable{rangeNodes: []*directNode{nil}}
+	startRange := func(start []byte, node *directNode) {
+		if last := len(starts) - 1; bytes.Equal(start, starts[last]) {
+			table.rangeNodes[last] = node
+			return
+		}
+		starts = append(starts, start)
+		table.rangeNodes = append(table.rangeNodes, node)
+	}
+	c.trimLearnedEndpoints()
+	for _, route := range routes {
+		if !c.mayConnectTo(route.Endpoint) {
+			continue
+		}
+		node := nodesByAddress[route.Endpoint]
+		if node == nil {
+			node = new(directNode)
+			nodesByAddress[route.Endpoint] = node
+		}
+		if !slices.Contains(table.nodes, node) {
+			node.endpoint = c.learnEndpoint(route.Endpoint)
+			table.nodes = append(table.nodes, node)
+		}
+		startRange(route.Start, node)
+		if len(route.End) > 0 {
+			startRange(route.End, nil)
+		}
+	}
+	table.rangeIndex = keyspace.NewRangeIndex(starts)
+	return table
+}
