@@ -1,7 +1,7 @@
 // Package balancer carries out the decisions of package placement. It runs on every node:
 //
 //   - Each node reports its replicas, its free space and its dead peers when asked.
-//   - The live node with the lowest ID in a region balances that region (region.go).
+//   - The first live node of placement.ListBalancerCandidates balances its region (region.go).
 //   - The node that leads the root maintains its membership, and ends decommissions (root.go).
 //
 // Nothing here is durable, and safety does not depend on it. A move names the generation of

@@ -24,7 +24,7 @@ func (s *Service) balanceRegion() {
 	cluster := s.config.GetDirectory()
 	region := cluster.GetNode(s.self).Region
 	// Only the nodes up to the first live one are watched.
-	regionNodes := cluster.ListRegionNodes(region)
+	regionNodes := placement.ListBalancerCandidates(cluster, region)
 	if index := slices.IndexFunc(regionNodes, s.config.Endpoint.IsLive); index < 0 || regionNodes[index] != s.self {
 		s.planner = placement.Balancer{}
 		return
@@ -42,7 +42,9 @@ func (s *Service) balanceRegion() {
 		s.isCollecting = false
 		view := &placement.View{Directory: cluster, Region: region, Nodes: buildNodeStates(cluster, regions, reports)}
 		view.Cells = buildCellStates(s.config.GetRoutedDirectory(), regions, reports)
-		s.executePlan(s.planner.PlanRound(view))
+		repairs, planRest := s.planner.PlanRepairs(view)
+		s.executePlan(placement.Plan{Moves: repairs})
+		s.executePlan(planRest())
 	})
 }
 

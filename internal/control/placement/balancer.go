@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -114,9 +115,9 @@ type Plan struct {
 // Balancer decides the moves of one region. Its state only smooths and delays decisions, so
 // a new Balancer may replace it at any time. The zero value is ready for use.
 type Balancer struct {
-	roundCount            int
-	imbalancedCount       int
-	mirrorImbalancedCount int
+	roundCount                 int
+	survey                     surveyCursor
+	imbalance, mirrorImbalance imbalanceTimer
 	// remainingRoundCount is positive while the region is being balanced.
 	remainingRoundCount int
 	clients             clientWindow
@@ -128,7 +129,7 @@ type Balancer struct {
 	boundaryVersion uint64
 }
 
-// round is one call of PlanRound.
+// round is one call of PlanRepairs, and of the function that it returns.
 type round struct {
 	*Balancer
 	*regionModel
@@ -136,9 +137,11 @@ type round struct {
 	plan Plan
 }
 
-// PlanRound returns the next moves.
-func (b *Balancer) PlanRound(view *View) Plan {
+// PlanRepairs starts a round, and returns the moves for lost replicas. They are the first to get the limited number of
+// moves. The caller requests them, and then calls planRest once, so that they do not wait for the other decisions.
+func (b *Balancer) PlanRepairs(view *View) (repairs []Move, planRest func() Plan) {
 	b.roundCount++
+	maps.DeleteFunc(b.cooldownEnds, func(_ directory.GroupID, end int) bool { return end <= b.roundCount })
 	b.history.addRound(view.Cells)
 	if b.boundaryVersion != view.Directory.Version {
 		b.boundaries, b.boundaryVersion = policy.ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
@@ -159,12 +162,19 @@ func (b *Balancer) PlanRound(view *View) Plan {
 		cell.isSettled = cell.isMovable && recordedGenerations[cell.ID] == cell.Membership.Generation
 		cell.canFreeSpace = cell.isSettled
 	}
-	// Lost replicas are the first to get the limited number of moves.
 	for _, cell := range own {
 		r.replaceVoters(cell, ReasonDeadNode, r.isLost)
 		r.cancelIfRepairIsDue(cell)
 	}
-	for _, cell := range own {
+	repairs = r.plan.Moves
+	r.plan.Moves = nil
+	return repairs, func() Plan { return r.planRest(own) }
+}
+
+// planRest returns the decisions other than repairs.
+func (r *round) planRest(own []*modelCell) Plan {
+	surveyed := r.survey.takeCells(own, len(r.nodes))
+	for _, cell := range surveyed {
 		r.cancelIfTargetIsFull(cell)
 		r.followRules(cell)
 		r.replaceVoters(cell, ReasonDecommission, func(node *modelNode) bool { return node.Decommissioning })
@@ -173,10 +183,29 @@ func (b *Balancer) PlanRound(view *View) Plan {
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
 	}
 	r.relieveFullNodes(own)
-	r.improveBalance(own)
-	r.balanceMirrors(own)
+	r.improveBalance(own, surveyed)
+	r.balanceMirrors(own, surveyed)
 	r.planRedirects()
 	return r.plan
+}
+
+// ListBalancerCandidates returns the nodes of region, of which the first live one is its balancer. Those with a
+// replica of the root are last, because reports and readers of cuts already load them.
+func ListBalancerCandidates(cluster *directory.Directory, region string) []directory.NodeID {
+	nodes := cluster.ListRegionNodes(region)
+	// An earlier release uses the order of the IDs. With two orders, each node could leave the role to another.
+	if cluster.FeatureLevel < directory.FeatureLevelPeerStreams {
+		return nodes
+	}
+	var withoutRoot, withRoot []directory.NodeID
+	for _, node := range nodes {
+		if cluster.Root.HasNode(node) {
+			withRoot = append(withRoot, node)
+		} else {
+			withoutRoot = append(withoutRoot, node)
+		}
+	}
+	return append(withoutRoot, withRoot...)
 }
 
 // ListTargetRegions returns region, and the other regions that rules name for keys in its cells.

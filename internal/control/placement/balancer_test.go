@@ -15,7 +15,7 @@ import (
 
 // testRegion runs a Balancer on a region in which each step of a move takes one round.
 type testRegion struct {
-	t        *testing.T
+	t        testing.TB
 	balancer Balancer
 	cluster  *directory.Directory
 	states   map[directory.NodeID]NodeState
@@ -31,7 +31,7 @@ type testRegion struct {
 	copiedBytes int64
 }
 
-func newTestRegion(t *testing.T, nodeCount, cellCount int) *testRegion {
+func newTestRegion(t testing.TB, nodeCount, cellCount int) *testRegion {
 	r := &testRegion{t: t, states: make(map[directory.NodeID]NodeState), random: rand.New(rand.NewPCG(1, 1))}
 	var nodes []*cutlinev1.NodeIdentity
 	for index := range nodeCount {

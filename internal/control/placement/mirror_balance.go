@@ -41,10 +41,10 @@ func (r *round) buildMirrorModel(own []*modelCell) mirrorModel {
 
 // balanceMirrors moves mirrors within their regions, once that has been worth startTolerance for imbalanceRoundCount
 // rounds. The child of a split inherits its mirrors, so those of a growing prefix would otherwise stay on one node.
-func (r *round) balanceMirrors(own []*modelCell) {
+func (r *round) balanceMirrors(own, surveyed []*modelCell) {
 	model := r.buildMirrorModel(own)
 	isImbalanced := false
-	for _, cell := range own {
+	for _, cell := range surveyed {
 		mirrors := directory.ListNodes(cell.Membership.Learners)
 		for index, id := range mirrors {
 			source := model[id]
@@ -53,7 +53,7 @@ func (r *round) balanceMirrors(own []*modelCell) {
 			}
 			target := r.selectMirrorTarget(model, cell, source)
 			isImbalanced = isImbalanced || target != nil
-			isDue := target != nil && r.mirrorImbalancedCount >= imbalanceRoundCount && !r.isCoolingDown(cell)
+			isDue := target != nil && r.mirrorImbalance.isDue() && !r.isCoolingDown(cell)
 			if !isDue || max(source.outgoingCount, target.incomingCount) >= maxBalanceCount {
 				continue
 			}
@@ -67,20 +67,18 @@ func (r *round) balanceMirrors(own []*modelCell) {
 			r.addMirrorMove(cell, mirrors, ReasonMirrorBalance)
 		}
 	}
-	r.mirrorImbalancedCount++
-	if !isImbalanced {
-		r.mirrorImbalancedCount = 0
-	}
+	r.mirrorImbalance.addRound(isImbalanced, len(surveyed), len(own))
 }
 
 // selectMirrorTarget returns the node of r that gains most from the mirror of cell on source, or nil.
 func (r *round) selectMirrorTarget(model mirrorModel, cell *modelCell, source *modelNode) (selected *modelNode) {
 	bestGain := 0.0
+	relief := newRelief(source, cell.mirrorUsage, startTolerance)
 	for _, target := range r.nodes {
 		if target.Region != source.Region || !target.isHealthy() || !target.hasPeakRoom(cell, 2) {
 			continue
 		}
-		if gain := getGain(source, model[target.ID], cell.mirrorUsage, startTolerance); gain > bestGain {
+		if gain := relief.getGain(model[target.ID]); gain > bestGain {
 			selected, bestGain = target, gain
 		}
 	}

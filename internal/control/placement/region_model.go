@@ -278,14 +278,30 @@ func (n *modelNode) getCost(added usage) (cost float64) {
 	return cost
 }
 
-// getGain returns how much moving moved from source to target, in one region, lowers that
-// sum. A move must also pay tolerance for its size, so it is positive only if the nodes differ
-// by more than moved and tolerance times the scale. The reverse move then has a negative gain
-// until the usage has changed by twice that tolerance.
-func getGain(source, target *modelNode, moved usage, tolerance float64) (gain float64) {
+// relief is the part of the gain of a move that is the same for all targets.
+type relief struct {
+	// idleGain is the gain for a target without usage. Each unit of usage lowers it by the slope of its dimension.
+	idleGain float64
+	slopes   usage
+}
+
+// newRelief describes taking moved from source.
+func newRelief(source *modelNode, moved usage, tolerance float64) (created relief) {
 	for dimension, scale := range source.scale {
-		excess := (source.usage[dimension] - target.usage[dimension] - moved[dimension]) / scale
-		gain += dimensionWeights[dimension] * moved[dimension] / scale * (excess - tolerance)
+		slope := dimensionWeights[dimension] * moved[dimension] / (scale * scale)
+		created.slopes[dimension] = slope
+		created.idleGain += slope * (source.usage[dimension] - moved[dimension] - tolerance*scale)
+	}
+	return created
+}
+
+// getGain returns how much the move to target, in the same region, lowers the sum of the squared usages. A move must
+// also pay tolerance for its size, so the gain is positive only if the nodes differ by more than moved and tolerance
+// times the scale. The reverse move then has a negative gain until the usage has changed by twice that tolerance.
+func (r *relief) getGain(target *modelNode) float64 {
+	gain := r.idleGain
+	for dimension := range r.slopes {
+		gain -= r.slopes[dimension] * target.usage[dimension]
 	}
 	return gain
 }

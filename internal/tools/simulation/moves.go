@@ -67,8 +67,7 @@ func (i *injector) startPlacementEvents() (stop func()) {
 			members := i.findNodes(slices.Concat(memberships[len(memberships)-2].ListReplicas(), membership.ListReplicas()))
 			i.Scheduler.Schedule(chooseStepDelay(i), func() {
 				if !isStopped {
-					// The first node of a region is normally its balancer.
-					balancerNode := i.ListRegionNodes(applier.RegionIndex)[0]
+					balancerNode := i.findProbableBalancer(applier.RegionIndex)
 					i.interruptNodes(chooseElement(i.random, [][]*Node{{applier}, {chooseElement(i.random, members)}, {balancerNode}, members}), "a move", group, group)
 					i.counts["interrupted_move"]++
 				}
@@ -79,6 +78,13 @@ func (i *injector) startPlacementEvents() (stop func()) {
 		isStopped = true
 		i.ObserveMemberships(nil)
 	}
+}
+
+// findProbableBalancer returns the first node of a region that began without a root replica, or else its first node.
+func (i *injector) findProbableBalancer(regionIndex int) *Node {
+	nodes := i.ListRegionNodes(regionIndex)
+	index := slices.IndexFunc(nodes, func(member *Node) bool { return !i.Initial.Root.HasNode(member.GetID()) })
+	return nodes[max(0, index)]
 }
 
 func (i *injector) growRegion(region []*Node) bool {

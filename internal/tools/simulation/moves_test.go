@@ -164,7 +164,7 @@ func TestStaleRouteIsResolvedWithoutRoot(t *testing.T) {
 	})
 }
 
-// The victim is the balancer and leads the root.
+// The victim leads the root.
 func TestDeadNodeIsReplacedAndReturns(t *testing.T) {
 	options := spareZoneOptions
 	options.CellsPerRegion, options.Tuning.Balancer.ReplacementDelay = 6, 10*time.Second
