@@ -62,6 +62,7 @@ type fakeNode struct {
 
 	mutex    sync.Mutex
 	attempts []*cutlinev1.Operation
+	routes   []*cutlinev1.KeyRoute
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {

@@ -57,6 +57,7 @@ var scenarios = map[string]scenario{
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
 	"scaling":    measureScaling,
+	"weak-node":  measureWeakNode,
 
 	"peak":            measurePeak,
 	"stall":           newOutageScenario(pauseAllNodes),

@@ -37,7 +37,7 @@ func measureScaling(ctx context.Context, e *environment) (string, error) {
 	for _, regionNodeCount := range []int{nodeCount, e.regionNodeCount} {
 		region := &environment{settings: e.settings}
 		region.regionNodeCount = regionNodeCount
-		rate, err := region.saturateRegion(ctx)
+		rate, err := region.saturateRegion(ctx, nil)
 		if err := errors.Join(err, region.stopCluster(err != nil)); err != nil {
 			return "", err
 		}
@@ -47,8 +47,15 @@ func measureScaling(ctx context.Context, e *environment) (string, error) {
 		e.regionNodeCount, rates[1], rates[0], rates[1]/rates[0]), nil
 }
 
+// measureWeakNode saturates a region of -nodes, of which the last loses a third of its CPU time.
+func measureWeakNode(ctx context.Context, e *environment) (string, error) {
+	rate, err := e.saturateRegion(ctx, newPeriodicStop(10*time.Millisecond, 30*time.Millisecond))
+	return fmt.Sprintf("nodes=%d requests_per_core=%.0f", e.regionNodeCount, rate), err
+}
+
 // saturateRegion starts the cluster of e, prints the costs of a request, and returns the requests per second and core.
-func (e *environment) saturateRegion(ctx context.Context) (float64, error) {
+// slowDown, unless it is nil, applies to the last node.
+func (e *environment) saturateRegion(ctx context.Context, slowDown slowdown) (float64, error) {
 	e.useRegionNodeCount()
 	e.cpusPerNode = max(1, e.cpusPerNode)
 	coreCount := e.regionNodeCount * e.cpusPerNode
@@ -62,19 +69,29 @@ func (e *environment) saturateRegion(ctx context.Context) (float64, error) {
 	spec.Scans = nil
 	spec.ClientCount = scalingConnectionsPerCore * coreCount * spec.ClientsPerConnection
 	var costRates []float64
-	var sampling errgroup.Group
-	sampling.Go(func() (err error) {
+	var tasks errgroup.Group
+	tasks.Go(func() (err error) {
 		costRates, err = e.measureCostRates(ctx)
 		return err
 	})
 	options := bench.Options{Workload: spec, SkipLoad: true, InFlight: scalingInFlightPerCore * coreCount}
-	report, err := e.runGenerator(ctx, options)
-	if err := errors.Join(err, sampling.Wait()); err != nil {
+	faultContext, endFault := context.WithCancel(ctx)
+	defer endFault()
+	if slowDown != nil {
+		tasks.Go(func() error { return slowDown(faultContext, e.cluster, e.cluster.ListNodes()[e.regionNodeCount-1].Name) })
+	}
+	var report *bench.Report
+	used, err := e.measureUsage(ctx, func() (err error) {
+		report, err = e.runGenerator(ctx, options)
+		endFault()
+		return errors.Join(err, tasks.Wait())
+	})
+	if err != nil {
 		return 0, err
 	}
 	rate := report.ReadsPerSecond + report.WritesPerSecond
-	fmt.Printf("nodes=%d requests_per_core=%.0f failed_requests=%d; per request:",
-		e.regionNodeCount, rate/float64(coreCount), report.ErrorCount)
+	fmt.Printf("nodes=%d requests_per_core=%.0f failed_requests=%d leader_changes=%d; per request:",
+		e.regionNodeCount, rate/float64(coreCount), report.ErrorCount, used.electionCount)
 	for index, cost := range requestCosts {
 		fmt.Printf(" %s=%.3g", cost.label, cost.factor*costRates[index]/rate)
 	}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+func TestDirectRoutesPreferLiveVoterOfOwnZone(t *testing.T) {
+	cluster := new(directory.Directory)
+	// Nodes 1 and 4 share a zone, and node 7 is in another region.
+	for index := range 7 {
+		cluster.Nodes = append(cluster.Nodes, directory.Node{
+			ID: directory.NodeID(index + 1), Region: fmt.Sprint(index / 6), Zone: fmt.Sprint(index % 3),
+			ClientAddress: fmt.Sprint("node", index+1),
+		})
+	}
+	boundaries := []string{"", "a", "b", "c", "d", ""}
+	for index, voters := range [][]directory.ReplicaID{{2, 3, 4}, {4, 5, 6}, {7}, {5, 4, 6}, {2, 3, 1}} {
+		cluster.Cells = append(cluster.Cells, directory.Cell{
+			Range:      keyspace.Range{Start: []byte(boundaries[index]), End: []byte(boundaries[index+1])},
+			Membership: directory.Membership{Voters: voters},
+		})
+	}
+	for downNode, expected := range map[directory.NodeID][]string{
+		0: {"[,b) node4", "[c,d) node4", "[d,) node1"},
+		4: {"[,a) node3", "[a,b) node5", "[c,d) node6", "[d,) node1"},
+	} {
+		var actual []string
+		for _, route := range listDirectRoutes(cluster, 1, func(node directory.NodeID) bool { return node != downNode }) {
+			actual = append(actual, fmt.Sprintf("[%s,%s) %s", route.Start, route.End, route.Endpoint))
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the routes without node %d are %q; expected %q", downNode, actual, expected)
+		}
+	}
+}
