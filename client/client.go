@@ -1,7 +1,8 @@
 // Package client is the Go client of Cutline.
 //
 // A Client sends all operations on keys over one batched stream to one node, and
-// keeps a standby connection to a second node. It retries by itself, and changes
+// keeps a standby connection to a second node. At a high rate it also sends them to the
+// endpoints that have the replicas of their keys. It retries by itself, and changes
 // nodes when one fails, is silent, is stopping or keeps refusing.
 //
 // A write takes effect at most once, because every attempt carries the same request
@@ -56,7 +57,8 @@ type Config struct {
 	// the endpoints are gRPC proxies.
 	UseGRPCStream bool
 	// FollowRedirects lets a busy node move the Client to a node of its region that is not in
-	// Endpoints; among Endpoints it always may. New nodes thereby get their share of the requests. It
+	// Endpoints; among Endpoints it always may. It does the same for the direct routes of a fast Client.
+	// New nodes thereby get their share of the requests. It
 	// is off by default because it needs the advertised addresses of all nodes to be reachable, as they
 	// are not behind a proxy or a tunnel (journal/balancer.md).
 	FollowRedirects bool

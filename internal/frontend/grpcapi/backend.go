@@ -76,4 +76,5 @@ type storeBackend struct {
 	openScan   func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	listBoundaries func(keys keyspace.Range) [][]byte
+	listRoutes     func() []*cutlinev1.KeyRoute
 }

@@ -57,7 +57,7 @@ func (b *bulkService) ListRoutes(
 	ctx context.Context, _ *cutlinev1.ListRoutesRequest,
 ) (*cutlinev1.ListRoutesResponse, error) {
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListRoutesResponse, error)) {
-		done(&cutlinev1.ListRoutesResponse{Routes: backend.cells.ListDirectRoutes()}, nil)
+		done(&cutlinev1.ListRoutesResponse{Routes: backend.listRoutes()}, nil)
 	})
 }
 

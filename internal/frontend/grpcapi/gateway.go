@@ -33,6 +33,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		access:         backend.Access,
 		namespaces:     backend.Namespaces,
 		listBoundaries: backend.Gateway.ListBoundaries,
+		listRoutes:     backend.Gateway.ListDirectRoutes,
 		streams:        backend.Streams,
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })

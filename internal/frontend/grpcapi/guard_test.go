@@ -69,6 +69,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
 	f.setBackend(&storeBackend{
 		keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t), namespaces: defaultNamespaceBackend{},
+		listRoutes: func() []*cutlinev1.KeyRoute { return nil },
 	})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
@@ -133,7 +134,7 @@ var foreignRequests = map[string]proto.Message{
 
 // anyGrantMethods succeed with any grant, and return only what that grant covers.
 var anyGrantMethods = []string{
-	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ListNamespaces", "ServerReflectionInfo", "Feed/Watch",
+	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRoutes", "ListRules", "ListAccess", "ListNamespaces", "ServerReflectionInfo", "Feed/Watch",
 	"GetSettings", "GetRestore",
 	// The cell of a lease checks its owner; see TestLeasesApplyGrants.
 	"GrantLease", "RenewLeases", "RevokeLease", "GetLease", "ListLeases",
@@ -336,6 +337,10 @@ func TestResponsesShowOnlyReadableKeys(t *testing.T) {
 		cutlinev1.Placement_ListRules_FullMethodName: {
 			&cutlinev1.ListRulesResponse{Rules: []*cutlinev1.Rule{{}, {Prefix: []byte("own/a")}, {Prefix: foreignKey}}},
 			&cutlinev1.ListRulesResponse{Rules: []*cutlinev1.Rule{{}, {Prefix: []byte("own/a")}}},
+		},
+		cutlinev1.Bulk_ListRoutes_FullMethodName: {
+			&cutlinev1.ListRoutesResponse{Routes: []*cutlinev1.KeyRoute{{End: foreignKey}, {Start: foreignKey}}},
+			&cutlinev1.ListRoutesResponse{Routes: []*cutlinev1.KeyRoute{{Start: []byte("own/"), End: []byte("own0")}}},
 		},
 		cutlinev1.Bulk_ListBoundaries_FullMethodName: {
 			&cutlinev1.ListBoundariesResponse{Keys: [][]byte{[]byte("own/m"), foreignKey}}, &cutlinev1.ListBoundariesResponse{Keys: [][]byte{[]byte("own/m")}},
