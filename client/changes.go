@@ -60,6 +60,8 @@ type ChangesOptions struct {
 	ResumeToken []byte
 	// Replica is the name of the node whose replicas must answer.
 	Replica string
+	// AsReported ends each cut at its reported positions; see Snapshot.AsReported.
+	AsReported bool
 }
 
 // ChangeBatch is a part of the change feed.
@@ -81,6 +83,7 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 	return func(yield func(ChangeBatch, error) bool) {
 		request := &cutlinev1.ChangesRequest{
 			Range: keys.buildMessage(), FromCut: options.FromCut, ToCut: options.ToCut, ResumeToken: options.ResumeToken, Replica: options.Replica,
+			AsReported: options.AsReported,
 		}
 		hasYielded, isResuming := false, false
 		var completedCut uint64

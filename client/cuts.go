@@ -31,8 +31,12 @@ type Cut struct {
 	// Lagging holds the ranges whose position is more than 2 s behind SealedAt. If there
 	// are more than 32, adjacent ones are merged, and have the lowest of their positions.
 	Lagging []RangePosition
-	// Ranges holds positions in key order, if they were requested.
+	// Ranges holds the reported positions in key order, if they were requested.
 	Ranges []RangePosition
+	// Horizon is the position of all keys that are declared for transactions across cells, or 0 if there are none.
+	Horizon int64
+	// SnapshotRanges is Ranges with the declared keys at Horizon. Reads evaluate the cut at these positions.
+	SnapshotRanges []RangePosition
 }
 
 // GetAge returns how far the position of keys is behind SealedAt.
@@ -40,20 +44,29 @@ func (c Cut) GetAge(keys RangePosition) time.Duration {
 	return time.Duration(c.SealedAt-keys.Position) * time.Microsecond
 }
 
-// GetPosition returns the position of key, if Ranges covers it.
+// GetPosition returns the position at which a read evaluates key, if Ranges covers it.
 func (c Cut) GetPosition(key string) (position int64, found bool) {
-	index := sort.Search(len(c.Ranges), func(index int) bool { return c.Ranges[index].Start > key }) - 1
-	if index < 0 || !c.Ranges[index].Contains(key) {
+	ranges := c.SnapshotRanges
+	if len(ranges) == 0 {
+		ranges = c.Ranges
+	}
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].Start > key }) - 1
+	if index < 0 || !ranges[index].Contains(key) {
 		return 0, false
 	}
-	return c.Ranges[index].Position, true
+	return ranges[index].Position, true
 }
 
 func convertCut(message *cutlinev1.Cut) Cut {
-	return Cut{
-		Number: message.Number, Watermark: message.Watermark, SealedAt: message.SealedAt,
+	converted := Cut{
+		Number: message.Number, Watermark: message.Watermark, SealedAt: message.SealedAt, Horizon: message.Horizon,
 		Lagging: convertPositions(message.Lagging), Ranges: convertPositions(message.Ranges),
 	}
+	converted.SnapshotRanges = converted.Ranges
+	if len(message.SnapshotRanges) > 0 {
+		converted.SnapshotRanges = convertPositions(message.SnapshotRanges)
+	}
+	return converted
 }
 
 func convertPositions(messages []*cutlinev1.RangePosition) []RangePosition {
@@ -94,7 +107,7 @@ func (c *Client) fetchCut(ctx context.Context, request *cutlinev1.GetCutRequest,
 
 // observeCut makes later writes of c follow every position in message.
 func (c *Client) observeCut(message *cutlinev1.Cut) {
-	c.observeRevision(message.Watermark)
+	c.observeRevision(max(message.Watermark, message.Horizon))
 	for _, keys := range slices.Concat(message.Ranges, message.Lagging) {
 		c.observeRevision(keys.Position)
 	}

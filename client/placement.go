@@ -17,8 +17,10 @@ type Rule struct {
 	GroupDepth int
 	// Mirrors are the regions that hold a non-voting replica of each cell.
 	Mirrors []string
+	// CrossCell is set if the keys may take part in transactions across cells.
+	CrossCell bool
 	// Inherited names the settings that come from a shorter prefix or from the cluster:
-	// "region", "replica_count", "retention_ms", "group_depth" or, if there are any, "mirrors".
+	// "region", "replica_count", "retention_ms", "group_depth" or, if they are set, "mirrors" and "cross_cell".
 	Inherited []string
 }
 
@@ -29,13 +31,15 @@ type RuleSettings struct {
 	Retention  *time.Duration
 	GroupDepth *uint32
 	Mirrors    *[]string
+	// CrossCell declares the prefix for transactions across cells. That cannot be withdrawn, so false changes nothing.
+	CrossCell bool
 }
 
 func convertRule(message *cutlinev1.Rule) Rule {
 	return Rule{
 		Prefix: string(message.Prefix), Region: message.Region, ReplicaCount: int(message.ReplicaCount),
 		Retention: time.Duration(message.RetentionMs) * time.Millisecond, GroupDepth: int(message.GroupDepth), Inherited: message.Inherited,
-		Mirrors: message.Mirrors,
+		Mirrors: message.Mirrors, CrossCell: message.CrossCell,
 	}
 }
 
@@ -43,6 +47,7 @@ func convertRule(message *cutlinev1.Rule) Rule {
 // background. After ErrOutcomeUnknown, ListRules shows whether the rule has changed.
 func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettings) (Rule, error) {
 	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: settings.Region, GroupDepth: settings.GroupDepth}
+	request.CrossCell = settings.CrossCell
 	if retention := settings.Retention; retention != nil {
 		if *retention != 0 && *retention < time.Millisecond {
 			return Rule{}, newInvalidError("retention is %v; it must be at least 1ms, or 0 to inherit", *retention)

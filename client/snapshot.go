@@ -28,6 +28,8 @@ type Snapshot struct {
 	cut  uint64
 	time int64
 	pin  string
+
+	asReported bool
 }
 
 // LatestCut selects the latest cut at the start of the read. The read fails with ErrRefused while that cut
@@ -42,6 +44,17 @@ func AsOf(revision int64) Snapshot { return Snapshot{kind: snapshotTime, time: r
 
 // AtPin selects the cut or the time that the pin with name holds.
 func AtPin(name string) Snapshot { return Snapshot{kind: snapshotPin, pin: name} }
+
+// AsReported returns s with the positions that the cells have reported, if s is a cut or the pin of one. By default, the
+// keys that are declared for transactions across cells are read at Cut.Horizon, so that each transaction is whole. The
+// reported view never waits for a lagging cell to reach that, but may hold a part of a transaction.
+func (s Snapshot) AsReported() Snapshot {
+	s.asReported = true
+	return s
+}
+
+// IsAsReported reports whether s is a result of AsReported.
+func (s Snapshot) IsAsReported() bool { return s.asReported }
 
 // GetCut returns the cut number if s was created by AtCut, else 0.
 func (s Snapshot) GetCut() uint64 { return s.cut }
@@ -65,13 +78,13 @@ func (s Snapshot) String() string {
 func (s Snapshot) buildMessage() *cutlinev1.Snapshot {
 	switch s.kind {
 	case snapshotCut:
-		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: s.cut}}
+		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: s.cut}, AsReported: s.asReported}
 	case snapshotTime:
 		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: s.time}}
 	case snapshotPin:
-		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Pin{Pin: s.pin}}
+		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Pin{Pin: s.pin}, AsReported: s.asReported}
 	default:
-		return &cutlinev1.Snapshot{}
+		return &cutlinev1.Snapshot{AsReported: s.asReported}
 	}
 }
 
@@ -80,7 +93,7 @@ func convertSnapshot(message *cutlinev1.Snapshot) Snapshot {
 	if selector, isTime := message.GetSelector().(*cutlinev1.Snapshot_AsOf); isTime {
 		return AsOf(selector.AsOf)
 	}
-	return AtCut(message.GetCut())
+	return Snapshot{kind: snapshotCut, cut: message.GetCut(), asReported: message.GetAsReported()}
 }
 
 func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cutlinev1.ScanRequest, error) {
@@ -217,7 +230,7 @@ func (r *scanReader) unpinSnapshot() {
 func (c *Client) ResolveSnapshot(ctx context.Context, keys Range, snapshot Snapshot) (Snapshot, error) {
 	if snapshot.kind == snapshotLatest {
 		latest, err := c.fetchCut(ctx, &cutlinev1.GetCutRequest{Ranges: keys.buildMessage(), RequireCurrent: true}, nil)
-		return AtCut(latest.Number), err
+		return Snapshot{kind: snapshotCut, cut: latest.Number, asReported: snapshot.asReported}, err
 	}
 	digest, err := c.Digest(ctx, Between(keys.Start, keys.Start+"\x00"), snapshot)
 	return digest.Snapshot, err

@@ -35,6 +35,9 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
 	}
+	if options.Snapshot.IsAsReported() {
+		return nil, newInvalidError("a backup holds whole transactions, so its snapshot cannot be AsReported")
+	}
 	parents, err := readParents(options)
 	if err != nil {
 		return nil, err
@@ -169,7 +172,7 @@ func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.
 	if len(cut.Ranges) == 0 {
 		return cut.Watermark, err
 	}
-	return slices.MinFunc(cut.Ranges, func(left, right client.RangePosition) int { return cmp.Compare(left.Position, right.Position) }).Position, nil
+	return slices.MinFunc(cut.SnapshotRanges, func(left, right client.RangePosition) int { return cmp.Compare(left.Position, right.Position) }).Position, nil
 }
 
 // removeFiles removes the files of a backup that failed with cause. A file that remains is

@@ -22,6 +22,7 @@ type Rule struct {
 	RetentionMs int64    `json:"retention_ms,omitempty"`
 	GroupDepth  uint32   `json:"group_depth,omitempty"`
 	Mirrors     []string `json:"mirrors,omitempty"`
+	CrossCell   bool     `json:"cross_cell,omitempty"`
 }
 
 // selectRules returns the rules of listed that apply to a part of keys, shorter prefixes first.
@@ -43,6 +44,7 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 		if !slices.Contains(rule.Inherited, "mirrors") {
 			own.Mirrors = rule.Mirrors
 		}
+		own.CrossCell = rule.CrossCell && !slices.Contains(rule.Inherited, "cross_cell")
 		rules = append(rules, own)
 	}
 	slices.SortFunc(rules, func(left, right Rule) int { return slices.Compare(left.Prefix, right.Prefix) })
@@ -85,6 +87,7 @@ func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 	if len(other.Mirrors) > 0 {
 		hasConflict, r.Mirrors = hasConflict || len(r.Mirrors) > 0 && !slices.Equal(r.Mirrors, other.Mirrors), nil
 	}
+	r.CrossCell = r.CrossCell && !other.CrossCell
 	return hasConflict
 }
 
@@ -92,6 +95,7 @@ func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 func (r *Rule) addInnerRule(inner Rule) {
 	r.Region = cmp.Or(inner.Region, r.Region)
 	r.RetentionMs = cmp.Or(inner.RetentionMs, r.RetentionMs)
+	r.CrossCell = r.CrossCell || inner.CrossCell
 	// Of nested key groups the outermost one counts.
 	if inner.GroupDepth != 0 && (r.GroupDepth == 0 || inner.GroupDepth < r.GroupDepth) {
 		r.GroupDepth = inner.GroupDepth
@@ -114,6 +118,7 @@ func (r *Rule) buildSettings() (settings client.RuleSettings) {
 	if len(r.Mirrors) > 0 {
 		settings.Mirrors = &r.Mirrors
 	}
+	settings.CrossCell = r.CrossCell
 	return settings
 }
 

@@ -1,6 +1,8 @@
 package apimodel
 
 import (
+	"slices"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 )
@@ -12,13 +14,21 @@ const maxUnmergedLaggingCount = 32
 // BuildCutMessage returns c in its public form. If ranges is not nil, the message
 // lists the ranges that overlap it.
 func BuildCutMessage(c *cut.Cut, ranges *cutlinev1.KeyRange) *cutlinev1.Cut {
-	message := &cutlinev1.Cut{Number: c.Number, Watermark: c.Watermark, SealedAt: c.SealedAt}
+	message := &cutlinev1.Cut{Number: c.Number, Watermark: c.Watermark, SealedAt: c.SealedAt, Horizon: c.Horizon}
 	if c.Watermark < c.SealedAt-cut.LagThreshold.Microseconds() {
 		message.Lagging = listLagging(c)
 	}
-	if ranges != nil {
-		for index, end := c.Positions.FindOverlap(ConvertRange(ranges)); index < end; index++ {
-			message.Ranges = append(message.Ranges, buildRangeMessage(c, index))
+	if ranges == nil {
+		return message
+	}
+	requested := ConvertRange(ranges)
+	for index, end := c.Positions.FindOverlap(requested); index < end; index++ {
+		message.Ranges = append(message.Ranges, buildRangeMessage(c, index))
+	}
+	if slices.ContainsFunc(c.CrossCellKeys, requested.Overlaps) {
+		for keys, position := range c.IterateSnapshotRanges(requested) {
+			part := &cutlinev1.RangePosition{Start: keys.Start, End: keys.End, Position: position}
+			message.SnapshotRanges = append(message.SnapshotRanges, part)
 		}
 	}
 	return message

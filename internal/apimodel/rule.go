@@ -26,7 +26,7 @@ func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *
 	message := &cutlinev1.Rule{
 		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
-		Mirrors: resolved.Mirrors,
+		Mirrors: resolved.Mirrors, CrossCell: resolved.CrossCell != nil,
 	}
 	addInherited := func(name string, isInherited bool) {
 		if isInherited {
@@ -38,6 +38,7 @@ func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *
 	addInherited("retention_ms", rule.Retention == 0)
 	addInherited("group_depth", rule.GroupDepth == 0)
 	addInherited("mirrors", len(rule.Mirrors) == 0 && len(resolved.Mirrors) > 0)
+	addInherited("cross_cell", rule.CrossCell == nil && resolved.CrossCell != nil)
 	return message
 }
 

@@ -84,6 +84,10 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 		{"watermark", formatRevision(printed.Watermark)},
 		{"sealed at", formatRevision(printed.SealedAt)},
 	}
+	if printed.Horizon != 0 {
+		fields = append(fields, field{"horizon", printed.Horizon})
+		rows = append(rows, []string{"horizon", formatRevision(printed.Horizon)})
+	}
 	for _, position := range printed.Lagging {
 		cause := fmt.Sprintf("%v behind, on %s", printed.GetAge(position).Round(time.Millisecond), strings.Join(position.Nodes, ", "))
 		rows = append(rows, []string{"lagging", formatRevision(position.Position), formatRange(position.Range), cause})

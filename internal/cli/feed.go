@@ -35,6 +35,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &feed.FromCut)
 	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &feed.ToCut)
 	skipsEmptyCuts := command.Flags().Bool("skip-empty-cuts", false, "in JSON, as in text, mark the end only of cuts that have writes")
+	addAsReportedFlag(command, &feed.AsReported)
 	addResumeTokenFlag(command, "from-cut", &feed.ResumeToken)
 	replica := addReplicaFlag(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {

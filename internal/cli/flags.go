@@ -42,6 +42,8 @@ type snapshotFlags struct {
 	snapshot client.Snapshot
 	isSet    bool
 	pinName  string
+	// asReported applies only through selectView.
+	asReported bool
 }
 
 func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
@@ -66,6 +68,20 @@ func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
 	})
 	command.MarkFlagsMutuallyExclusive("cut", "as-of", "pin")
 	return selected
+}
+
+// addAsReportedFlag adds --as-reported, which sets target.
+func addAsReportedFlag(command *cobra.Command, target *bool) {
+	command.Flags().BoolVar(target, "as-reported", false,
+		"read cross-cell prefixes at the reported positions of a cut, which may divide a transaction, not at its horizon")
+}
+
+// selectView applies --as-reported to snapshot.
+func (f *snapshotFlags) selectView(snapshot client.Snapshot) client.Snapshot {
+	if f.asReported {
+		return snapshot.AsReported()
+	}
+	return snapshot
 }
 
 func addReplicaFlag(command *cobra.Command) *string {

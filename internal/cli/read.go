@@ -12,10 +12,13 @@ import (
 func newGetCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "get KEY", Short: "Read a key, linearizably or from a snapshot", Args: cobra.ExactArgs(1)}
 	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
+	addAsReportedFlag(command, &selected.asReported)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		readOptions := []client.ReadOption{client.FromReplica(*replica)}
 		if selected.isSet {
-			readOptions = append(readOptions, client.AtSnapshot(selected.snapshot))
+			readOptions = append(readOptions, client.AtSnapshot(selected.selectView(selected.snapshot)))
+		} else if selected.asReported {
+			return newUsageError("--as-reported needs --cut or --pin")
 		}
 		row, err := store.Get(ctx, arguments[0], readOptions...)
 		if err != nil {

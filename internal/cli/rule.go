@@ -21,7 +21,7 @@ func newRuleCommand(options *globalOptions) *cobra.Command {
 
 func newRuleSetCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N]",
+		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N] [--cross-cell]",
 		Short: "Create or change the rule of a prefix",
 		Long: `Create or change the rule of a prefix.
 
@@ -35,10 +35,14 @@ inherits from the rule with the next shorter prefix.`,
 	retention := flags.Duration("retention", 0, "how long the history of the keys stays readable")
 	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
 	mirrors := flags.StringSlice("mirror", nil, "`REGIONS` that hold a copy for snapshot reads and for recovery")
+	isCrossCell := flags.Bool("cross-cell", false, "permit transactions across cells; this cannot be withdrawn")
 	isWaiting := flags.Bool("wait", false, "return only once the keys and their mirrors are in their regions")
-	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth")
+	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth", "cross-cell")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		var settings client.RuleSettings
+		if flags.Changed("cross-cell") && !*isCrossCell {
+			return newUsageError("--cross-cell cannot be withdrawn")
+		}
+		settings := client.RuleSettings{CrossCell: *isCrossCell}
 		if flags.Changed("region") {
 			settings.Region = region
 		}
@@ -124,11 +128,11 @@ func newRuleDeleteCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *globalOptions) printRules(rules ...client.Rule) error {
-	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS"}}
+	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS", "CROSS-CELL"}}
 	for _, rule := range rules {
 		table = append(table, []string{
 			cmp.Or(rule.Prefix, "(all keys)"), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
-			formatNames(rule.Mirrors...),
+			formatNames(rule.Mirrors...), strconv.FormatBool(rule.CrossCell),
 		})
 		if !o.isJSON() {
 			continue
@@ -136,7 +140,7 @@ func (o *globalOptions) printRules(rules ...client.Rule) error {
 		err := o.printJSON(object{
 			{"prefix", rule.Prefix}, {"region", rule.Region}, {"replica_count", rule.ReplicaCount}, {"retention_ms", rule.Retention.Milliseconds()},
 			{"group_depth", rule.GroupDepth}, {"inherited", append([]string{}, rule.Inherited...)},
-			{"mirrors", append([]string{}, rule.Mirrors...)},
+			{"mirrors", append([]string{}, rule.Mirrors...)}, {"cross_cell", rule.CrossCell},
 		})
 		if err != nil {
 			return err

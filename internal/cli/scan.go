@@ -32,6 +32,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		Annotations: map[string]string{csvAnnotation: ""},
 	}
 	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
+	addAsReportedFlag(command, &selected.asReported)
 	var bounds client.Range
 	addKeyFlags(command, "start", "start at `KEY`", &bounds.Start)
 	addKeyFlags(command, "end", "stop before `KEY`; empty is unbounded", &bounds.End)
@@ -44,7 +45,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		if command.Flags().Changed("divide") {
 			return options.printParts(ctx, store, keys, selected.snapshot, *partCount)
 		}
-		rows := scanBorrowedRows(ctx, store, keys, selected.snapshot, client.FromReplica(*replica))
+		rows := scanBorrowedRows(ctx, store, keys, selected.selectView(selected.snapshot), client.FromReplica(*replica))
 		if !isTerminal(options.stdout) {
 			rows = options.reportScanProgress(rows)
 		}

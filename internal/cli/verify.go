@@ -30,6 +30,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Args:  cobra.ExactArgs(0),
 	}
 	selected := addSnapshotFlags(command)
+	addAsReportedFlag(command, &selected.asReported)
 	prefix := command.Flags().String("prefix", "", "compare only the keys with `PREFIX`; a pin also limits them to its own")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
 		snapshot, pinnedKeys, err := resolveSnapshot(ctx, store, selected, *prefix)
@@ -44,7 +45,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			// The snapshot could expire before the digest of a later cell begins.
 			defer store.KeepSnapshot(client.Prefix(*prefix), snapshot, time.Second)()
 		}
-		cells, results, err := fetchAllDigests(ctx, store, keys, snapshot)
+		cells, results, err := fetchAllDigests(ctx, store, keys, selected.selectView(snapshot))
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/state"
@@ -18,6 +19,13 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 // SetRuleAs is SetRule under the grants and the quotas of the principal with authorID, unless that is 0.
 func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
+	if request.CrossCell {
+		if err := n.requireFeatureLevel(directory.FeatureLevelCrossCellTransactions, "transactions across cells"); err != nil {
+			done(nil, err)
+			return
+		}
+		update.DeclaresCrossCell = true
+	}
 	if request.Mirrors != nil {
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))

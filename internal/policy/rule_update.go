@@ -28,6 +28,8 @@ type RuleUpdate struct {
 	GroupDepth  *uint32 `json:"group_depth,omitempty"`
 	// Mirrors needs directory.FeatureLevelRecovery.
 	Mirrors *[]string `json:"mirrors,omitempty"`
+	// DeclaresCrossCell needs directory.FeatureLevelCrossCellTransactions.
+	DeclaresCrossCell bool `json:"declares_cross_cell,omitempty"`
 	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs
 	// directory.FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`

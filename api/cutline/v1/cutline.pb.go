@@ -633,7 +633,10 @@ type Snapshot struct {
 	//	*Snapshot_Cut
 	//	*Snapshot_AsOf
 	//	*Snapshot_Pin
-	Selector      isSnapshot_Selector `protobuf_oneof:"selector"`
+	Selector isSnapshot_Selector `protobuf_oneof:"selector"`
+	// Reads a cut at Cut.ranges instead of Cut.snapshot_ranges. That never waits for a lagging
+	// cell, but may return a part of a transaction across cells. A pin keeps both views.
+	AsReported    bool `protobuf:"varint,4,opt,name=as_reported,json=asReported,proto3" json:"as_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +703,13 @@ func (x *Snapshot) GetPin() string {
 		}
 	}
 	return ""
+}
+
+func (x *Snapshot) GetAsReported() bool {
+	if x != nil {
+		return x.AsReported
+	}
+	return false
 }
 
 type isSnapshot_Selector interface {
@@ -2611,10 +2621,17 @@ type Cut struct {
 	SealedAt  int64 `protobuf:"varint,3,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
 	// The ranges whose position is more than 2 s behind sealed_at. If there are more than 32,
 	// adjacent ones are merged, and have the lowest of their positions.
-	Lagging       []*RangePosition `protobuf:"bytes,4,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	Ranges        []*RangePosition `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lagging []*RangePosition `protobuf:"bytes,4,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	// The positions that the cells have reported.
+	Ranges []*RangePosition `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The position of all keys that are declared for transactions across cells, or 0 if there
+	// are none. It is the lowest of their reported positions that is not lagging, and never decreases.
+	Horizon int64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The positions at which reads evaluate the cut: horizon for declared keys, and ranges for
+	// the others. It is empty if no requested key is declared; ranges then applies.
+	SnapshotRanges []*RangePosition `protobuf:"bytes,7,rep,name=snapshot_ranges,json=snapshotRanges,proto3" json:"snapshot_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -2678,6 +2695,20 @@ func (x *Cut) GetLagging() []*RangePosition {
 func (x *Cut) GetRanges() []*RangePosition {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Cut) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Cut) GetSnapshotRanges() []*RangePosition {
+	if x != nil {
+		return x.SnapshotRanges
 	}
 	return nil
 }
@@ -3357,11 +3388,13 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\bKeyRange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"U\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"v\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x03cut\x18\x01 \x01(\x04H\x00R\x03cut\x12\x15\n" +
 	"\x05as_of\x18\x02 \x01(\x03H\x00R\x04asOf\x12\x12\n" +
-	"\x03pin\x18\x03 \x01(\tH\x00R\x03pinB\n" +
+	"\x03pin\x18\x03 \x01(\tH\x00R\x03pin\x12\x1f\n" +
+	"\vas_reported\x18\x04 \x01(\bR\n" +
+	"asReportedB\n" +
 	"\n" +
 	"\bselector\"p\n" +
 	"\fWriteOptions\x12%\n" +
@@ -3522,13 +3555,15 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x03R\bposition\x12\x14\n" +
-	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xc0\x01\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\x9e\x02\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x03R\twatermark\x12\x1b\n" +
 	"\tsealed_at\x18\x03 \x01(\x03R\bsealedAt\x123\n" +
 	"\alagging\x18\x04 \x03(\v2\x19.cutline.v1.RangePositionR\alagging\x121\n" +
-	"\x06ranges\x18\x05 \x03(\v2\x19.cutline.v1.RangePositionR\x06ranges\"T\n" +
+	"\x06ranges\x18\x05 \x03(\v2\x19.cutline.v1.RangePositionR\x06ranges\x12\x18\n" +
+	"\ahorizon\x18\x06 \x01(\x03R\ahorizon\x12B\n" +
+	"\x0fsnapshot_ranges\x18\a \x03(\v2\x19.cutline.v1.RangePositionR\x0esnapshotRanges\"T\n" +
 	"\x10WatchCutsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12,\n" +
 	"\x06ranges\x18\x02 \x01(\v2\x14.cutline.v1.KeyRangeR\x06ranges\"\xb9\x01\n" +
@@ -3740,58 +3775,59 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	6,  // 34: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
 	31, // 35: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
 	31, // 36: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	6,  // 37: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	7,  // 38: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 39: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
-	7,  // 40: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 41: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
-	35, // 42: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	3,  // 43: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
-	6,  // 44: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	39, // 45: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	9,  // 46: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	11, // 47: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	12, // 48: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	14, // 49: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	16, // 50: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
-	20, // 51: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	24, // 52: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	24, // 53: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	26, // 54: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	26, // 55: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	30, // 56: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	33, // 57: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	34, // 58: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	36, // 59: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	42, // 60: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	38, // 61: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	39, // 62: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	40, // 63: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	42, // 64: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	10, // 65: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	13, // 66: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	13, // 67: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	15, // 68: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	18, // 69: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
-	21, // 70: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	25, // 71: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	25, // 72: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	27, // 73: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	28, // 74: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	32, // 75: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	32, // 76: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	35, // 77: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	37, // 78: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	43, // 79: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	35, // 80: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	39, // 81: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	41, // 82: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	43, // 83: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	65, // [65:84] is the sub-list for method output_type
-	46, // [46:65] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 37: cutline.v1.Cut.snapshot_ranges:type_name -> cutline.v1.RangePosition
+	6,  // 38: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	7,  // 39: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 40: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 41: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 42: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	35, // 43: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	3,  // 44: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	6,  // 45: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	39, // 46: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	9,  // 47: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	11, // 48: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	12, // 49: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	14, // 50: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	16, // 51: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	20, // 52: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	24, // 53: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	24, // 54: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	26, // 55: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	26, // 56: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	30, // 57: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	33, // 58: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	34, // 59: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	36, // 60: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	42, // 61: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	38, // 62: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	39, // 63: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	40, // 64: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	42, // 65: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	10, // 66: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	13, // 67: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	13, // 68: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	15, // 69: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	18, // 70: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	21, // 71: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	25, // 72: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	25, // 73: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	27, // 74: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	28, // 75: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	32, // 76: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	32, // 77: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	35, // 78: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	37, // 79: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	43, // 80: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	35, // 81: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	39, // 82: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	41, // 83: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	43, // 84: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	66, // [66:85] is the sub-list for method output_type
+	47, // [47:66] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }

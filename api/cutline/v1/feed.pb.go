@@ -182,7 +182,9 @@ type ChangesRequest struct {
 	// Continues an earlier stream of the same range, and overrides from_cut.
 	ResumeToken []byte `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// The name of the node whose replicas must answer.
-	Replica       string `protobuf:"bytes,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica string `protobuf:"bytes,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	// See Snapshot.as_reported. A resume token is valid only with the same value.
+	AsReported    bool `protobuf:"varint,6,opt,name=as_reported,json=asReported,proto3" json:"as_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *ChangesRequest) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *ChangesRequest) GetAsReported() bool {
+	if x != nil {
+		return x.AsReported
+	}
+	return false
 }
 
 // CutChanges holds consecutive writes that cut is the first to contain.
@@ -843,13 +852,15 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\x05lease\x18\v \x01(\x03R\x05lease\x12\x18\n" +
 	"\aexpired\x18\f \x01(\bR\aexpired\x12\x1f\n" +
 	"\vrestored_by\x18\r \x01(\tR\n" +
-	"restoredBy\"\xcd\x01\n" +
+	"restoredBy\"\xee\x01\n" +
 	"\x0eChangesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\bfrom_cut\x18\x02 \x01(\x04H\x00R\afromCut\x88\x01\x01\x12\x1a\n" +
 	"\x06to_cut\x18\x03 \x01(\x04H\x01R\x05toCut\x88\x01\x01\x12!\n" +
 	"\fresume_token\x18\x04 \x01(\fR\vresumeToken\x12\x18\n" +
-	"\areplica\x18\x05 \x01(\tR\areplicaB\v\n" +
+	"\areplica\x18\x05 \x01(\tR\areplica\x12\x1f\n" +
+	"\vas_reported\x18\x06 \x01(\bR\n" +
+	"asReportedB\v\n" +
 	"\t_from_cutB\t\n" +
 	"\a_to_cut\"L\n" +
 	"\n" +

@@ -64,6 +64,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r := new(ChangesRequest)
 	r.Range = m.Range.CloneVT()
 	r.Replica = m.Replica
+	r.AsReported = m.AsReported
 	if rhs := m.FromCut; rhs != nil {
 		tmpVal := *rhs
 		r.FromCut = &tmpVal
@@ -462,6 +463,16 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AsReported {
+		i--
+		if m.AsReported {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Replica) > 0 {
 		i -= len(m.Replica)
@@ -1122,6 +1133,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	l = len(m.Replica)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AsReported {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1877,6 +1891,26 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Replica = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsReported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsReported = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3734,6 +3768,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Replica = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsReported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsReported = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

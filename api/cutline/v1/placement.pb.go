@@ -96,8 +96,10 @@ type Rule struct {
 	Mirrors []string `protobuf:"bytes,7,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// Set only in the response of SetRule. See GetStatusRequest.
 	DirectoryVersion uint64 `protobuf:"varint,8,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The keys may take part in transactions across cells. inherited names this field only if it is set.
+	CrossCell     bool `protobuf:"varint,9,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -186,6 +188,13 @@ func (x *Rule) GetDirectoryVersion() uint64 {
 	return 0
 }
 
+func (x *Rule) GetCrossCell() bool {
+	if x != nil {
+		return x.CrossCell
+	}
+	return false
+}
+
 type RegionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -233,12 +242,14 @@ func (x *RegionList) GetRegions() []string {
 // An absent field keeps its value. A zero value, which every field of a new rule
 // starts with, inherits from the rule with the next shorter prefix.
 type SetRuleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Region        *string                `protobuf:"bytes,2,opt,name=region,proto3,oneof" json:"region,omitempty"`
-	RetentionMs   *uint64                `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
-	GroupDepth    *uint32                `protobuf:"varint,4,opt,name=group_depth,json=groupDepth,proto3,oneof" json:"group_depth,omitempty"`
-	Mirrors       *RegionList            `protobuf:"bytes,5,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Prefix      []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Region      *string                `protobuf:"bytes,2,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	RetentionMs *uint64                `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	GroupDepth  *uint32                `protobuf:"varint,4,opt,name=group_depth,json=groupDepth,proto3,oneof" json:"group_depth,omitempty"`
+	Mirrors     *RegionList            `protobuf:"bytes,5,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
+	// Declares the prefix, of at most 128 bytes, for transactions across cells. That cannot be withdrawn.
+	CrossCell     bool `protobuf:"varint,6,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +317,13 @@ func (x *SetRuleRequest) GetMirrors() *RegionList {
 		return x.Mirrors
 	}
 	return nil
+}
+
+func (x *SetRuleRequest) GetCrossCell() bool {
+	if x != nil {
+		return x.CrossCell
+	}
+	return false
 }
 
 type ListRulesRequest struct {
@@ -1190,7 +1208,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\x84\x02\n" +
+	"cutline.v1\"\xa3\x02\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -1200,17 +1218,21 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"groupDepth\x12\x1c\n" +
 	"\tinherited\x18\x06 \x03(\tR\tinherited\x12\x18\n" +
 	"\amirrors\x18\a \x03(\tR\amirrors\x12+\n" +
-	"\x11directory_version\x18\b \x01(\x04R\x10directoryVersion\"&\n" +
+	"\x11directory_version\x18\b \x01(\x04R\x10directoryVersion\x12\x1d\n" +
+	"\n" +
+	"cross_cell\x18\t \x01(\bR\tcrossCell\"&\n" +
 	"\n" +
 	"RegionList\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xf1\x01\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\x90\x02\n" +
 	"\x0eSetRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12&\n" +
 	"\fretention_ms\x18\x03 \x01(\x04H\x01R\vretentionMs\x88\x01\x01\x12$\n" +
 	"\vgroup_depth\x18\x04 \x01(\rH\x02R\n" +
 	"groupDepth\x88\x01\x01\x120\n" +
-	"\amirrors\x18\x05 \x01(\v2\x16.cutline.v1.RegionListR\amirrorsB\t\n" +
+	"\amirrors\x18\x05 \x01(\v2\x16.cutline.v1.RegionListR\amirrors\x12\x1d\n" +
+	"\n" +
+	"cross_cell\x18\x06 \x01(\bR\tcrossCellB\t\n" +
 	"\a_regionB\x0f\n" +
 	"\r_retention_msB\x0e\n" +
 	"\f_group_depth\"\x12\n" +

@@ -32,5 +32,5 @@ func (r *replica) captureRecent(query *history.ChangeQuery) (recent history.Rece
 		return recent, 0, false
 	}
 	recent, isCaptured := r.history.CaptureRecent(query)
-	return recent, r.cell.GetRevision(), isCaptured
+	return recent, r.cell.GetResolvedRevision(query.Range), isCaptured
 }

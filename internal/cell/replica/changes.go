@@ -43,10 +43,11 @@ type changeRead struct {
 	done      func(history.ChangePage, error)
 	// nextLost is the first lost interval above After. It is zero if there is none, and for a key's history.
 	nextLost directory.LostInterval
+	inDoubt  *history.InDoubtKey
 }
 
 // ReadChanges calls done once, on any goroutine and possibly inline. The position of the page
-// is at most request.After if the replica has applied nothing later. Errors are of type
+// is at most request.After if the replica has resolved nothing later. Errors are of type
 // *cutlinev1.Error.
 func (m *Manager) ReadChanges(request ChangeRequest, done func(history.ChangePage, error)) {
 	target, refusal := m.registry.Load().findHistoryReplica(request.Cell)
@@ -76,6 +77,9 @@ func (c *changeRead) finishRead(page history.ChangePage, err error) {
 	if err == nil && c.nextLost.Through != 0 {
 		page.EndAt(c.nextLost.After)
 	}
+	if err == nil && !page.HasMore {
+		page.InDoubt = c.inDoubt
+	}
 	c.done(page, err)
 }
 
@@ -83,7 +87,7 @@ func (c *changeRead) failRead(err error) { c.finishRead(history.ChangePage{}, er
 
 func (c *changeRead) startRead() {
 	r := c.target
-	if c.CanWait && !r.isClosed.Load() && r.position.Load() <= c.After {
+	if c.CanWait && !r.isClosed.Load() && !c.isReady() {
 		c.timeoutAt = r.config.Clock.GetElapsed() + MaxChangeWait
 		r.changeReads = append(r.changeReads, c)
 		r.wakeGroup()
@@ -92,12 +96,18 @@ func (c *changeRead) startRead() {
 	}
 }
 
-// resumeChangeReads runs the waiting reads that have a new position, or whose timeout is at
+// isReady reports whether the page of c would have a position above After, or name a key in doubt.
+func (c *changeRead) isReady() bool {
+	position := c.target.cell.GetResolvedRevision(c.Range)
+	return position > c.After || c.target.findInDoubtKey(c.Range, position) != nil
+}
+
+// resumeChangeReads runs the waiting reads that are ready, or whose timeout is at
 // or before now.
 func (r *replica) resumeChangeReads(now time.Duration) {
-	position, waiting := r.position.Load(), r.changeReads[:0]
+	waiting := r.changeReads[:0]
 	for _, read := range r.changeReads {
-		if position > read.After || read.timeoutAt <= now {
+		if read.isReady() || read.timeoutAt <= now {
 			read.readPage()
 		} else {
 			waiting = append(waiting, read)
@@ -128,7 +138,8 @@ func (c *changeRead) readPage() {
 		c.failRead(newUnavailableError("cell %d does not own all of %v", r.id, c.Range))
 		return
 	}
-	position, retention := r.position.Load(), r.manager.retention.Load()
+	position, retention := r.cell.GetResolvedRevision(c.Range), r.manager.retention.Load()
+	c.inDoubt = r.findInDoubtKey(c.Range, position)
 	floor := retention.GetFloor(c.Range)
 	if c.After < floor && !c.IsKeyHistory {
 		c.failRead(c.newExpiredError())

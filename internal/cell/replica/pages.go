@@ -25,7 +25,7 @@ const (
 // PageRequest selects the start of a range at one position of a cell.
 type PageRequest struct {
 	Cell directory.GroupID
-	// Range must start within the cell. A page ends where the cell does.
+	// Range must start within the cell. A page ends where the cell does, or before an unresolved key.
 	Range      keyspace.Range
 	Position   int64
 	DigestOnly bool
@@ -116,9 +116,17 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			finish(nil, err)
 			return
 		}
-		var nextCellKey []byte
+		var nextKey []byte
 		if len(owned.End) > 0 && request.Range.EndsAfter(owned.End) {
-			request.Range.End, nextCellKey = owned.End, owned.End
+			request.Range.End, nextKey = owned.End, owned.End
+		}
+		unresolvedKey, err := target.limitToResolvedKeys(&request)
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		if unresolvedKey != nil {
+			nextKey = unresolvedKey
 		}
 		if request.UsesCurrentDeadlines {
 			// The log does not yet show an outage that continues, as that of a mirror without its voters.
@@ -132,7 +140,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			if err = target.convertPageError(&request, err); err != nil {
 				page = nil
 			} else if page.NextKey == nil {
-				page.NextKey = nextCellKey
+				page.NextKey = nextKey
 			}
 			finish(page, err)
 		})

@@ -31,6 +31,8 @@ type ChangeFeed struct {
 	state  consumer
 	reader func(*cutlinev1.ChangesResponse, error)
 	tokens tokenCodec
+	// asReported selects the view of each cut.
+	asReported bool
 
 	// completedCut is the last cut that was delivered completely, and lastCut the last to deliver.
 	completedCut, lastCut uint64
@@ -56,7 +58,7 @@ func (h *Hub) OpenChanges(request *cutlinev1.ChangesRequest) *ChangeFeed {
 
 // OpenChangesAs is OpenChanges, and charges the feed to the share of principal.
 func (h *Hub) OpenChangesAs(principal uint32, request *cutlinev1.ChangesRequest) *ChangeFeed {
-	f := &ChangeFeed{lastCut: math.MaxUint64}
+	f := &ChangeFeed{lastCut: math.MaxUint64, asReported: request.AsReported}
 	f.state = consumer{hub: h, stream: f, principal: principal}
 	f.consumer, f.owner, f.replica = &f.state, f, request.Replica
 	h.postTask(0, func() {
@@ -93,7 +95,11 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 		f.lastCut = *request.ToCut
 		f.hasLastCut = true
 	}
-	f.tokens = newTokenCodec(changesToken, hub.config.GetDirectory(), f.keys)
+	kind := changesToken
+	if f.asReported {
+		kind = reportedChangesToken
+	}
+	f.tokens = newTokenCodec(kind, hub.config.GetDirectory(), f.keys)
 	firstCut, positions := request.FromCut, []rangePosition(nil)
 	if len(request.ResumeToken) > 0 {
 		var token []byte
@@ -119,7 +125,7 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	}
 	hub.config.Root.GetCut(lookup, stallTimeout, func(found *cutlinev1.Cut, err error) {
 		f.handleRootResponse(err, func() *cutlinev1.Error {
-			for _, part := range found.Ranges {
+			for _, part := range found.ListSnapshotRanges(f.asReported) {
 				positions = append(positions, rangePosition{f.keys.Intersect(keyspace.Range{Start: part.Start}).Start, part.Position})
 			}
 			return f.startFeed(*cmp.Or(firstCut, &found.Number), positions)
@@ -260,7 +266,8 @@ func (f *ChangeFeed) checkTimers() {
 	f.refreshPositions()
 	for _, c := range f.cursors {
 		if c.position < c.limit && c.isUnreachableFor(cut.LagThreshold) {
-			f.state.failConsumer(newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1))
+			f.state.failConsumer(cmp.Or(f.findInDoubtError(),
+				newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1)))
 			return
 		}
 	}
@@ -272,7 +279,7 @@ func (f *ChangeFeed) checkTimers() {
 
 // setLimits limits each cursor to its position in next. It splits those that have more than one.
 func (f *ChangeFeed) setLimits(next *cutlinev1.Cut) {
-	parts := next.Ranges
+	parts := next.ListSnapshotRanges(f.asReported)
 	for index := 0; index < len(f.cursors); index++ {
 		for len(parts[0].End) > 0 && bytes.Compare(parts[0].End, f.cursors[index].keys.Start) <= 0 {
 			parts = parts[1:]

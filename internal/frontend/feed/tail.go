@@ -26,6 +26,7 @@ type tailKey struct {
 	// start is the first key of the cell.
 	start, replica string
 	withPrevious   bool
+	partition      partition
 }
 
 // roster is a fixed set of the members of a tail.
@@ -39,9 +40,12 @@ type roster struct {
 // tail polls one cell for all its up-to-date cursors. It has no position of its own: each poll
 // starts at the lowest position of its members, and each member skips what it already has.
 type tail struct {
-	hub   *Hub
-	key   tailKey
-	route gateway.ChangeRoute
+	hub       *Hub
+	key       tailKey
+	route     gateway.ChangeRoute
+	createdAt time.Duration
+	// inDoubt is that of the last page.
+	inDoubt *history.InDoubtKey
 
 	// While isOutdated is set, members lacks the cursors in joined, and may hold some that have left.
 	members     *roster
@@ -69,13 +73,16 @@ type tail struct {
 	hasPollFailed bool
 }
 
-func (h *Hub) joinTail(c *cursor) {
+func (h *Hub) joinTail(c *cursor) { h.joinPartition(c, partition{}) }
+
+func (h *Hub) joinPartition(c *cursor, target partition) {
 	s := c.subscription
 	key := tailKey{start: string(h.config.Gateway.FindCellRange(c.keys.Start).Start), replica: s.replica, withPrevious: s.withPrevious}
+	key.partition = target
 	c.avoidsMergedReads = false
 	t := h.tails[key]
 	if t == nil {
-		t = &tail{hub: h, key: key, route: c.route, members: &roster{rangeIndex: new(rangeIndex)}}
+		t = &tail{hub: h, key: key, route: c.route, createdAt: h.now, members: &roster{rangeIndex: new(rangeIndex)}}
 		h.tails[key] = t
 	}
 	c.state, c.tail, t.isOutdated = stateTailing, t, true
@@ -159,6 +166,11 @@ func (t *tail) startPoll() bool {
 				t.handleFailure(err)
 				return
 			}
+			if t.inDoubt != nil {
+				// The replica would answer the next poll at once.
+				t.scheduleRetry()
+				return
+			}
 			t.isPolling = false
 			t.scheduleNextRead()
 		})
@@ -231,6 +243,7 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	}
 	clear(t.listeners)
 	t.listeners = t.listeners[:0]
+	t.updatePartitions(page.InDoubt)
 	return nil
 }
 
@@ -257,8 +270,12 @@ func (t *tail) handleFailure(err error) {
 		}
 		return
 	}
+	t.scheduleRetry()
+}
+
+func (t *tail) scheduleRetry() {
 	t.after = math.MinInt64 // No new member cuts the delay short.
-	h.postTask(t.route.GetRetryDelay(), t.schedulePoll)
+	t.hub.postTask(t.route.GetRetryDelay(), t.schedulePoll)
 }
 
 // requirePosition makes the cell of c reach position without waiting for its next write.

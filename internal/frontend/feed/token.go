@@ -25,6 +25,7 @@ type tokenKind uint64
 const (
 	watchToken tokenKind = 1 + iota
 	changesToken
+	reportedChangesToken
 )
 
 // tokenCodec encodes the tokens of one kind, cluster and range.

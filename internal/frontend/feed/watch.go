@@ -338,8 +338,8 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		w.err = err
 		w.markDirty()
 	} else if len(builder.changes) == changesStart && w.isStalled(frontier) {
-		w.handleFailure(newUnavailableError(
-			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout))
+		w.handleFailure(cmp.Or(w.findInDoubtError(), newUnavailableError(
+			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout)))
 		return
 	}
 	w.requirePositions()

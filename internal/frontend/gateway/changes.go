@@ -179,18 +179,38 @@ func decodeChangeRequest(payload []byte) (request replica.ChangeRequest, _ error
 	return request, reader.Finish()
 }
 
+// These flags follow the position of a page of changes.
+const (
+	hasMoreFlag = 1 << iota
+	// inDoubtFlag needs an intent, and so directory.FeatureLevelCrossCellTransactions.
+	inDoubtFlag
+)
+
 func encodeChangePage(page history.ChangePage) []byte {
 	payload := make([]byte, 0, 16+len(page.NextKey)+len(page.Entries))
 	payload = codec.AppendInt(payload, page.Position)
-	payload = codec.AppendBool(payload, page.HasMore)
+	switch {
+	case page.HasMore:
+		payload = codec.AppendUint(payload, hasMoreFlag)
+	case page.InDoubt != nil:
+		payload = codec.AppendUint(payload, inDoubtFlag)
+		payload = codec.AppendBytes(codec.AppendBytes(payload, page.InDoubt.Key), page.InDoubt.HomeKey)
+	default:
+		payload = codec.AppendUint(payload, 0)
+	}
 	payload = codec.AppendBytes(payload, page.NextKey)
 	return append(payload, page.Entries...)
 }
 
 func decodeChangePage(payload []byte) (history.ChangePage, error) {
 	reader := codec.NewReader(payload)
-	page := history.ChangePage{
-		Position: reader.ReadInt(), HasMore: reader.ReadBool(), NextKey: reader.ReadBytes(), Entries: reader.ReadRest(),
+	page := history.ChangePage{Position: reader.ReadInt()}
+	flags := reader.ReadUint()
+	page.HasMore = flags&hasMoreFlag != 0
+	if flags&inDoubtFlag != 0 {
+		page.InDoubt = &history.InDoubtKey{Key: bytes.Clone(reader.ReadBytes()), HomeKey: bytes.Clone(reader.ReadBytes())}
 	}
+	page.NextKey = reader.ReadBytes()
+	page.Entries = reader.ReadRest()
 	return page, reader.Err()
 }

@@ -19,6 +19,8 @@ type Scan struct {
 	snapshot     *cutlinev1.Snapshot
 	timeout      time.Duration
 	isDigestOnly bool
+	// mayExceedReports is set for a time or a horizon that an idle cell may not have reached.
+	mayExceedReports bool
 
 	mutex sync.Mutex
 	// segments are the unread parts, in key order.
@@ -104,7 +106,7 @@ func (s *Scan) unlockAndAdvance() {
 	s.mutex.Unlock()
 	for _, next := range requested {
 		read := &pageRead{
-			gateway: s.gateway, request: next.request, requiredNode: next.requiredNode, needsAdvance: s.snapshot.GetAsOf() != 0,
+			gateway: s.gateway, request: next.request, requiredNode: next.requiredNode, needsAdvance: s.mayExceedReports,
 			deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
 		}
 		read.done = func(page *replica.Page, err error) {

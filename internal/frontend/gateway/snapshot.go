@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -103,11 +104,13 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 				done(err)
 				return
 			}
-			s.openSnapshot(keys, pin.Snapshot, replicaName, done)
+			pinned := &cutlinev1.Snapshot{Selector: pin.Snapshot.GetSelector(), AsReported: snapshot.AsReported}
+			s.openSnapshot(keys, pinned, replicaName, done)
 		})
 		return
 	case *cutlinev1.Snapshot_AsOf:
 		s.snapshot = snapshot
+		s.mayExceedReports = true
 		err := s.gateway.checkAsOf(selector.AsOf)
 		if err == nil {
 			err = s.addSegments(keys, selector.AsOf, replicaName)
@@ -121,7 +124,11 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 	}
 	root.GetCut(request, s.timeout, func(cut *cutlinev1.Cut, err error) {
 		s.snapshot = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: cut.GetNumber()}}
-		for _, part := range cut.GetRanges() {
+		s.snapshot.AsReported = snapshot.GetAsReported()
+		s.mayExceedReports = slices.ContainsFunc(cut.GetRanges(), func(reported *cutlinev1.RangePosition) bool {
+			return len(cut.SnapshotRanges) > 0 && reported.Position < cut.Horizon
+		})
+		for _, part := range cut.ListSnapshotRanges(s.snapshot.AsReported) {
 			if err == nil {
 				err = s.addSegments(keys.Intersect(keyspace.Range{Start: part.Start, End: part.End}), part.Position, replicaName)
 			}

@@ -26,6 +26,9 @@ func filterCut(rights *access.Rights, request, response any) any {
 		SealedAt:  full.SealedAt,
 		Lagging:   clipPositions(rights, full.Lagging, keyspace.Range{}),
 		Ranges:    clipPositions(rights, full.Ranges, requestedKeys),
+		Horizon:   full.Horizon,
+
+		SnapshotRanges: clipPositions(rights, full.SnapshotRanges, requestedKeys),
 	}
 }
 

@@ -45,10 +45,12 @@ func ReadHeader(reader *codec.Reader) Header {
 }
 
 // Cut contains a write if and only if the revision of the write is at most the
-// position of its key. Published cuts are numbered from 1.
+// snapshot position of its key. Published cuts are numbered from 1.
 type Cut struct {
 	Header
+	// Positions holds what the cells have reported.
 	Positions Positions
+	CrossCell
 }
 
 // New returns the cut with positions, which it retains.
@@ -61,18 +63,43 @@ func newHeader(number uint64, sealedAt int64, values []int64) Header {
 }
 
 // Clone returns a copy of c that has its own position values.
-func (c *Cut) Clone() *Cut { return &Cut{Header: c.Header, Positions: c.Positions.Clone()} }
+func (c *Cut) Clone() *Cut {
+	return &Cut{Header: c.Header, Positions: c.Positions.Clone(), CrossCell: c.CrossCell}
+}
 
 // AppendTo appends the binary encoding of c to buffer. It omits the range
 // boundaries if they equal those of reference, which may be zero.
 func (c *Cut) AppendTo(buffer []byte, reference Positions) []byte {
-	return c.Positions.appendTo(codec.AppendInt(codec.AppendUint(buffer, c.Number), c.SealedAt), reference)
+	return c.Positions.appendTo(c.AppendPreamble(buffer), reference)
+}
+
+// AppendPreamble appends all of c but its positions. The complement of the seal time, which is negative, announces
+// CrossCell, so a cut without declared keys has the encoding of earlier releases.
+func (c *Cut) AppendPreamble(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, c.Number)
+	if len(c.CrossCellKeys) == 0 {
+		return codec.AppendInt(buffer, c.SealedAt)
+	}
+	return c.CrossCell.AppendTo(codec.AppendInt(buffer, ^c.SealedAt))
+}
+
+// ReadWithPositions decodes what AppendPreamble wrote, and then the positions through decodePositions.
+func ReadWithPositions(reader *codec.Reader, decodePositions func(sealedAt int64) Positions) *Cut {
+	number, sealedAt := reader.ReadUint(), reader.ReadInt()
+	var crossCell CrossCell
+	if sealedAt < 0 {
+		sealedAt = ^sealedAt
+		crossCell = ReadCrossCell(reader)
+	}
+	decoded := New(number, sealedAt, decodePositions(sealedAt))
+	decoded.CrossCell = crossCell
+	return decoded
 }
 
 // Read decodes what Cut.AppendTo wrote with the same reference. The result is
 // never nil, and does not alias the input.
 func Read(reader *codec.Reader, reference Positions) *Cut {
-	return New(reader.ReadUint(), reader.ReadInt(), readPositions(reader, reference))
+	return ReadWithPositions(reader, func(int64) Positions { return readPositions(reader, reference) })
 }
 
 // Query is a set of lower bounds on a cut; a zero field does not restrict it. If a
@@ -81,7 +108,7 @@ type Query struct {
 	MinNumber    uint64
 	MinSealedAt  int64
 	MinWatermark int64
-	// MinPosition bounds the position of Key.
+	// MinPosition bounds the snapshot position of Key.
 	MinPosition int64
 	Key         []byte
 }
@@ -97,7 +124,7 @@ func (q *Query) Evaluate(header Header) (isPossible, isCertain bool) {
 // IsSatisfiedBy reports whether candidate meets all bounds of q.
 func (q *Query) IsSatisfiedBy(candidate *Cut) bool {
 	isPossible, isCertain := q.Evaluate(candidate.Header)
-	return isCertain || isPossible && candidate.Positions.GetPosition(q.Key) >= q.MinPosition
+	return isCertain || isPossible && candidate.GetSnapshotPosition(q.Key, false) >= q.MinPosition
 }
 
 // NumbersPerEpoch separates the cut numbers of the epochs of the root. An epoch would use them up in 158 years.

@@ -12,7 +12,7 @@ import (
 //
 // A delta holds the increase of the seal time, whose lowest bit marks a complete delta, and a
 // column with the positions that rose. The column of a complete delta has all positions, so a
-// search need not decode earlier ones (journal/long-retention.md).
+// search need not decode earlier ones (journal/long-retention.md). If keys are declared, the horizon precedes the column.
 type Segment []byte
 
 // A delta is complete once the columns since the last complete one are completeDeltaFactor times
@@ -33,6 +33,9 @@ func (s Segment) VisitFrom(minNumber uint64, visit func(*Cut) bool) error {
 		sealedAt, values := current.SealedAt+int64(reader.ReadUint()>>1), current.Positions.Values
 		risen = slices.Grow(risen[:0], len(values))[:len(values)]
 		column := codec.NewReader(reader.ReadBytes())
+		if len(current.CrossCellKeys) > 0 {
+			current.Horizon = sealedAt + column.ReadInt()
+		}
 		if ReadColumn(column, risen, sealedAt); column.Finish() != nil {
 			reader.Fail()
 		}
@@ -76,13 +79,13 @@ func NewSegmentBuilder(keyframe *Cut) *SegmentBuilder {
 	return &SegmentBuilder{encoded: encoded, last: keyframe, completeDueBytes: len(encoded) + completeDeltaFactor*2*len(keyframe.Positions.Values)}
 }
 
-// Append adds next, which must be the successor of the last cut. If its ranges
+// Append adds next, which must be the successor of the last cut. If its ranges or declared keys
 // differ from those of the segment, Append adds nothing and returns false.
 func (b *SegmentBuilder) Append(next *Cut) bool {
 	if next.Number != b.last.Number+1 || next.SealedAt < b.last.SealedAt {
 		panic(fmt.Sprintf("cut %+v is not the successor of cut %+v", next.Header, b.last.Header))
 	}
-	if !next.Positions.hasSameRanges(b.last.Positions) {
+	if !next.Positions.hasSameRanges(b.last.Positions) || !next.CrossCellKeys.Equal(b.last.CrossCellKeys) {
 		return false
 	}
 	isComplete := len(b.encoded) >= b.completeDueBytes
@@ -94,7 +97,11 @@ func (b *SegmentBuilder) Append(next *Cut) bool {
 			b.risen[index] = 0
 		}
 	}
-	b.column = AppendColumn(b.column[:0], b.risen, next.SealedAt)
+	b.column = b.column[:0]
+	if len(next.CrossCellKeys) > 0 {
+		b.column = codec.AppendInt(b.column, next.Horizon-next.SealedAt)
+	}
+	b.column = AppendColumn(b.column, b.risen, next.SealedAt)
 	increase := uint64(next.SealedAt-b.last.SealedAt) << 1
 	if isComplete {
 		increase, b.completeDueBytes = increase|1, len(b.encoded)+(completeDeltaFactor+1)*len(b.column)

@@ -82,6 +82,9 @@ func (s *State) updateRules(change *PlacementChange) ([]directory.Rule, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := policy.UpdateCrossCell(s.Directory, rules, *change.UpdateRule, s.Latest.Horizon); err != nil {
+		return nil, err
+	}
 	if s.Directory.FeatureLevel >= directory.FeatureLevelRetentionBounds {
 		if denial := policy.BoundRetention(s.Directory, rules, *change.UpdateRule, change.AuthorID); denial != nil {
 			return nil, denial

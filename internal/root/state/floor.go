@@ -141,8 +141,12 @@ func (s *State) getFloorKeys(index int) keyspace.Range {
 }
 
 func (s *State) buildFloorPositions() (positions cut.Positions) {
+	lowest := map[*cut.Cut]cut.Positions{}
 	for index, floor := range s.Floors {
-		positions.Extend(floor.cut.Positions, s.getFloorKeys(index))
+		if _, isKnown := lowest[floor.cut]; !isKnown {
+			lowest[floor.cut] = floor.cut.GetLowestPositions()
+		}
+		positions.Extend(lowest[floor.cut], s.getFloorKeys(index))
 	}
 	return positions
 }
@@ -157,7 +161,7 @@ func (s *State) BuildRetention() *cut.Retention {
 		retention.Summary.ShrunkBy = s.Shrinkage.Node
 	}
 	for index := range s.Pins {
-		retention.Pins = append(retention.Pins, s.Pins[index].buildPositions())
+		retention.Pins = append(retention.Pins, s.Pins[index].listViews()...)
 	}
 	return retention
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -30,16 +31,15 @@ type HeldPin struct {
 
 // ListHeldPins returns the parts of pins that alone keep some history in retention.
 func ListHeldPins(retention *cut.Retention) (held []HeldPin) {
+	// The views of a cut are pins with the same name, whose parts count together.
 	for _, pin := range retention.Pins {
-		var parts []HeldPin
 		for index, position := range pin.Positions.Values {
 			if keys := pin.Positions.GetRange(index); 0 < position && position < retention.GetFloor(keys) {
-				parts = append(parts, HeldPin{Name: pin.Name, Keys: keys, Position: position, RootIndex: retention.RootIndex})
+				held = append(held, HeldPin{Name: pin.Name, Keys: keys, Position: position, RootIndex: retention.RootIndex})
 			}
 		}
-		held = append(held, MergeHeldPins(parts)...)
 	}
-	return held
+	return MergeHeldPins(held)
 }
 
 // MergeHeldPins sorts parts by name, and joins adjacent ones with the same position. It omits each pin that still
@@ -137,9 +137,8 @@ func (s *State) keepsPart(part HeldPin) bool {
 	if !isFound {
 		return false
 	}
-	positions := s.Pins[index].buildPositions().Positions
-	first, end := positions.FindOverlap(part.Keys)
-	return !slices.ContainsFunc(positions.Values[first:end], func(position int64) bool { return position != part.Position })
+	pinned := cut.Retention{Floor: cut.NewUniformPositions(math.MaxInt64), Pins: s.Pins[index].listViews()}
+	return pinned.IsRetained(part.Keys, part.Position)
 }
 
 // restorePins adds lost as pins of times, without an expiry or a creator, which no node knows. The parts of a divided

@@ -59,13 +59,15 @@ func (s *State) readValues(reader *codec.Reader, base int64) []int64 {
 
 // appendCut appends a published cut, or the initial one, without its range boundaries.
 func appendCut(buffer []byte, encoded *cut.Cut) []byte {
-	buffer = codec.AppendInt(codec.AppendUint(buffer, encoded.Number), encoded.SealedAt)
-	return appendValues(buffer, encoded.Positions.Values, encoded.SealedAt)
+	return appendValues(encoded.AppendPreamble(buffer), encoded.Positions.Values, encoded.SealedAt)
 }
 
 // readCut decodes what appendCut wrote.
 func (s *State) readCut(reader *codec.Reader) *cut.Cut {
-	number, sealedAt := reader.ReadUint(), reader.ReadInt()
+	return cut.ReadWithPositions(reader, func(sealedAt int64) cut.Positions { return s.readPositions(reader, sealedAt) })
+}
+
+func (s *State) readPositions(reader *codec.Reader, sealedAt int64) cut.Positions {
 	positions := cut.Positions{Starts: s.Latest.Positions.Starts, Values: s.readValues(reader, sealedAt)}
 	if later := s.listLaterRanges(len(positions.Values)); len(later) > 0 {
 		positions.Starts = make([][]byte, 0, len(positions.Values))
@@ -77,7 +79,7 @@ func (s *State) readCut(reader *codec.Reader) *cut.Cut {
 			}
 		}
 	}
-	return cut.New(number, sealedAt, positions)
+	return positions
 }
 
 // ReportEncoder builds the entries that seal cuts. Its zero value is ready for use.
@@ -159,7 +161,12 @@ func (s *State) sealCut(values []int64) *cut.Cut {
 		return nil
 	}
 	previous := s.Latest
-	s.Latest = cut.New(s.Latest.Number+1, s.Time, cut.Positions{Starts: s.Latest.Positions.Starts, Values: values})
+	s.publishCut(s.Latest.Number+1, cut.Positions{Starts: s.Latest.Positions.Starts, Values: values})
 	s.updateLeads(previous)
 	return s.Latest
+}
+
+// publishCut is the only writer of Latest. A declaration takes effect with the first cut after it.
+func (s *State) publishCut(number uint64, positions cut.Positions) {
+	s.Latest = s.Latest.NewSuccessor(number, s.Time, positions, s.Directory.ListCrossCellKeys())
 }

@@ -51,10 +51,12 @@ func (s *State) CheckLostRevision(keys keyspace.Range, revision int64) *cutlinev
 	return nil
 }
 
-func (s *State) checkLostPositions(positions cut.Positions) *cutlinev1.Error {
-	for index, position := range positions.Values {
-		if err := s.CheckLostRevision(positions.GetRange(index), position); err != nil {
-			return err
+func (s *State) checkLostPositions(pin *Pin) *cutlinev1.Error {
+	for _, view := range pin.listViews() {
+		for index, position := range view.Positions.Values {
+			if err := s.CheckLostRevision(view.Positions.GetRange(index), position); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -67,7 +69,7 @@ func (s *State) CheckPinIsDecidable(request *PinRequest) *cutlinev1.Error {
 	if s.resolveSnapshot(request, &pin) != nil || pin.Keys.IsEmpty() {
 		return nil
 	}
-	err := s.checkLostPositions(pin.buildPositions().Positions)
+	err := s.checkLostPositions(&pin)
 	isLatest := request.CutNumber == 0 && request.AsOf == 0 && request.SourcePin == ""
 	if err == nil || err.Code == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED && !isLatest {
 		return nil

@@ -59,12 +59,16 @@ func (p *Pin) BuildMessage() *cutlinev1.Pin {
 	}
 }
 
-func (p *Pin) buildPositions() cut.Pin {
-	positions := cut.NewUniformPositions(p.AsOf)
+// listViews returns the positions that p keeps: those of its time, or of each view of its cut.
+func (p *Pin) listViews() (kept []cut.Pin) {
+	views := []cut.Positions{cut.NewUniformPositions(p.AsOf)}
 	if p.CutNumber != 0 {
-		positions = p.cut.Positions
+		views = p.cut.ListViews()
 	}
-	return cut.Pin{Name: p.Name, Positions: positions.Limit(p.Keys)}
+	for _, positions := range views {
+		kept = append(kept, cut.Pin{Name: p.Name, Positions: positions.Limit(p.Keys)})
+	}
+	return kept
 }
 
 // PinRequest describes a pin to create. At most one of CutNumber, AsOf and
@@ -236,7 +240,7 @@ func (s *State) createPin(requested *PinRequest) (*Pin, *cutlinev1.Error) {
 	if err := cmp.Or(s.checkRetained(&pin), s.checkCreationTime(pin.AsOf)); err != nil {
 		return nil, err
 	}
-	if err := s.checkLostPositions(pin.buildPositions().Positions); err != nil {
+	if err := s.checkLostPositions(&pin); err != nil {
 		return nil, err
 	}
 	if request.IsTemporary {
@@ -288,10 +292,18 @@ func (s *State) checkRetained(pin *Pin) *cutlinev1.Error {
 	retention := cut.Retention{Floor: s.buildFloorPositions()}
 	for index := range s.Pins {
 		if other := &s.Pins[index]; other.CutNumber == pin.CutNumber && other.AsOf == pin.AsOf {
-			retention.Pins = append(retention.Pins, other.buildPositions())
+			retention.Pins = append(retention.Pins, other.listViews()...)
 		}
 	}
-	needed := pin.buildPositions().Positions
+	for _, view := range pin.listViews() {
+		if err := s.checkViewIsRetained(view.Positions, &retention); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) checkViewIsRetained(needed cut.Positions, retention *cut.Retention) *cutlinev1.Error {
 	for index, position := range needed.Values {
 		if keys := needed.GetRange(index); !retention.IsRetained(keys, position) {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,

@@ -106,7 +106,7 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	}
 	s.Directory = next
 	s.rangeIndexes = indexCells(next)
-	s.Latest = cut.New(firstCut, s.Time, positions)
+	s.publishCut(firstCut, positions)
 	s.Index = firstNumber
 	s.RetentionIndex = firstNumber
 	s.restorePins(recovery.LostPins)

@@ -17,7 +17,7 @@ func TestRecoveryRemovesExpiryOfPinThatMayHaveBeenRecreated(t *testing.T) {
 	}
 	var held []HeldPin
 	for _, pin := range root.Pins {
-		positions := pin.buildPositions().Positions
+		positions := pin.listViews()[0].Positions
 		part := HeldPin{Name: pin.Name, Keys: positions.GetRange(0), Position: positions.Values[0], RootIndex: root.Index + 2}
 		if pin.Name == "known" {
 			part.RootIndex = root.Index

@@ -64,6 +64,6 @@ func (s *State) applyRestoreChange(change *RestoreChange) *cutlinev1.Error {
 func (s *State) completeRestore(restore *directory.Restore, sourceCutOffset uint64) {
 	restore.CompletedAt = s.Latest.Watermark
 	restore.FirstCut = uint64(s.Time) + sourceCutOffset + restoredCutMargin
-	s.Latest = cut.New(restore.FirstCut, s.Time, s.Latest.Positions)
+	s.publishCut(restore.FirstCut, s.Latest.Positions)
 	s.removePins(func(pin Pin) bool { return pin.AsOf < restore.CompletedAt })
 }

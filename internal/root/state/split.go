@@ -19,7 +19,9 @@ func (s *State) applySplits(splits []directory.Split) (err *cutlinev1.Error) {
 	}
 	if len(next.Cells) > len(s.Directory.Cells) {
 		next.Version++
-		s.Directory, s.rangeIndexes, s.Latest = next, indexCells(next), cut.New(s.Latest.Number+1, s.Time, positions)
+		s.Directory = next
+		s.rangeIndexes = indexCells(next)
+		s.publishCut(s.Latest.Number+1, positions)
 	}
 	return err
 }

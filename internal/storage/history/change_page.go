@@ -62,7 +62,12 @@ type ChangePage struct {
 	// that revision whose keys are below NextKey, of which there is at least one. A query from NextKey,
 	// after Position and with a MaxBytes of 1, returns the next part of that revision and no other version.
 	NextKey []byte
+	// InDoubt is set by a replica if the page ends because a transaction has been undecided for unusually long.
+	InDoubt *InDoubtKey
 }
+
+// InDoubtKey is a key that may still get a late version, if the cell of HomeKey commits its transaction.
+type InDoubtKey struct{ Key, HomeKey []byte }
 
 func appendChangeEntry(entries, key, body []byte) []byte {
 	entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(entries, uint32(len(key))), uint32(len(body)))

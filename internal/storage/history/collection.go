@@ -86,8 +86,12 @@ func (p *planner) isBaseRedundant(base *tableFile) bool {
 // needs for some key, and the window of that key does not.
 func (h *History) AddPinnedBytes(retention *cut.Retention, sizes map[string]int64) {
 	p := h.newPlanner(h.layout.Load(), retention)
-	for _, pin := range retention.Pins {
-		isCounted := map[*tableFile]bool{}
+	isCounted := map[*tableFile]bool{}
+	for index, pin := range retention.Pins {
+		// The views of a cut are adjacent pins with the same name.
+		if index > 0 && pin.Name != retention.Pins[index-1].Name {
+			clear(isCounted)
+		}
 		for _, span := range p.spans {
 			position := pin.Positions.GetPosition(span.Keys.Start)
 			if position == 0 || position >= span.Floor {

@@ -1,0 +1,20 @@
+package apimodel
+
+import (
+	"fmt"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// NewInDoubtError returns the error of a read that needs the outcome of a transaction on key. It names the cell of
+// homeKey in cluster, which may be nil, but not homeKey, which the caller may have no grant to read.
+func NewInDoubtError(cluster *directory.Directory, key, homeKey []byte) *cutlinev1.Error {
+	home := "its home"
+	if cluster != nil {
+		cell := &cluster.Cells[cluster.FindCellIndex(homeKey)]
+		home = fmt.Sprintf("its home, cell %d in region %s", cell.ID, cell.Region)
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"key %q is in doubt: a transaction awaits the decision of %s", key, home)
+}
