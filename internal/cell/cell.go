@@ -27,6 +27,7 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/table"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 const (
@@ -50,6 +51,7 @@ type Cell struct {
 	keys     keyspace.Range
 	revision int64
 	table    *table.Table
+	commits  twophase.State
 	results  resultSet
 	// keyGroups holds all declarations of the cluster, as of the last one in the log.
 	keyGroups keyspace.KeyGroups
@@ -68,6 +70,11 @@ type Cell struct {
 	// hasCheckedRules is that flag of the command that is being applied.
 	hasCheckedRules bool
 
+	// blockingLock and unstoredPayload complete the last outcome. They and resolvedCount are no replicated state.
+	blockingLock    twophase.Lock
+	unstoredPayload []byte
+	resolvedCount   uint64
+
 	// Scratch space, which keeps Apply free of allocations.
 	version       record.Record
 	counterBuffer [maxCounterBytes]byte
@@ -81,14 +88,17 @@ func (c *Cell) GetRange() keyspace.Range { return c.keys }
 // GetRevision returns the revision of the last applied command or advance entry.
 func (c *Cell) GetRevision() int64 { return c.revision }
 
-// GetMemoryBytes returns the size of the records and the retry results.
-func (c *Cell) GetMemoryBytes() int64 { return c.GetTableBytes() + c.results.getMemoryBytes() }
+// GetMemoryBytes returns the size of the records, the retry results, the intents and the decisions.
+func (c *Cell) GetMemoryBytes() int64 {
+	return c.GetTableBytes() + c.results.getMemoryBytes() + c.commits.GetMemoryBytes()
+}
 
 // Release returns the memory of the cell to its arena. Afterwards the cell has no
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
 	c.table.Release()
 	c.leases = leaseIndex{}
+	c.commits = twophase.State{}
 	c.expiry.leases = leasing.State{}
 	if c.index != nil {
 		c.index.Release()
@@ -132,6 +142,9 @@ func (c *Cell) startVersion(key []byte, current *record.Record, principal uint32
 
 // commitVersion stores c.version, and reports it.
 func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observer Observer) {
+	if c.HasIntents() {
+		c.assertUnlocked(c.version.Key)
+	}
 	if c.version.Deleted {
 		c.markRowTombstone(previous)
 	}
@@ -233,6 +246,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if c.revision > write.request.Deadline {
 		return Outcome{revision: c.revision, code: codeExpired}
 	}
+	if write.operationType.IsCommitStep() {
+		return c.applyCommitStep(write, entryTime, observer)
+	}
 	if outcome, isRetry := c.results.findOutcome(&write.attempt); isRetry {
 		if outcome.code == codeRequestIDReused && !c.keys.Contains(write.key) {
 			// The owner of the key may lack the other result, and may have executed write.
@@ -262,10 +278,15 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 		return c.applyNamespaceWrite(write, observer)
 	}
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
-		return c.storeResult(write, c.deleteRange(write, observer))
+		return c.deleteRange(write, observer)
 	}
 	if write.operationType.HasLeaseArguments() {
 		return c.applyLeaseCommand(write, observer)
+	}
+	if c.HasIntents() {
+		if lock, isLocked := c.findCommandConflict(write); isLocked {
+			return c.reportLock(lock)
+		}
 	}
 	outcome := Outcome{revision: c.revision}
 	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {

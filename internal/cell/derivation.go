@@ -16,7 +16,7 @@ import (
 func (c *Cell) DeriveState(
 	keys keyspace.Range, uncommitted [][]byte, lostThrough int64, observer Observer,
 ) (*State, error) {
-	committedRevision := c.revision
+	committedRevision := c.GetResolvedRevision(keys)
 	for _, entry := range uncommitted {
 		if !IsSplitEntry(entry) {
 			if err := c.Apply(entry, observer); err != nil {

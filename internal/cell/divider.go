@@ -116,6 +116,7 @@ func (s *resultSet) copyResult(log *resultLog, index int) int {
 func (d *Divider) Finish() *Cell {
 	d.child.revision, d.child.keyGroups = d.state.Revision, d.state.KeyGroups
 	d.child.expiry = d.state.expiry
+	d.child.commits = d.state.commits.BuildState()
 	d.child.lostIntervals = d.state.lostIntervals
 	d.state.Release()
 	return d.child

@@ -124,18 +124,20 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE:
 		buffer = codec.AppendBytes(buffer, operation.End)
 	default:
-		if operation.Type.HasLeaseArguments() || operation.Type.IsNamespaceOperation() {
+		if operation.Type.HasLeaseArguments() || operation.Type.IsNamespaceOperation() || operation.Type.IsCommitStep() {
 			buffer = codec.AppendBytes(buffer, operation.Value)
 		}
 	}
 	return buffer
 }
 
-// AppendBoundedTxn is AppendCommand for a TXN that has no effect if its cost exceeds costLimit.
+// AppendBoundedTxn is AppendCommand for a TXN, Prepare or Decide that has no effect if its cost exceeds costLimit.
 func AppendBoundedTxn(buffer []byte, operation *cutlinev1.Operation, costLimit int64) []byte {
 	typeIndex := len(buffer)
 	buffer = AppendCommand(buffer, operation)
-	buffer[typeIndex] = byte(commandBoundedTxn)
+	if !operation.Type.IsCommitStep() {
+		buffer[typeIndex] = byte(commandBoundedTxn)
+	}
 	return codec.AppendInt(buffer, costLimit)
 }
 
@@ -160,6 +162,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.operationType.IsCommitStep() }) {
+		return directory.FeatureLevelCrossCellTransactions
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsRestoredClusters() }) {
 		return directory.FeatureLevelRestoredClusters
 	}
@@ -295,6 +300,13 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 		return nil
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, commandBoundedTxn:
 		return readTxnCommand(reader, decoded)
+	case cutlinev1.OperationPrepare, cutlinev1.OperationDecide:
+		decoded.value = reader.ReadBytes()
+		decoded.costLimit = reader.ReadInt()
+		return nil
+	case cutlinev1.OperationResolve, cutlinev1.OperationSettle, cutlinev1.OperationForget:
+		decoded.value = reader.ReadBytes()
+		return nil
 	case CommandReportCommits, CommandExpire:
 		decoded.value = reader.ReadBytes()
 		checkExpiryCommand(reader, decoded)

@@ -51,7 +51,7 @@ func (c *Cell) deleteKey(key []byte, principal uint32, isExpired bool, observer 
 }
 
 // deleteRange deletes the first keys from write.key to write.value.
-func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result {
+func (c *Cell) deleteRange(write *command, observer Observer) Outcome {
 	requested := keyspace.Range{Start: write.key, End: write.value}
 	result := &cutlinev1.Result{NextKey: c.findNextCellKey(requested)}
 	batch := deletionBatch{groups: c.keyGroups}
@@ -68,11 +68,14 @@ func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result 
 			break
 		}
 	}
+	if lock, isLocked := c.endDeletionBeforeLock(requested, &batch, result); isLocked {
+		return c.reportLock(lock)
+	}
 	for _, key := range batch.keys {
 		c.deleteKey(key, write.principal, false, observer)
 	}
 	result.Counter = int64(len(batch.keys))
-	return result
+	return c.storeResult(write, result)
 }
 
 // newDeadline returns the expiry of a record that is written now, and is due at the cluster time expiresAt.
@@ -127,7 +130,7 @@ func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes [
 	if c.NeedsLegacyExpire() {
 		dueKeys = c.scanDueRecords(c.FindLegacyExpiryTime(selection))
 	}
-	for key := range dueKeys {
+	for key := range c.omitLockedKeys(dueKeys) {
 		if len(sizes) == 0 || isBatchFull(c.keyGroups, sizes[len(sizes)-1], lastKey, key) {
 			if recordCount >= minRecordCount {
 				break
@@ -155,11 +158,11 @@ func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
 	return clusterTime - c.expiry.skippedTime - ExpiryDelay
 }
 
-// expireRecords deletes the first of dueKeys, and ends the leases among them.
+// expireRecords deletes the first of dueKeys, and ends the leases among them. A locked key stays due.
 func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
 	batch := deletionBatch{groups: c.keyGroups}
 	var foreignKeys [][]byte
-	for key := range dueKeys {
+	for key := range c.omitLockedKeys(dueKeys) {
 		if !c.keys.Contains(key) {
 			foreignKeys = append(foreignKeys, bytes.Clone(key))
 		} else if !batch.addKey(key) {

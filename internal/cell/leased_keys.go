@@ -22,7 +22,18 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 	requested := keyspace.Range{Start: write.key, End: arguments.End}
 	nextKey := c.findNextCellKey(requested)
 	if c.expiry.leases.ApplyRelease(c, requested, arguments) {
-		if remainingKey := c.deleteLeaseKeys(write, arguments, requested, observer); remainingKey != nil {
+		keys, remainingKey := c.selectLeaseKeys(arguments, requested)
+		for _, key := range keys {
+			// The cell has recorded the end of the lease, which the repeated command does again.
+			if lock, isLocked := c.findWriteConflict(key); isLocked {
+				return c.reportLock(lock)
+			}
+		}
+		for _, key := range keys {
+			c.deleteKey(key, write.principal, arguments.IsExpired, observer)
+		}
+		c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
+		if remainingKey != nil {
 			nextKey = remainingKey
 		}
 	}
@@ -32,10 +43,8 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 	return Outcome{revision: c.revision}
 }
 
-// deleteLeaseKeys deletes the first keys of an ended lease in requested. It returns the key at which to continue, or nil.
-func (c *Cell) deleteLeaseKeys(
-	write *command, arguments *lease.Arguments, requested keyspace.Range, observer Observer,
-) (nextKey []byte) {
+// selectLeaseKeys returns the first keys of an ended lease in requested, and the key at which to continue, or nil.
+func (c *Cell) selectLeaseKeys(arguments *lease.Arguments, requested keyspace.Range) (keys [][]byte, nextKey []byte) {
 	batch := deletionBatch{groups: c.keyGroups}
 	var current record.Record
 	for key := range c.ScanLeaseKeys(arguments.ID, requested) {
@@ -46,11 +55,7 @@ func (c *Cell) deleteLeaseKeys(
 			break
 		}
 	}
-	for _, key := range batch.keys {
-		c.deleteKey(key, write.principal, arguments.IsExpired, observer)
-	}
-	c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
-	return nextKey
+	return batch.keys, nextKey
 }
 
 // FindRecord implements leasing.Cell.

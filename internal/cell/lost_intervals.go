@@ -14,7 +14,7 @@ const lossEntryType = 0x83
 // lostIntervalsMarker is not a format version of a State.
 const lostIntervalsMarker = 0x80
 
-// EncodeLossEntry returns an entry that marks the revisions from the present one through lostThrough as lost.
+// EncodeLossEntry returns an entry that marks the revisions from the resolved one through lostThrough as lost.
 func EncodeLossEntry(lostThrough int64) []byte {
 	return codec.AppendInt([]byte{lossEntryType}, lostThrough)
 }
@@ -24,7 +24,8 @@ func IsLossEntry(data []byte) bool { return len(data) > 0 && data[0] == lossEntr
 
 func (c *Cell) applyLossEntry(data []byte) error {
 	reader := codec.NewReader(data[1:])
-	lost := directory.LostInterval{After: c.revision, Through: reader.ReadInt()}
+	// The lost entries may have resolved an intent, at any revision above that of its Prepare.
+	lost := directory.LostInterval{After: c.GetResolvedRevision(c.keys), Through: reader.ReadInt()}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("loss entry of %d bytes: %w", len(data), err)
 	}
@@ -44,6 +45,12 @@ func (c *Cell) addLostInterval(lost directory.LostInterval) {
 		earlier = earlier[:last]
 	}
 	c.lostIntervals = append(slices.Clip(earlier), lost)
+}
+
+// isFirstTimeOfEpoch reports whether entryTime is that of the entries with which the last recovery starts its epoch.
+func (c *Cell) isFirstTimeOfEpoch(entryTime int64) bool {
+	count := len(c.lostIntervals)
+	return count > 0 && entryTime == c.lostIntervals[count-1].Through+1
 }
 
 // ListLostIntervals returns the revisions at which the history of the cell may differ from what an earlier

@@ -36,6 +36,13 @@ const (
 	codeLeaseNotFound
 	codeForeignLease
 	codeRequestIDReused
+	// Cell.blockingLock describes codeLocked.
+	codeLocked
+	// With these, Cell.unstoredPayload is the key of a conflict, a vote or a TxnResponse, and an Error.
+	codeAborted
+	codeUnstoredResponse
+	codeUnstoredFailure
+	codeMalformedStep
 )
 
 // Outcome is the pointer-free result of a write.
@@ -69,6 +76,9 @@ func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffe
 		// The caller may consider the other write an earlier attempt, so this has no revision either.
 		const format = "request_id and deadline %d were used for a different write; each write needs a new request_id"
 		return newErrorResult(newInvalidError(format, operation.Deadline), 0)
+	}
+	if o.code == codeMalformedStep {
+		return newErrorResult(newInvalidError("the value of operation type %d is malformed", operation.Type), 0)
 	}
 	if o.IsOverCostLimit() {
 		// Another attempt may have executed, or may still execute, so this has no revision either.

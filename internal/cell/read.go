@@ -46,6 +46,14 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 	if !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
 	}
+	result := c.evaluateRead(operation, pageBytes, buffer)
+	if c.HasIntents() {
+		return c.checkReadLocks(operation, result)
+	}
+	return result
+}
+
+func (c *Cell) evaluateRead(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
 		return c.readTxn(operation, buffer)

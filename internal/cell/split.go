@@ -51,7 +51,7 @@ func (c *Cell) CheckSplitKey(key []byte) *cutlinev1.Error {
 }
 
 // ApplySplit executes a split entry, and returns its split. That is zero if CheckSplitKey
-// rejects the key, and the entry then only advances the revision, as an announcement does.
+// rejects the key or an intent spans it. The entry then only advances the revision, as an announcement does.
 // After a split with a child, childState is the first state of that, which the caller must
 // release. The records of the child stay in the table, invisibly, until PurgeBatch.
 func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State, err error) {
@@ -64,6 +64,10 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	if c.CheckSplitKey(split.Key) != nil {
 		return directory.Split{}, nil, nil
 	}
+	// A recovery repeats a split that has happened, so the lost interval holds the Resolve of such an intent.
+	if c.findDividedIntent(split.Key) != nil && !c.isFirstTimeOfEpoch(entryTime) {
+		return directory.Split{}, nil, nil
+	}
 	if split.Child == 0 {
 		return split, nil, nil
 	}
@@ -71,6 +75,7 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	childState = c.captureChildState(keyspace.Range{Start: split.Key, End: c.keys.End})
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
 	c.expiry.leases.RetainRange(c.keys)
+	c.commits = c.commits.CaptureSnapshot().SelectRange(c.keys).BuildState()
 	return split, childState, nil
 }
 
@@ -79,6 +84,7 @@ func (c *Cell) captureChildState(keys keyspace.Range) *State {
 	childState := c.CaptureState()
 	childState.Range = keys
 	childState.Splits = nil
+	childState.commits = childState.commits.SelectRange(keys)
 	childState.expiry.leases.RetainRange(keys)
 	return childState
 }

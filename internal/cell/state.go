@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/table"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 const (
@@ -42,17 +43,18 @@ type State struct {
 	Splits    []directory.Split
 	expiry    expiryState
 	results   []resultLog
+	commits   twophase.Snapshot
 
 	lostIntervals []directory.LostInterval
 }
 
 // CaptureState returns the current state, in time proportional to the number of
-// result buckets. The caller must release it.
+// result buckets, intents and decisions. The caller must release it.
 func (c *Cell) CaptureState() *State {
 	return &State{
 		Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits,
 		expiry: c.expiry.cloneState(), results: c.results.captureLogs(),
-		lostIntervals: c.lostIntervals,
+		lostIntervals: c.lostIntervals, commits: c.commits.CaptureSnapshot(),
 	}
 }
 
@@ -90,6 +92,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		buffer = s.expiry.appendEncoding(buffer, buffer[0])
 	}
 	buffer = prependLostIntervals(buffer, s.lostIntervals)
+	buffer = prependCommitState(buffer, s.commits)
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
@@ -140,6 +143,7 @@ func readResultCode(reader *codec.Reader) (code uint64, decoded fingerprint) {
 // them with LoadRecord. hashSeed affects no result, and should be unknown to
 // clients. The cell allocates from memory until Release.
 func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error) {
+	commits, encoded := cutCommitState(encoded)
 	lostIntervals, encoded := cutLostIntervals(encoded)
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
@@ -163,6 +167,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		restored.assumeSlowCommits()
 	}
 	restored.lostIntervals = lostIntervals
+	restored.commits = commits.BuildState()
 	var request RequestKey
 	var outcome Outcome
 	for reader.HasMore() {

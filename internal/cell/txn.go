@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // transaction evaluates a TxnRequest without changing the cell. Its records and rows
@@ -21,6 +22,10 @@ type transaction struct {
 	recordsRestoredBy bool
 	cell              *Cell
 	principal         uint32
+	// revision is that of the new versions.
+	revision int64
+	// blockingLock is set with errLocked.
+	blockingLock twophase.Lock
 	// writes holds the new version, or the tombstone, of each key.
 	writes           map[string]record.Record
 	visitedRowCount  int
@@ -36,54 +41,75 @@ type transaction struct {
 	startsTTL bool
 }
 
+// errLocked aborts the evaluation of a transaction whose blockingLock is set. It reaches no client.
+var errLocked = new(cutlinev1.Error)
+
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
 	pending := transaction{
-		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
+		cell: c, principal: write.principal, revision: c.revision, costLimit: write.costLimit,
 		recordsRestoredBy: write.recordsRestoredBy,
 		hasLeaseFields:    write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
+	if failure == errLocked {
+		return c.reportLock(pending.blockingLock)
+	}
+	return pending.finishCommand(&write.request, response, failure, entryTime, observer)
+}
+
+// finishCommand commits the writes of an evaluation without failure, and stores its result for request unless that is
+// nil. It has no effect if the cost exceeds the limit, or if the leases reject the writes.
+func (t *transaction) finishCommand(
+	request *RequestKey, response *cutlinev1.TxnResponse, failure *cutlinev1.Error, entryTime int64, observer Observer,
+) Outcome {
+	c := t.cell
 	if failure == errLeaseRejection {
-		return c.rejectCommand(pending.leaseRejection)
+		return c.rejectCommand(t.leaseRejection)
 	}
 	if failure == errCostLimit {
-		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
-		return Outcome{revision: entryTime, detail: estimate, code: codeOverCostLimit}
+		return t.estimateExcess(entryTime)
 	}
-	outcome := Outcome{revision: c.revision, code: codeTxnExecuted}
+	storedCode, unstoredCode := codeTxnExecuted, codeUnstoredResponse
 	var result interface {
 		SizeVT() int
 		MarshalVT() ([]byte, error)
 	} = response
 	if failure != nil {
 		c.expiry.leases.PrepareStoredError(failure)
-		outcome.code = codeTxnFailed
+		storedCode, unstoredCode = codeTxnFailed, codeUnstoredFailure
 		result = failure
 	}
-	pending.cost += int64(result.SizeVT())
-	if pending.cost > pending.costLimit {
-		return Outcome{revision: entryTime, detail: pending.cost, code: codeOverCostLimit}
+	t.cost += int64(result.SizeVT())
+	if t.cost > t.costLimit {
+		return Outcome{revision: entryTime, detail: t.cost, code: codeOverCostLimit}
 	}
 	if failure == nil {
-		if rejection := pending.leases.AdmitWrites(pending.writes); rejection.Kind != 0 {
+		if rejection := t.leases.AdmitWrites(t.writes); rejection.Kind != 0 {
 			return c.rejectCommand(rejection)
 		}
 	}
 	// The response aliases the table, so it is encoded before the writes. That has no failing path.
 	payload, _ := result.MarshalVT()
 	if failure == nil {
-		pending.commitWrites(observer)
+		t.commitWrites(observer)
 	}
-	return c.results.addOutcomeWithPayload(&write.request, outcome, payload)
+	if request == nil {
+		c.unstoredPayload = payload
+		return Outcome{revision: c.revision, code: unstoredCode}
+	}
+	return c.results.addOutcomeWithPayload(request, Outcome{revision: c.revision, code: storedCode}, payload)
 }
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true, seesReservedRows: true, showsMovedDeadlines: true}
+	pending := c.newPartTransaction(0, c.revision, NoCostLimit)
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
+	if failure == errLocked {
+		return &cutlinev1.Result{Error: NewLockedError(pending.blockingLock)}
+	}
 	if failure == errLeaseRejection {
 		failure = c.expiry.leases.BuildError(pending.leaseRejection)
 	}
@@ -97,6 +123,18 @@ func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cu
 
 // BuildResult is Outcome.BuildResult for any write, during HandleOutcome.
 func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
+	if operation.Type == cutlinev1.OperationPrepare || operation.Type == cutlinev1.OperationDecide {
+		return c.buildStepResult(outcome, operation, buffer)
+	}
+	return c.buildRequestResult(outcome, operation, buffer)
+}
+
+func (c *Cell) buildRequestResult(
+	outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer,
+) *cutlinev1.Result {
+	if outcome.IsLocked() {
+		return &cutlinev1.Result{Error: NewLockedError(c.blockingLock)}
+	}
 	if operation.Type == cutlinev1.OperationAttachToLease && outcome.code == codeSucceeded {
 		return c.buildAttachmentResult(outcome, operation, buffer)
 	}
@@ -118,12 +156,16 @@ func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buff
 		}
 		return result
 	}
+	return newErrorResult(decodeFailure(payload), outcome.revision)
+}
+
+func decodeFailure(payload []byte) *cutlinev1.Error {
 	failure := new(cutlinev1.Error)
 	if err := failure.UnmarshalVT(payload); err != nil {
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the stored error of a transaction: %v", err)
 	}
 	failure.RestoreReason()
-	return newErrorResult(failure, outcome.revision)
+	return failure
 }
 
 func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev1.Result {
@@ -136,7 +178,7 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
 	request, failure := operation.DecodeCommittedTxn(t.hasLeaseFields)
 	if failure == nil {
-		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
+		failure = t.checkAccesses(operation.Key, request.ListAccesses())
 	}
 	if failure == nil {
 		failure = t.acceptLeaseChecks(request)
@@ -149,9 +191,26 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlin
 		return nil, failure
 	}
 	if size := response.SizeVT(); size > cutlinev1.MaxTxnBytes {
-		return nil, newInvalidError("the response of the transaction would have %d bytes; the limit is %d", size, cutlinev1.MaxTxnBytes)
+		return nil, newResponseSizeError(size)
 	}
 	return response, nil
+}
+
+func newResponseSizeError(size int) *cutlinev1.Error {
+	const format = "the response of the transaction would have %d bytes; the limit is %d"
+	return newInvalidError(format, size, cutlinev1.MaxTxnBytes)
+}
+
+// checkAccesses fails unless all accesses are in the group of key, and conflict with no lock.
+func (t *transaction) checkAccesses(key []byte, accesses []cutlinev1.TxnAccess) *cutlinev1.Error {
+	if failure := t.cell.checkKeyGroup(key, accesses); failure != nil {
+		return failure
+	}
+	if lock, isLocked := t.cell.commits.FindConflict(accesses...); isLocked {
+		t.blockingLock = lock
+		return errLocked
+	}
+	return nil
 }
 
 // commitWrites applies the writes in key order.
@@ -175,20 +234,35 @@ func (t *transaction) commitWrites(observer Observer) {
 // executeRequest runs a branch of request. Conditions, also nested ones, see the state
 // before the transaction.
 func (t *transaction) executeRequest(request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
-	response, branch := &cutlinev1.TxnResponse{Succeeded: true}, request.Success
+	areConditionsMet, failure := t.evaluateConditions(request)
+	if failure != nil {
+		return nil, failure
+	}
+	results, failure := t.executeOperations(selectBranch(areConditionsMet).ListOperations(request))
+	if failure != nil {
+		return nil, failure
+	}
+	return &cutlinev1.TxnResponse{Succeeded: areConditionsMet, Results: results}, nil
+}
+
+// evaluateConditions stops at the first condition of request that does not hold.
+func (t *transaction) evaluateConditions(request *cutlinev1.TxnRequest) (areMet bool, _ *cutlinev1.Error) {
 	for _, condition := range request.Conditions {
-		isMet, failure := t.evaluateCondition(condition)
-		if failure != nil {
-			return nil, failure
-		}
-		if !isMet {
-			response.Succeeded, branch = false, request.Failure
-			break
+		if isMet, failure := t.evaluateCondition(condition); failure != nil || !isMet {
+			return false, failure
 		}
 	}
-	for _, operation := range branch {
-		result := new(cutlinev1.TxnResult)
-		var failure *cutlinev1.Error
+	return true, nil
+}
+
+// executeOperations returns the results of the operations that precede the first failure.
+func (t *transaction) executeOperations(
+	operations []*cutlinev1.TxnOperation,
+) (results []*cutlinev1.TxnResult, failure *cutlinev1.Error) {
+	block := make([]cutlinev1.TxnResult, len(operations))
+	results = make([]*cutlinev1.TxnResult, 0, len(operations))
+	for index, operation := range operations {
+		result := &block[index]
 		switch kind := operation.Kind.(type) {
 		case *cutlinev1.TxnOperation_Read:
 			failure = t.executeRead(kind.Read, result)
@@ -202,11 +276,11 @@ func (t *transaction) executeRequest(request *cutlinev1.TxnRequest) (*cutlinev1.
 			result.Txn, failure = t.executeRequest(kind.Txn)
 		}
 		if failure != nil {
-			return nil, failure
+			break
 		}
-		response.Results = append(response.Results, result)
+		results = append(results, result)
 	}
-	return response, nil
+	return results, failure
 }
 
 // evaluateCondition visits all rows, also after one that fails, because they count towards MaxTxnRows.
@@ -331,7 +405,10 @@ func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.Txn
 // addVersion records version as the successor of current, which is zero if the key is absent. The
 // key and the value of version must not alias the table.
 func (t *transaction) addVersion(current *record.Record, version record.Record) {
-	version.Revision = t.cell.revision
+	if t.writes == nil {
+		t.writes = make(map[string]record.Record)
+	}
+	version.Revision = t.revision
 	version.CreateRevision = cmp.Or(current.CreateRevision, version.Revision)
 	version.Version = current.Version + 1
 	version.Principal = t.principal

@@ -33,6 +33,12 @@ func (t *transaction) addCost(cost int) *cutlinev1.Error {
 	return nil
 }
 
+// estimateExcess returns the outcome of a transaction that was aborted before its whole cost was known.
+func (t *transaction) estimateExcess(entryTime int64) Outcome {
+	estimate := min(max(2*t.cost, costLimitFactor*t.costLimit), NoCostLimit)
+	return Outcome{revision: entryTime, detail: estimate, code: codeOverCostLimit}
+}
+
 // CostExcess describes a transaction that has exceeded the cost limit of its command.
 type CostExcess struct {
 	// EntryTime is the time in the entry of the command.
@@ -62,7 +68,7 @@ func (b *ResultBuffer) GetTxnCost() int64 { return b.txnCost }
 // limitStoredOutcome returns the outcome of a retry. Without the limit, a batch of small retries
 // could make the leader send gigabytes.
 func (c *Cell) limitStoredOutcome(retry *command, stored Outcome, entryTime int64) Outcome {
-	if !stored.code.hasPayload() || retry.operationType != cutlinev1.OperationType_OPERATION_TYPE_TXN {
+	if !stored.code.hasPayload() || !retry.operationType.HasCostLimit() {
 		return stored
 	}
 	if cost := int64(len(c.results.getPayload(retry.request.Deadline, stored))); cost > retry.costLimit {

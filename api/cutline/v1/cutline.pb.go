@@ -126,6 +126,8 @@ const (
 	ErrorReason_ERROR_REASON_LEGACY_VERIFIED_KEY ErrorReason = 7
 	// With UNAVAILABLE: the unread responses of the other streams of the connection exceed its share.
 	ErrorReason_ERROR_REASON_UNREAD_STREAMS ErrorReason = 8
+	// With UNAVAILABLE: a transaction across key groups has locked a key, and is not yet resolved.
+	ErrorReason_ERROR_REASON_KEY_LOCKED ErrorReason = 9
 	// With PERMISSION_DENIED: the change would shorten or remove a retention that a wider administrator has set.
 	ErrorReason_ERROR_REASON_RETENTION_BOUND ErrorReason = 16
 )
@@ -142,6 +144,7 @@ var (
 		6:  "ERROR_REASON_LEGACY_LOCK_HOLDER",
 		7:  "ERROR_REASON_LEGACY_VERIFIED_KEY",
 		8:  "ERROR_REASON_UNREAD_STREAMS",
+		9:  "ERROR_REASON_KEY_LOCKED",
 		16: "ERROR_REASON_RETENTION_BOUND",
 	}
 	ErrorReason_value = map[string]int32{
@@ -154,6 +157,7 @@ var (
 		"ERROR_REASON_LEGACY_LOCK_HOLDER":    6,
 		"ERROR_REASON_LEGACY_VERIFIED_KEY":   7,
 		"ERROR_REASON_UNREAD_STREAMS":        8,
+		"ERROR_REASON_KEY_LOCKED":            9,
 		"ERROR_REASON_RETENTION_BOUND":       16,
 	}
 )
@@ -198,6 +202,7 @@ const (
 	// changes no key.
 	OperationType_OPERATION_TYPE_ADVANCE OperationType = 6
 	// value is an encoded TxnRequest without options, and key is one of its keys.
+	// end holds its home_key, which must be unset in value.
 	// The row of the result has the key "txn", and an encoded TxnResponse as value.
 	OperationType_OPERATION_TYPE_TXN OperationType = 10
 	// A TXN without writes, which does not go through the log.
@@ -1257,7 +1262,10 @@ type TxnRequest struct {
 	// cutline-fence-key-bin; see docs/leases.md.
 	FenceLease int64 `protobuf:"varint,5,opt,name=fence_lease,json=fenceLease,proto3" json:"fence_lease,omitempty"`
 	// Set by the node that receives the call.
-	LeaseChecks   []*LeaseCheck `protobuf:"bytes,6,rep,name=lease_checks,json=leaseChecks,proto3" json:"lease_checks,omitempty"`
+	LeaseChecks []*LeaseCheck `protobuf:"bytes,6,rep,name=lease_checks,json=leaseChecks,proto3" json:"lease_checks,omitempty"`
+	// A key of the transaction. If that spans key groups, the group of this key is never
+	// locked. The default is the first key with a lease, an increment or a write.
+	HomeKey       []byte `protobuf:"bytes,7,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1338,13 @@ func (x *TxnRequest) GetFenceLease() int64 {
 func (x *TxnRequest) GetLeaseChecks() []*LeaseCheck {
 	if x != nil {
 		return x.LeaseChecks
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetHomeKey() []byte {
+	if x != nil {
+		return x.HomeKey
 	}
 	return nil
 }
@@ -3440,7 +3455,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04_max\"E\n" +
 	"\x11IncrementResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x12R\x05value\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xbe\x02\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xd9\x02\n" +
 	"\n" +
 	"TxnRequest\x128\n" +
 	"\n" +
@@ -3451,7 +3466,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\x12\x1f\n" +
 	"\vfence_lease\x18\x05 \x01(\x03R\n" +
 	"fenceLease\x129\n" +
-	"\flease_checks\x18\x06 \x03(\v2\x16.cutline.v1.LeaseCheckR\vleaseChecks\"\x80\x02\n" +
+	"\flease_checks\x18\x06 \x03(\v2\x16.cutline.v1.LeaseCheckR\vleaseChecks\x12\x19\n" +
+	"\bhome_key\x18\a \x01(\fR\ahomeKey\"\x80\x02\n" +
 	"\fTxnOperation\x12)\n" +
 	"\x04read\x18\x01 \x01(\v2\x13.cutline.v1.TxnReadH\x00R\x04read\x12&\n" +
 	"\x03put\x18\x02 \x01(\v2\x12.cutline.v1.TxnPutH\x00R\x03put\x12/\n" +
@@ -3618,7 +3634,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xe4\x02\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\x81\x03\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_LEASE_NOT_FOUND\x10\x01\x12\x1e\n" +
@@ -3628,7 +3644,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\"ERROR_REASON_KEYED_FENCES_REQUIRED\x10\x05\x12#\n" +
 	"\x1fERROR_REASON_LEGACY_LOCK_HOLDER\x10\x06\x12$\n" +
 	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a\x12\x1f\n" +
-	"\x1bERROR_REASON_UNREAD_STREAMS\x10\b\x12 \n" +
+	"\x1bERROR_REASON_UNREAD_STREAMS\x10\b\x12\x1b\n" +
+	"\x17ERROR_REASON_KEY_LOCKED\x10\t\x12 \n" +
 	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10*\x8b\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -385,6 +385,11 @@ func (m *TxnRequest) CloneVT() *TxnRequest {
 		}
 		r.LeaseChecks = tmpContainer
 	}
+	if rhs := m.HomeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HomeKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1934,6 +1939,13 @@ func (m *TxnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HomeKey) > 0 {
+		i -= len(m.HomeKey)
+		copy(dAtA[i:], m.HomeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HomeKey)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.LeaseChecks) > 0 {
 		for iNdEx := len(m.LeaseChecks) - 1; iNdEx >= 0; iNdEx-- {
@@ -4162,6 +4174,10 @@ func (m *TxnRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.HomeKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7039,6 +7055,40 @@ func (m *TxnRequest) UnmarshalVT(dAtA []byte) error {
 			m.LeaseChecks = append(m.LeaseChecks, &LeaseCheck{})
 			if err := m.LeaseChecks[len(m.LeaseChecks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeKey = append(m.HomeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.HomeKey == nil {
+				m.HomeKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -13541,6 +13591,37 @@ func (m *TxnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.LeaseChecks[len(m.LeaseChecks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -90,6 +90,8 @@ func (o *Operation) Validate() *Error {
 		return o.validateRangeOperation()
 	case OperationReadNamespace, OperationGrowNamespace, OperationShrinkNamespace, OperationRenewNamespaceLeases:
 		return o.validateNamespaceOperation()
+	case OperationPrepare, OperationDecide, OperationResolve, OperationSettle, OperationForget:
+		return o.validateCommitStep()
 	default:
 		return newInvalid("operation type %d is not supported", o.GetType())
 	}

@@ -56,8 +56,8 @@ func (o *Operation) findStoredKey(matches func(key []byte, sourceRevision int64)
 		request, _ := o.DecodeTxn()
 		for _, operation := range slices.Collect(request.listOperations) {
 			isStored := operation.GetPut() != nil || operation.GetIncrement() != nil
-			if isStored && matches(operation.getAccess().Key, operation.GetPut().GetSourceRevision()) {
-				return operation.getAccess().Key
+			if isStored && matches(operation.GetAccess().Key, operation.GetPut().GetSourceRevision()) {
+				return operation.GetAccess().Key
 			}
 		}
 	}

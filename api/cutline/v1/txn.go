@@ -15,6 +15,8 @@ const (
 	MaxTxnBytes = 2 << 20
 	// MaxTxnRows bounds the rows that the conditions, reads and deletes visit.
 	MaxTxnRows = 10000
+	// MaxTxnGroups bounds the key groups.
+	MaxTxnGroups = 32
 )
 
 // The tags of the fields through which a TxnRequest nests.
@@ -64,14 +66,15 @@ func (t *TxnRequest) ListAccesses() (accesses []TxnAccess) {
 			if nested := operation.GetTxn(); nested != nil {
 				accesses = append(accesses, nested.ListAccesses()...)
 			} else {
-				accesses = append(accesses, operation.getAccess())
+				accesses = append(accesses, operation.GetAccess())
 			}
 		}
 	}
 	return accesses
 }
 
-func (o *TxnOperation) getAccess() TxnAccess {
+// GetAccess returns the keys of o. It is zero for a nested transaction.
+func (o *TxnOperation) GetAccess() TxnAccess {
 	switch kind := o.GetKind().(type) {
 	case *TxnOperation_Read:
 		return TxnAccess{Key: kind.Read.GetKey(), End: kind.Read.GetEnd(), IsRead: true}
@@ -120,6 +123,7 @@ func (t *TxnRequest) BuildOperation() (*Operation, *Error) {
 		return nil, err
 	}
 	operation := &Operation{Type: OperationType_OPERATION_TYPE_READ_TXN, Key: accesses[0].Key, Value: encoded}
+	operation.End = t.HomeKey
 	if hasWrite(accesses) {
 		operation.Type = OperationType_OPERATION_TYPE_TXN
 	}
@@ -177,7 +181,7 @@ func (o *Operation) validateTxn() *Error {
 	if err != nil {
 		return err
 	}
-	if err := request.validateNewTxn(); err != nil {
+	if err := cmp.Or(request.validateNewTxn(), request.validateHomeKey(o.End)); err != nil {
 		return err
 	}
 	if o.IfRevision != nil || o.Min != nil || o.Max != nil {
@@ -361,7 +365,7 @@ func checkDistinctKeys(first, second *TxnOperation) *Error {
 	if second.GetDelete() != nil {
 		first, second = second, first
 	}
-	if key := second.getAccess().Key; second.GetDelete() == nil && first.getAccess().Contains(key) {
+	if key := second.GetAccess().Key; second.GetDelete() == nil && first.GetAccess().Contains(key) {
 		return newInvalid("%s: %q", duplicateKeyMessage, key)
 	}
 	return nil

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"iter"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/twophase"
+)
+
+const (
+	// cleanupDelay is the age at which a leader takes over an intent or a decision from its coordinator. It affects no
+	// safety property.
+	cleanupDelay = time.Second
+	// InDoubtAge is the age from which an intent counts as in doubt, because its leader has asked the home in vain.
+	InDoubtAge = 3 * time.Second
+	// maxCleanupCount bounds the intents, and the decisions, for which one leader has operations in progress.
+	maxCleanupCount = 512
+	// A cell refuses new transactions while its intents and decisions exceed maxCommitStateBytes, and those of a principal
+	// whose intents exceed maxPrincipalIntentBytes.
+	maxCommitStateBytes     = 64 << 20
+	maxPrincipalIntentBytes = maxCommitStateBytes / 4
+)
+
+// TxnCleanup connects the leaders of a node to its gateway. Without it, only coordinators remove intents and decisions.
+// The functions must not block, and call done on any goroutine, whether or not they have succeeded.
+type TxnCleanup struct {
+	// SettleIntent asks the home for the verdict of intent, and resolves intent.
+	SettleIntent func(intent *twophase.Intent, done func())
+	// CompleteDecision resolves the parts of decision, and then removes decision.
+	CompleteDecision func(decision *twophase.Decision, done func())
+}
+
+// cleanupSchedule tracks the cleanup of the intents, or of the decisions, of one cell by their revisions.
+type cleanupSchedule struct {
+	isRunning map[int64]bool
+	// nextRevision rotates through them, so that those of an unreachable cell starve no other.
+	nextRevision int64
+}
+
+// startCleanups passes the next items with a revision through lastRevision to start.
+func startCleanups[Item any](
+	r *replica, schedule *cleanupSchedule, scan func(int64) iter.Seq2[int64, Item], lastRevision int64,
+	start func(Item, func()),
+) {
+	if schedule.isRunning == nil {
+		schedule.isRunning = make(map[int64]bool)
+	}
+	for revision, item := range scan(schedule.nextRevision) {
+		if revision > lastRevision {
+			break
+		}
+		if len(schedule.isRunning) == maxCleanupCount {
+			schedule.nextRevision = revision
+			return
+		}
+		if !schedule.isRunning[revision] {
+			schedule.isRunning[revision] = true
+			start(item, func() { r.loop.executor.Post(func() { delete(schedule.isRunning, revision) }) })
+		}
+	}
+	schedule.nextRevision = 0
+}
+
+// hasTxnWork reports whether the replica needs tickTxns.
+func (r *replica) hasTxnWork() bool {
+	return len(r.txns.locks.waiters) > 0 || !r.cell.GetCommitState().IsEmpty() && r.group.IsLeader()
+}
+
+// tickTxns ends the waits that have timed out, and continues the transactions whose coordinator may have failed.
+func (r *replica) tickTxns() {
+	if !r.hasTxnWork() {
+		return
+	}
+	r.wakeLockWaiters()
+	cleanup := r.config.TxnCleanup
+	clusterTime, isValid := r.config.Clock.GetClusterTime()
+	if !isValid || !r.group.IsLeader() || cleanup.SettleIntent == nil {
+		return
+	}
+	commits, lastRevision := r.cell.GetCommitState(), clusterTime-cleanupDelay.Microseconds()
+	startCleanups(r, &r.txns.intentCleanup, commits.ScanIntents, lastRevision, cleanup.SettleIntent)
+	startCleanups(r, &r.txns.decisionCleanup, commits.ScanDecisions, lastRevision, cleanup.CompleteDecision)
+}
+
+// checkCommitStep is checkWrite for the steps of a transaction across key groups. A Prepare pays for the later steps,
+// which must succeed for its locks to be released.
+func (r *replica) checkCommitStep(step *cutlinev1.Operation) *cutlinev1.Error {
+	if step.Type.IsCleanupStep() {
+		return nil
+	}
+	if !r.manager.hasFeatureLevel(directory.FeatureLevelCrossCellTransactions) {
+		return newUnavailableError("cell %d commits across key groups only once all nodes have been upgraded", r.id)
+	}
+	commits := r.cell.GetCommitState()
+	if stateBytes := commits.GetMemoryBytes(); stateBytes > maxCommitStateBytes {
+		const format = "cell %d holds %d bytes of unresolved transactions; the limit is %d"
+		return newOverloadedError(format, r.id, stateBytes, maxCommitStateBytes)
+	}
+	intentBytes := commits.GetIntentBytes(step.Principal)
+	if step.Type == cutlinev1.OperationPrepare && intentBytes > maxPrincipalIntentBytes {
+		const format = "cell %d holds %d bytes of unresolved transactions of the caller; the limit is %d"
+		return newOverloadedError(format, r.id, intentBytes, maxPrincipalIntentBytes)
+	}
+	part := cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Value: twophase.GetPart(step)}
+	if err := r.checkSpace(&part); err != nil {
+		return err
+	}
+	return r.checkFlushBacklog(step)
+}
+
+// InDoubtSummary describes the intents that are older than InDoubtAge.
+type InDoubtSummary struct {
+	IntentCount int
+	// Oldest is nil if IntentCount is 0.
+	Oldest *twophase.Intent
+}
+
+// SummarizeInDoubt covers the cells that this node leads.
+func (m *Manager) SummarizeInDoubt() (summary InDoubtSummary) {
+	clusterTime, isValid := m.config.Clock.GetClusterTime()
+	for _, hosted := range m.registry.Load().sorted {
+		if !isValid || !hosted.group.IsLeader() {
+			continue
+		}
+		hosted.cellMutex.RLock()
+		for revision, intent := range hosted.cell.GetCommitState().ScanIntents(0) {
+			if revision > clusterTime-InDoubtAge.Microseconds() {
+				break
+			}
+			summary.IntentCount++
+			if summary.Oldest == nil || revision < summary.Oldest.Revision {
+				summary.Oldest = intent
+			}
+		}
+		hosted.cellMutex.RUnlock()
+	}
+	return summary
+}

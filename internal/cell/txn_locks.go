@@ -1,0 +1,179 @@
+package cell
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/twophase"
+)
+
+// Apply never waits. A command that needs a locked key has no effect and stores no result, and its leader proposes
+// it again. A read of a key with an exclusive lock fails with ERROR_REASON_KEY_LOCKED, and its replica repeats it.
+
+// commitStateMarker is not a format version of a State.
+const commitStateMarker = 0x81
+
+// HasIntents reports whether any key may be locked.
+func (c *Cell) HasIntents() bool { return c.commits.HasIntents() }
+
+// GetCommitState returns the intents and the decisions of the cell. The caller must not change them.
+func (c *Cell) GetCommitState() *twophase.State { return &c.commits }
+
+// CountResolvedIntents returns how often this replica has released locks.
+func (c *Cell) CountResolvedIntents() uint64 { return c.resolvedCount }
+
+// IsLocked reports whether the command had no effect because of Cell.GetBlockingLock.
+func (o Outcome) IsLocked() bool { return o.code == codeLocked }
+
+// GetBlockingLock requires that HandleOutcome is running for an outcome for which IsLocked holds. The result is
+// immutable.
+func (c *Cell) GetBlockingLock() twophase.Lock { return c.blockingLock }
+
+func (c *Cell) reportLock(lock twophase.Lock) Outcome {
+	c.blockingLock = lock
+	c.blockingLock.Key = bytes.Clone(lock.Key)
+	return Outcome{revision: c.revision, code: codeLocked}
+}
+
+// NewLockedError returns the refusal of an operation that has waited for lock. It has no revision, because another
+// attempt of a write may still take effect. Its Key is the home key, which a gateway must not pass to a client.
+func NewLockedError(lock twophase.Lock) *cutlinev1.Error {
+	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"key %.200q is locked by an unresolved transaction", lock.Key)
+	refusal.Reason = cutlinev1.ErrorReason_ERROR_REASON_KEY_LOCKED
+	refusal.Key = lock.Holder.HomeKey
+	return refusal
+}
+
+func (c *Cell) findWriteConflict(key []byte) (twophase.Lock, bool) {
+	return c.commits.FindConflict(cutlinev1.TxnAccess{Key: key, IsWrite: true})
+}
+
+// findCommandConflict returns a lock on a key of write, which executeWrite would apply.
+func (c *Cell) findCommandConflict(write *command) (twophase.Lock, bool) {
+	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+		return twophase.Lock{}, false
+	}
+	if !write.operationType.IsRowWrite() {
+		return c.findWriteConflict(write.key)
+	}
+	for rows := cutlinev1.NewRowReader(write.value); rows.ReadRow(); {
+		if lock, isLocked := c.findWriteConflict(rows.Row.Key); isLocked {
+			return lock, true
+		}
+	}
+	return twophase.Lock{}, false
+}
+
+// assertUnlocked precedes a write of key. That would invalidate the vote of a holder.
+func (c *Cell) assertUnlocked(key []byte) {
+	if lock, isLocked := c.findWriteConflict(key); isLocked {
+		panic(fmt.Sprintf("revision %d writes key %q, which the intent of revision %d has locked",
+			c.revision, key, lock.Holder.Revision))
+	}
+}
+
+// omitLockedKeys yields those of keys that may be written.
+func (c *Cell) omitLockedKeys(keys iter.Seq[[]byte]) iter.Seq[[]byte] {
+	if !c.HasIntents() {
+		return keys
+	}
+	return func(yield func([]byte) bool) {
+		for key := range keys {
+			if _, isLocked := c.findWriteConflict(key); !isLocked && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// getCoveredKeys returns the part of requested that precedes nextKey, which is empty if requested is exhausted.
+func getCoveredKeys(requested keyspace.Range, nextKey []byte) keyspace.Range {
+	return requested.Intersect(keyspace.Range{End: nextKey})
+}
+
+// endDeletionBeforeLock shortens batch and result, which delete the start of requested, so that they end before the
+// key group of the first lock. It returns that lock if they would cover no key.
+func (c *Cell) endDeletionBeforeLock(
+	requested keyspace.Range, batch *deletionBatch, result *cutlinev1.Result,
+) (twophase.Lock, bool) {
+	covered := getCoveredKeys(requested, result.NextKey)
+	lock, isLocked := c.commits.FindLock(covered, func(twophase.Lock) bool { return true })
+	if !isLocked {
+		return lock, false
+	}
+	end := c.keyGroups.FindGroup(lock.Key).Start
+	if bytes.Compare(end, requested.Start) <= 0 {
+		return lock, true
+	}
+	keyCount, _ := slices.BinarySearchFunc(batch.keys, end, bytes.Compare)
+	batch.keys = batch.keys[:keyCount]
+	result.NextKey = end
+	return lock, false
+}
+
+// checkReadLocks returns result, which Read has evaluated for operation, unless a committed transaction may be missing
+// from it. A page ends before the first such key, so that a list progresses although some key is always locked.
+func (c *Cell) checkReadLocks(operation *cutlinev1.Operation, result *cutlinev1.Result) *cutlinev1.Result {
+	var lock twophase.Lock
+	var isLocked bool
+	switch operation.Type {
+	case cutlinev1.OperationType_OPERATION_TYPE_GET:
+		lock, isLocked = c.commits.FindConflict(cutlinev1.TxnAccess{Key: operation.Key})
+	case cutlinev1.OperationReadLeaseKeys:
+		for index := 0; index < len(result.Rows) && !isLocked; index++ {
+			lock, isLocked = c.commits.FindConflict(cutlinev1.TxnAccess{Key: result.Rows[index].Key})
+		}
+	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
+		covered := getCoveredKeys(keyspace.Range{Start: operation.Key, End: operation.End}, result.NextKey)
+		lock, isLocked = c.commits.FindLock(covered, func(lock twophase.Lock) bool { return lock.IsExclusive })
+		rowCount, _ := slices.BinarySearchFunc(result.Rows, lock.Key, func(row *cutlinev1.Row, key []byte) int {
+			return bytes.Compare(row.Key, key)
+		})
+		if isLocked && rowCount > 0 {
+			result.Rows = result.Rows[:rowCount:rowCount]
+			result.NextKey = lock.Key
+			return result
+		}
+	default:
+	}
+	if isLocked {
+		return &cutlinev1.Result{Error: NewLockedError(lock)}
+	}
+	return result
+}
+
+// findDividedIntent returns an intent with keys on both sides of splitKey, or nil. Only a change of the key groups
+// after its Prepare permits such a split.
+func (c *Cell) findDividedIntent(splitKey []byte) *twophase.Intent {
+	for _, intent := range c.commits.ScanIntents(0) {
+		if !intent.IsWithin(keyspace.Range{End: splitKey}) && !intent.IsWithin(keyspace.Range{Start: splitKey}) {
+			return intent
+		}
+	}
+	return nil
+}
+
+// prependCommitState puts commits, unless it is empty, before the start of an encoded State. An earlier release takes
+// commitStateMarker for a newer format version.
+func prependCommitState(state []byte, commits twophase.Snapshot) []byte {
+	if commits.IsEmpty() {
+		return state
+	}
+	return append(commits.AppendEncoding([]byte{commitStateMarker}), state...)
+}
+
+// cutCommitState is the inverse of prependCommitState. state is empty if commits is malformed.
+func cutCommitState(encoded []byte) (commits twophase.Snapshot, state []byte) {
+	if len(encoded) == 0 || encoded[0] != commitStateMarker {
+		return commits, encoded
+	}
+	reader := codec.NewReader(encoded[1:])
+	commits = twophase.ReadSnapshot(reader)
+	return commits, reader.ReadRest()
+}

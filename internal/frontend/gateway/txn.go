@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/twophase"
+)
+
+var errCrossCellLevel = errors.New("transactions across key groups need all nodes to be upgraded")
+
+// startTxn is startCall for a TXN or a READ_TXN.
+//
+// One that cannot be committed across key groups goes to the cell of its key, even if it spans the groups that this
+// node knows. That cell may have applied a newer declaration, or may hold the result of an earlier attempt.
+func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
+	request, err := operation.ValidateTxn()
+	if err == nil && !f.routes.directory.IsRestoring() {
+		err = operation.CheckNamespaceKeys()
+	}
+	if err == nil {
+		err = f.checkTxnPrincipals(request)
+	}
+	if err != nil {
+		c.failCall(err)
+		return
+	}
+	if c.scope == scopeOrigin {
+		if plan, floor, _ := f.routes.planTxn(request, operation.End); plan != nil {
+			f.startCoordinator(c, operation, plan, floor)
+			return
+		}
+	}
+	f.admitCall(c, operation)
+}
+
+// planTxn returns the parts of request, and a revision that its own must exceed. The plan is nil if request is within
+// one key group, or with the reason why it cannot span several.
+func (t *routingTable) planTxn(request *cutlinev1.TxnRequest, homeKey []byte) (_ *twophase.Plan, floor int64, _ error) {
+	accesses := request.ListAccesses()
+	if !twophase.SpansGroups(t.keyGroups, accesses) {
+		return nil, 0, nil
+	}
+	if t.directory.FeatureLevel < directory.FeatureLevelCrossCellTransactions {
+		return nil, 0, errCrossCellLevel
+	}
+	for _, access := range accesses {
+		declaredFloor, isDeclared := t.directory.FindCrossCellFloor(twophase.GetKeys(access))
+		if !isDeclared {
+			return nil, 0, newUndeclaredKeyError(access.Key)
+		}
+		floor = max(floor, declaredFloor)
+	}
+	plan, err := twophase.DivideRequest(t.keyGroups, request, request.SelectHomeKey(homeKey))
+	return plan, floor, err
+}
+
+func newUndeclaredKeyError(key []byte) error {
+	prefix := key
+	if index := bytes.IndexByte(key[1:], '/'); index >= 0 {
+		prefix = key[:index+2]
+	}
+	return fmt.Errorf("key %.100q is not declared; run `cutline rule set %.100q --cross-cell`", key, prefix)
+}
+
+// explainRefusal returns the error of c, which a cell has refused, for its client.
+func (c *call) explainRefusal(refusal *cutlinev1.Error) *cutlinev1.Error {
+	routes := c.front.gateway.routes.Load()
+	if refusal.IsKeyLocked() {
+		return routes.nameHomeCell(refusal)
+	}
+	if refusal.Code != cutlinev1.ErrorCode_ERROR_CODE_INVALID || refusal.Revision == 0 || !c.operation.Type.IsTxn() {
+		return refusal
+	}
+	request, _ := c.operation.DecodeTxn() // startTxn has validated it.
+	if _, _, err := routes.planTxn(request, c.operation.End); err != nil {
+		refusal = refusal.CloneVT()
+		refusal.Message += "; it cannot commit across groups either: " + err.Error()
+	}
+	return refusal
+}
+
+// nameHomeCell replaces the home key in a result of cell.NewLockedError, which the caller may not be allowed to read.
+func (t *routingTable) nameHomeCell(refusal *cutlinev1.Error) *cutlinev1.Error {
+	if len(refusal.Key) == 0 {
+		return refusal
+	}
+	home := t.findRoute(refusal.Key).cell
+	refusal = refusal.CloneVT()
+	refusal.Key = nil
+	refusal.Message += fmt.Sprintf(", whose home is cell %d in region %s", home.ID, home.Region)
+	return refusal
+}

@@ -1,0 +1,298 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/twophase"
+)
+
+const (
+	// maxCoordinatedBytes bounds the transactions across key groups that one loop has in progress.
+	maxCoordinatedBytes = 16 << 20
+	// The delay before another attempt is random. Its limit doubles from minAttemptDelay to maxAttemptDelay.
+	minAttemptDelay = 2 * time.Millisecond
+	maxAttemptDelay = 256 * time.Millisecond
+)
+
+// coordinatorPhase is the step for whose results a coordinator waits.
+type coordinatorPhase uint8
+
+const (
+	// phaseProbing reads from a home that may be unreachable. Each Prepare would otherwise leave more keys in doubt.
+	phaseProbing coordinatorPhase = iota
+	phasePreparing
+	phaseDeciding
+)
+
+// coordinator commits one transaction across key groups, on the loop of its call. Package twophase has the protocol.
+// Its steps are calls of their own, and only the Prepares pass admission.
+type coordinator struct {
+	front *FrontEnd
+	call  *call
+	// parts[0] is the home.
+	parts  []coordinatedPart
+	decide twophase.Decide
+	// floor is a revision that the transaction must exceed.
+	floor      int64
+	delayLimit time.Duration
+	// continueTask is finishPhase.
+	continueTask func()
+
+	attempt coordinatedAttempt
+}
+
+type coordinatedPart struct {
+	key []byte
+	// prepare is an encoded twophase.Prepare. The home has none.
+	prepare []byte
+}
+
+// coordinatedAttempt is the state of a coordinator that each attempt starts anew.
+type coordinatedAttempt struct {
+	id    twophase.AttemptID
+	phase coordinatorPhase
+	home  *homeCell
+	// pendingCount is the number of steps of phase without a result.
+	pendingCount int
+	// lockedKeys has the key of each part that may hold an intent.
+	lockedKeys  [][]byte
+	highestVote int64
+	// failure is why the attempt cannot commit, or nil. isFinal is set if another attempt should not follow.
+	failure *cutlinev1.Error
+	isFinal bool
+	// mayBeDecided is set once a Decide has had an unknown outcome. Only the home can then end the attempt.
+	mayBeDecided bool
+	// answer is the result of the last Decide.
+	answer *cutlinev1.Result
+}
+
+// startCoordinator takes over c, whose borrowed operation has plan.
+func (f *FrontEnd) startCoordinator(c *call, operation *cutlinev1.Operation, plan *twophase.Plan, floor int64) {
+	c.route = f.routes.findRoute(plan.Parts[0].Key)
+	c.operation = operation
+	// Two commits and the distance between regions must not look like the delay of a queue.
+	c.sampledAt = 0
+	if f.txns.sizeBytes > maxCoordinatedBytes {
+		c.failCall(ErrNodeOverloaded)
+		return
+	}
+	f.memory.copyOperation(c)
+	if err := f.prepareWrite(c); err != nil {
+		c.failCall(err)
+		return
+	}
+	f.txns.sizeBytes += c.getSizeBytes()
+	t := &coordinator{front: f, call: c, floor: max(floor, operation.AfterRevision), delayLimit: minAttemptDelay}
+	t.continueTask = t.finishPhase
+	t.decide = twophase.Decide{
+		RequestID:     [cutlinev1.RequestIDBytes]byte(c.operation.RequestId),
+		RequestDigest: cell.GetRequestDigest(operation),
+		IsReadOnly:    !operation.Type.IsWrite(),
+		PartIndexes:   plan.PartIndexes,
+		Votes:         make([][]byte, len(plan.Parts)-1),
+	}
+	t.parts = make([]coordinatedPart, len(plan.Parts))
+	prepare := twophase.Prepare{RequestID: t.decide.RequestID, HomeKey: plan.Parts[0].Key, IsOnlyPrepare: len(t.parts) == 2}
+	for index, part := range plan.Parts {
+		t.parts[index].key = bytes.Clone(part.Key)
+		prepare.Part, _ = part.Request.MarshalVT() // It has no failing path.
+		if index == 0 {
+			t.decide.Part = prepare.Part
+		} else {
+			t.parts[index].prepare = prepare.Encode()
+		}
+	}
+	t.startAttempt()
+}
+
+func (t *coordinator) startAttempt() {
+	f := t.front
+	f.openTurn()
+	f.callCount++
+	t.attempt = coordinatedAttempt{home: f.getHomeCell(t.parts[0].key)}
+	binary.LittleEndian.PutUint64(t.attempt.id[:], f.requestIDPrefix)
+	binary.LittleEndian.PutUint64(t.attempt.id[8:], f.callCount)
+	if !t.attempt.home.mayBeUnreachable(f.now) {
+		t.prepareParts()
+		return
+	}
+	t.startPhase(phaseProbing, 1)
+	t.startStep(cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL, 0, nil, 0)
+}
+
+func (t *coordinator) startPhase(phase coordinatorPhase, stepCount int) {
+	t.attempt.phase = phase
+	t.attempt.pendingCount = stepCount
+}
+
+func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int, value []byte, afterRevision int64) {
+	f, request := t.front, t.call.operation
+	f.openTurn()
+	step := &cutlinev1.Operation{
+		Type: stepType, Key: t.parts[partIndex].key, Value: value, AfterRevision: afterRevision,
+		RequestId: t.attempt.id[:], Deadline: request.Deadline, Principal: request.Principal,
+	}
+	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
+	f.startStep(step, min(t.call.deadline-f.now, stepTimeout), caller)
+}
+
+func (t *coordinator) prepareParts() {
+	t.startPhase(phasePreparing, len(t.parts)-1)
+	for index := 1; index < len(t.parts); index++ {
+		t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
+	}
+}
+
+func (t *coordinator) sendDecide() {
+	value := t.decide.Encode()
+	if len(value) > cutlinev1.MaxCommitStepBytes {
+		const format = "the home's part and the results of both branches in the other groups have %d bytes; the limit is %d"
+		t.attempt.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, len(value), cutlinev1.MaxTxnBytes)
+		t.attempt.isFinal = true
+		t.abortAttempt()
+		return
+	}
+	t.startPhase(phaseDeciding, 1)
+	t.attempt.home.startDecide(t.front.now)
+	t.startStep(cutlinev1.OperationDecide, 0, value, max(t.floor, t.attempt.highestVote))
+}
+
+// FinishOperation implements Receiver for the step of the part at index tag.
+func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
+	attempt := &t.attempt
+	switch {
+	case attempt.phase == phaseDeciding:
+		attempt.answer = result.CloneVT()
+	case attempt.phase == phasePreparing:
+		t.recordVote(int(tag), result)
+	case result.Error != nil:
+		attempt.recordFailure(result.Error)
+	}
+	attempt.pendingCount--
+	if attempt.pendingCount == 0 {
+		t.front.deferTask(t.continueTask)
+	}
+}
+
+func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
+	attempt := &t.attempt
+	if twophase.Verdict(result.Counter) == twophase.Aborted {
+		attempt.recordFailure(newConflictError(result.NextKey))
+		return
+	}
+	if result.Error == nil || result.Error.Code == codeUnknown {
+		attempt.lockedKeys = append(attempt.lockedKeys, t.parts[partIndex].key)
+	}
+	if result.Error != nil {
+		attempt.recordFailure(result.Error)
+		return
+	}
+	vote, err := twophase.DecodeVote(result.Row.GetValue())
+	if err != nil {
+		attempt.recordFailure(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode a vote: %v", err))
+		return
+	}
+	attempt.highestVote = max(attempt.highestVote, vote.Revision)
+	t.decide.Votes[partIndex-1] = bytes.Clone(result.Row.Value)
+}
+
+func newConflictError(key []byte) *cutlinev1.Error {
+	const format = "the transaction was aborted, because key %.200q was locked or another of its cells was slow"
+	conflict := cutlinev1.Errorf(codeUnavailable, format, key)
+	conflict.Reason = cutlinev1.ErrorReason_ERROR_REASON_KEY_LOCKED
+	return conflict
+}
+
+// recordFailure takes the borrowed error of a step, after which no Decide of the attempt can execute. Even an unknown
+// outcome is therefore a refusal. It has no revision, which would tell the client about its earlier attempts.
+func (a *coordinatedAttempt) recordFailure(failure *cutlinev1.Error) {
+	if a.isFinal {
+		return
+	}
+	a.failure = failure.CloneVT()
+	a.failure.Revision = 0
+	if failure.Code == codeUnknown {
+		a.failure = cutlinev1.Errorf(codeUnavailable, "the transaction was aborted, because one of its cells did not vote in time")
+	}
+	a.isFinal = a.failure.Code != codeUnavailable
+}
+
+// finishPhase follows the last result of a phase.
+func (t *coordinator) finishPhase() {
+	attempt := &t.attempt
+	t.front.openTurn()
+	if attempt.phase == phaseProbing {
+		attempt.home.recordResult(attempt.failure, t.front.now)
+	}
+	switch {
+	case attempt.phase == phaseDeciding:
+		t.handleAnswer(attempt.answer)
+	case attempt.failure != nil:
+		t.abortAttempt()
+	case attempt.phase == phaseProbing:
+		t.prepareParts()
+	default:
+		t.sendDecide()
+	}
+}
+
+// handleAnswer takes the result of a Decide.
+func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
+	attempt := &t.attempt
+	attempt.home.pendingCount--
+	attempt.home.recordResult(answer.Error, t.front.now)
+	isUnknown := answer.Error.GetCode() == codeUnknown
+	attempt.mayBeDecided = attempt.mayBeDecided || isUnknown
+	switch {
+	case twophase.Verdict(answer.Counter) == twophase.Aborted:
+		attempt.recordFailure(newConflictError(answer.NextKey))
+		t.abortAttempt()
+	case answer.Revision != 0 && !isUnknown:
+		t.resolveIntents(twophase.NewResolve(attempt.id, answer))
+		answer.Counter = 0
+		t.finishCall(answer)
+	case !attempt.mayBeDecided:
+		attempt.recordFailure(answer.Error)
+		t.abortAttempt()
+	case !t.scheduleRetry(t.sendDecide):
+		// The leaders of the intents will ask the home.
+		t.finishCall(newFailure(codeUnknown, "the home of the transaction may have committed it: %s", answer.Error.Message))
+	}
+}
+
+// abortAttempt requires that no Decide of the attempt can execute.
+func (t *coordinator) abortAttempt() {
+	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
+	if t.attempt.isFinal || !t.scheduleRetry(t.startAttempt) {
+		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
+	}
+}
+
+func (t *coordinator) resolveIntents(resolve twophase.Resolve) {
+	t.front.resolveParts(&twophase.Decision{Resolve: resolve, HomeKey: t.parts[0].key, PartKeys: t.attempt.lockedKeys}, nil)
+}
+
+// scheduleRetry runs task after a delay, or returns false if the call has no time for that.
+func (t *coordinator) scheduleRetry(task func()) bool {
+	f := t.front
+	delay := t.delayLimit * (1 + time.Duration(hashCall(f.now, f.callCount))) >> 8
+	t.delayLimit = min(2*t.delayLimit, maxAttemptDelay)
+	if f.now+delay+retryInterval >= t.call.deadline || f.clusterTime > t.call.operation.Deadline {
+		return false
+	}
+	f.port.GetLoop().PostAfter(delay, func() {
+		f.openTurn()
+		task()
+	})
+	return true
+}
+
+func (t *coordinator) finishCall(result *cutlinev1.Result) {
+	t.front.txns.sizeBytes -= t.call.getSizeBytes()
+	t.call.finishCall(result, multiraft.LeaderClaim{})
+}

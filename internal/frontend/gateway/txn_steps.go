@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/twophase"
+)
+
+const (
+	// stepTimeout is how long one call of a step is retried. A leader takes over the intents at about that age.
+	stepTimeout = time.Second
+	// A home gets one Forget for each forgetInterval, or for each maxForgetCount decisions.
+	forgetInterval = 50 * time.Millisecond
+	maxForgetCount = 4096
+	// maxHomeSilence is how long a home may leave all Decides unanswered before it counts as unreachable.
+	maxHomeSilence = 500 * time.Millisecond
+)
+
+// coordination is what the transactions across key groups of one FrontEnd share.
+type coordination struct {
+	// sizeBytes is the size of the calls that have a coordinator.
+	sizeBytes int
+	homes     map[directory.GroupID]*homeCell
+}
+
+// homeCell is what a FrontEnd knows about a cell as the home of transactions.
+type homeCell struct {
+	// pendingCount Decides are in progress, and the cell has answered none since the elapsed time silentSince.
+	pendingCount int
+	silentSince  time.Duration
+	// hasFailed is set if the last call has ended without an answer.
+	hasFailed bool
+	// resolved waits for the next Forget, which goes to resolvedKey.
+	resolved    twophase.Forget
+	resolvedKey []byte
+}
+
+func (f *FrontEnd) getHomeCell(homeKey []byte) *homeCell {
+	id := f.gateway.routes.Load().findRoute(homeKey).cellID
+	if f.txns.homes == nil {
+		f.txns.homes = make(map[directory.GroupID]*homeCell)
+	}
+	home := f.txns.homes[id]
+	if home == nil {
+		home = new(homeCell)
+		f.txns.homes[id] = home
+	}
+	return home
+}
+
+func (h *homeCell) mayBeUnreachable(now time.Duration) bool {
+	return h.hasFailed || h.pendingCount > 0 && now-h.silentSince > maxHomeSilence
+}
+
+func (h *homeCell) startDecide(now time.Duration) {
+	if h.pendingCount == 0 {
+		h.silentSince = now
+	}
+	h.pendingCount++
+}
+
+// recordResult takes the error, which may be nil, of a call of the cell.
+func (h *homeCell) recordResult(failure *cutlinev1.Error, now time.Duration) {
+	code := failure.GetCode()
+	h.hasFailed = code == codeUnknown || code == codeUnavailable && !failure.IsKeyLocked()
+	if !h.hasFailed {
+		h.silentSince = now
+	}
+}
+
+// startStep executes an operation that this node has built. It does not retain operation.
+func (f *FrontEnd) startStep(operation *cutlinev1.Operation, timeout time.Duration, caller Caller) {
+	c := f.newCall(0, timeout)
+	c.caller = caller
+	f.admitCall(c, operation)
+}
+
+// deferTask runs task later in the turn. A Receiver starts further steps in it.
+func (f *FrontEnd) deferTask(task func()) { f.port.GetLoop().Defer(task) }
+
+// ignoreResult is the caller of a step that a leader repeats if it fails.
+var ignoreResult = Caller{Receiver: resultCallback(func(*cutlinev1.Result) {})}
+
+// resolveParts resolves the intents at decision.PartKeys. If the attempt has committed and all of them confirm, it
+// then removes the decision. done may be nil.
+func (f *FrontEnd) resolveParts(decision *twophase.Decision, done func()) {
+	_, mayForget := decision.Verdict.GetBranch()
+	remainingCount := len(decision.PartKeys)
+	handleResult := resultCallback(func(result *cutlinev1.Result) {
+		mayForget = mayForget && result.Error == nil
+		remainingCount--
+		if remainingCount == 0 && mayForget {
+			f.forgetDecision(decision)
+		}
+		if remainingCount == 0 && done != nil {
+			done()
+		}
+	})
+	for _, key := range decision.PartKeys {
+		f.startStep(decision.BuildOperation(key), stepTimeout, Caller{Receiver: handleResult})
+	}
+}
+
+// forgetDecision adds decision to the next Forget of its home.
+func (f *FrontEnd) forgetDecision(decision *twophase.Decision) {
+	home := f.getHomeCell(decision.HomeKey)
+	home.resolved = append(home.resolved, decision.Attempt)
+	home.resolvedKey = decision.HomeKey
+	switch len(home.resolved) {
+	case 1:
+		f.port.GetLoop().PostAfter(forgetInterval, func() { f.sendForget(home) })
+	case maxForgetCount:
+		f.deferTask(func() { f.sendForget(home) })
+	}
+}
+
+func (f *FrontEnd) sendForget(home *homeCell) {
+	if len(home.resolved) > 0 {
+		operation := home.resolved.BuildOperation(home.resolvedKey)
+		home.resolved = nil
+		f.startStep(operation, stepTimeout, ignoreResult)
+	}
+}
+
+// runOnFrontEnd posts task to one of the client loops.
+func (g *Gateway) runOnFrontEnd(task func(*FrontEnd)) {
+	f := g.frontEnds[g.submissionCount.Add(1)%uint64(len(g.frontEnds))]
+	f.port.GetLoop().Post(func() { task(f) })
+}
+
+// SettleIntent implements replica.TxnCleanup.
+func (g *Gateway) SettleIntent(intent *twophase.Intent, done func()) {
+	g.runOnFrontEnd(func(f *FrontEnd) {
+		handleVerdict := resultCallback(func(answer *cutlinev1.Result) {
+			if answer.Error != nil {
+				done()
+				return
+			}
+			resolve := twophase.NewResolve(intent.Attempt, answer)
+			caller := Caller{Receiver: resultCallback(func(*cutlinev1.Result) { done() })}
+			f.deferTask(func() { f.startStep(resolve.BuildOperation(intent.Key), stepTimeout, caller) })
+		})
+		settle := twophase.Settle{Attempt: intent.Attempt, Deadline: intent.Priority.Deadline}
+		f.startStep(settle.BuildOperation(intent.HomeKey), stepTimeout, Caller{Receiver: handleVerdict})
+	})
+}
+
+// CompleteDecision implements replica.TxnCleanup.
+func (g *Gateway) CompleteDecision(decision *twophase.Decision, done func()) {
+	g.runOnFrontEnd(func(f *FrontEnd) { f.resolveParts(decision, done) })
+}
