@@ -8,11 +8,14 @@ import (
 )
 
 // Txn is a transaction. It runs Then if all conditions of If hold, and otherwise Else, in
-// order and at one revision. All its keys must be in one key group, and a branch may write
-// each key once.
+// order and at one revision. Its keys must be in one key group, or in prefixes that are
+// declared for transactions across cells. A branch may write each key once.
 type Txn struct {
 	If         []Condition
 	Then, Else []Op
+	// HomeKey is one of the keys, or empty. A transaction across key groups never locks the group of that key. The default
+	// is the first key with a lease, or else the first that is incremented, or else the first that is written.
+	HomeKey string
 }
 
 // Comparison relates a field of a row to the operand of a Condition.
@@ -145,6 +148,9 @@ func (t Txn) BuildOperation() (*cutlinev1.Operation, error) {
 
 func (t Txn) buildRequest() (*cutlinev1.TxnRequest, error) {
 	request := new(cutlinev1.TxnRequest)
+	if t.HomeKey != "" {
+		request.HomeKey = []byte(t.HomeKey)
+	}
 	for _, condition := range t.If {
 		request.Conditions = append(request.Conditions, condition.message)
 	}

@@ -17,8 +17,10 @@ import (
 func newTxnCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "txn CLAUSE...",
-		Short: "Check conditions, then change keys of one key group atomically",
-		Long: `Check conditions, then change keys of one key group atomically.
+		Short: "Check conditions, then change several keys atomically",
+		Long: `Check conditions, then change several keys atomically.
+
+The keys must be in one key group, or in prefixes that "rule set --cross-cell" has declared.
 
 Conditions:  if-absent KEY, if-exists KEY, if-revision KEY R, if-value KEY VALUE
 Operations:  put KEY VALUE, put-file KEY FILE, delete KEY, delete-prefix PREFIX,
@@ -33,6 +35,7 @@ then 4. Put -- before the clauses if an argument starts with a dash.`,
 	}
 	var afterRevision optionalInteger
 	command.Flags().Var(&afterRevision, "after-revision", "give the writes a revision above `R`")
+	homeKey := command.Flags().String("home", "", "across key groups, never lock the group of `KEY`")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		parser := txnParser{arguments: arguments, stdin: command.InOrStdin(), valuesByPath: make(map[string][]byte)}
 		for len(parser.arguments) > 0 && parser.err == nil {
@@ -41,6 +44,7 @@ then 4. Put -- before the clauses if an argument starts with a dash.`,
 		if parser.err != nil {
 			return parser.err
 		}
+		parser.txn.HomeKey = *homeKey
 		result, err := store.Txn(ctx, parser.txn, afterRevision.appendOption(nil, client.AfterRevision)...)
 		if err != nil {
 			return err

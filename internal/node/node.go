@@ -244,7 +244,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
-		MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS,
+		MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())

@@ -98,6 +98,16 @@ func DecodePrepare(encoded []byte) (Prepare, error) {
 	return decoded, reader.Finish()
 }
 
+// GetPart returns the encoded TxnRequest of a Prepare or a Decide. It is empty if step is malformed.
+func GetPart(step *cutlinev1.Operation) []byte {
+	if step.Type == cutlinev1.OperationPrepare {
+		prepare, _ := DecodePrepare(step.Value)
+		return prepare.Part
+	}
+	decide, _ := DecodeDecide(step.Value)
+	return decide.Part
+}
+
 // DecodePart returns the valid transaction in encoded, which it aliases.
 func DecodePart(encoded []byte) (*cutlinev1.TxnRequest, error) {
 	operation := cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Value: encoded}

@@ -24,6 +24,7 @@ var layers = []string{
 	"internal/consensus",
 	"internal/policy",
 	"internal/leasing",
+	"internal/twophase",
 	"internal/cell",
 	"internal/root",
 	"internal/control/health",

@@ -82,7 +82,8 @@ func (o *Operation) Validate() *Error {
 	case OperationType_OPERATION_TYPE_WRITE_ROWS, OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		return o.validateRowWrite()
 	case OperationType_OPERATION_TYPE_TXN, OperationType_OPERATION_TYPE_READ_TXN:
-		return o.validateTxn()
+		_, err := o.ValidateTxn()
+		return err
 	case OperationType_OPERATION_TYPE_DESCRIBE_CELL:
 		return ValidateBounds(o.Key)
 	case OperationType_OPERATION_TYPE_DELETE_RANGE, OperationGrantLease, OperationRenewLease, OperationAttachToLease,

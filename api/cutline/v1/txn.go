@@ -176,11 +176,16 @@ func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, *Error)
 	return request, nil
 }
 
-func (o *Operation) validateTxn() *Error {
+// ValidateTxn is Validate for a TXN or a READ_TXN, and also returns the result of DecodeTxn.
+func (o *Operation) ValidateTxn() (*TxnRequest, *Error) {
 	request, err := o.DecodeTxn()
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return request, o.validateDecodedTxn(request)
+}
+
+func (o *Operation) validateDecodedTxn(request *TxnRequest) *Error {
 	if err := cmp.Or(request.validateNewTxn(), request.validateHomeKey(o.End)); err != nil {
 		return err
 	}

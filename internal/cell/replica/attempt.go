@@ -28,6 +28,8 @@ type Attempt struct {
 	requestBytes int
 	// isUnconfirmedRenewal replaces a successful result by OUTCOME_UNKNOWN; see mayConfirmRenewal.
 	isUnconfirmedRenewal bool
+	// lockWaitCount is how often the attempt has waited for a lock.
+	lockWaitCount uint8
 }
 
 // AttemptHandler receives the result of an Attempt.
@@ -82,9 +84,10 @@ const (
 )
 
 // getLimitFactor gives renewals a reserve above the limits of the queue and of the flush backlog. TTLs run while a
-// cell is overloaded, so the writes of others would otherwise end the leases of connected holders.
+// cell is overloaded, so the writes of others would otherwise end the leases of connected holders. The steps that
+// release locks get the same reserve.
 func getLimitFactor(operation *cutlinev1.Operation) int {
-	if operation.Type.IsRenewal() {
+	if operation.Type.IsRenewal() || operation.Type.IsCleanupStep() {
 		return 2
 	}
 	return 1

@@ -52,6 +52,9 @@ func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 			deadline = min(deadline, r.writes.advanceAt, r.getExpiryDeadline(now))
 		}
 	}
+	if r.hasTxnWork() {
+		deadline = 0
+	}
 	r.idle.maySleep = deadline > now
 	return deadline
 }

@@ -65,8 +65,9 @@ type Config struct {
 	// LoopCount is the number of event loops of the node.
 	LoopCount int
 	// OnSplits receives, on the loop of a replica, the splits of its cell that it has applied or loaded.
-	OnSplits func([]directory.Split)
-	Expiry   ExpiryConfig
+	OnSplits   func([]directory.Split)
+	Expiry     ExpiryConfig
+	TxnCleanup TxnCleanup
 }
 
 // Manager holds all cell replicas of a node.

@@ -248,6 +248,9 @@ func (r *replica) FinishApply(data []byte) {
 			(*notify)()
 		}
 	}
+	if len(r.txns.locks.waiters) > 0 {
+		r.observeResolvedIntents()
+	}
 	if len(r.changeReads) > 0 {
 		r.resumeChangeReads(0)
 	}
@@ -316,6 +319,7 @@ func (r *replica) Tick() {
 	r.proposeWrites()
 	r.proposeKeyGroups()
 	r.tickExpiry()
+	r.tickTxns()
 	r.expireChangeReads(now)
 	r.startMaintenance(now)
 	r.tickSplit(now)

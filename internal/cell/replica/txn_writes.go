@@ -92,6 +92,9 @@ type txnState struct {
 	proposed []*txnProposal
 	// storedBytes is what the account counts for the results in the cell.
 	storedBytes int64
+
+	locks                          lockQueue
+	intentCleanup, decisionCleanup cleanupSchedule
 }
 
 // txnProposal is one proposal of an attempt, and replaces its Done.
@@ -213,8 +216,9 @@ func (r *replica) settleTxn(request *cell.RequestKey, outcome cell.Outcome) bool
 	return true
 }
 
-// abandonTxns releases the reservations of entries that this replica may never apply.
+// abandonTxns releases the reservations of entries that this replica may never apply, and ends all waits for locks.
 func (r *replica) abandonTxns() {
+	r.txns.locks.failAllWaiters()
 	for _, proposal := range r.txns.proposed {
 		proposal.releaseCost()
 	}

@@ -62,7 +62,7 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 		attempt.finishWithError(err)
 		return
 	}
-	if attempt.Operation.Type.IsTxn() && !r.admitTxn(attempt) {
+	if attempt.Operation.Type.HasCostLimit() && !r.admitTxn(attempt) {
 		return
 	}
 	if r.writes.usage.reserveAttempt(attempt, "writes") {
@@ -83,6 +83,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	}
 	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
+	}
+	if operation.Type.IsCommitStep() {
+		return r.checkCommitStep(operation)
 	}
 	if operation.Type.IsNamespaceOperation() && !r.manager.hasFeatureLevel(directory.FeatureLevelNamespaces) {
 		return newUnavailableError("cell %d writes etcd namespaces only once all nodes have been upgraded", r.id)
@@ -169,7 +172,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
 		r.expiry.timing.highestAfterRevision = max(r.expiry.timing.highestAfterRevision, attempts[proposedCount].Operation.AfterRevision)
 		commandStart := len(entry)
-		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
+		if attempt := &attempts[proposedCount]; attempt.Operation.Type.HasCostLimit() {
 			entry = r.appendTxn(entry, attempt, entryTime)
 		} else {
 			entry = cell.AppendCommand(entry, attempt.Operation)
@@ -233,6 +236,10 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		attempt := oldest.Attempt
 		r.writes.removeOldestWaiter()
 		r.writes.usage.releaseAttempt(&attempt)
+		if outcome.IsLocked() {
+			r.waitForLock(attempt)
+			return
+		}
 		attempt.finishWithResult(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
 	}
 }

@@ -74,6 +74,10 @@ func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 	if c.scope == scopeReplica || !c.isForeground() || replica.IsNodeAdvance(c.operation) {
 		return nil
 	}
+	// A transaction is admitted with its Prepares. Refusing a later step would only keep their keys locked.
+	if c.operation.Type.IsCommitStep() && c.operation.Type != cutlinev1.OperationPrepare {
+		return nil
+	}
 	// The streams of a loop bound their own operations, and a get waits for nothing but that loop and its peers.
 	if c.isStreamed && c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
 		return nil

@@ -168,6 +168,9 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 		if result.Error != nil && result.Revision == 0 {
 			f.gateway.statistics.countFailure(result.Error.Code)
 		}
+		if result.Error != nil {
+			result.Error = c.explainRefusal(result.Error)
+		}
 		c.caller.Receiver.FinishOperation(c.caller.Tag, result)
 	}
 	f.memory.releaseCall(c)

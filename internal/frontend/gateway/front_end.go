@@ -56,6 +56,7 @@ type FrontEnd struct {
 	forwarder forwarder
 	origins   originTable
 	retries   retryQueue
+	txns      coordination
 	// queuedWrites have large values, and have had no attempt.
 	queuedWrites []*call
 }
@@ -123,6 +124,14 @@ func (f *FrontEnd) finishTurn() {
 
 // startCall validates and copies the operation of a new call, and makes its first attempt.
 func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
+	if operation.GetType().IsTxn() {
+		f.startTxn(c, operation)
+		return
+	}
+	if operation.GetType().IsCommitStep() && c.scope == scopeOrigin {
+		c.failCall(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "operation type %d is reserved", operation.Type))
+		return
+	}
 	if err := operation.Validate(); err != nil {
 		c.failCall(err)
 		return
@@ -132,14 +141,15 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 		c.failCall(err)
 		return
 	}
+	f.admitCall(c, operation)
+}
+
+// admitCall is startCall for a valid operation.
+func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
 	c.route = f.routes.findRoute(operation.Key)
 	// A refused operation is not copied.
 	c.operation = operation
 	if refusal := f.acquireCredits(c); refusal != nil {
-		c.failCall(refusal)
-		return
-	}
-	if refusal := f.checkTxnPrincipals(operation); refusal != nil {
 		c.failCall(refusal)
 		return
 	}

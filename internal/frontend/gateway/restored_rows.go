@@ -18,11 +18,7 @@ func (f *FrontEnd) checkRestoredPrincipals(operation *cutlinev1.Operation) *cutl
 }
 
 // checkTxnPrincipals is checkRestoredPrincipals for the puts of a transaction.
-func (f *FrontEnd) checkTxnPrincipals(operation *cutlinev1.Operation) *cutlinev1.Error {
-	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_TXN {
-		return nil
-	}
-	request, _ := operation.DecodeTxn() // An invalid one has no puts.
+func (f *FrontEnd) checkTxnPrincipals(request *cutlinev1.TxnRequest) *cutlinev1.Error {
 	for put := range request.ListPuts() {
 		if err := f.checkRowPrincipal(put.Key, put.SourcePrincipal); err != nil {
 			return err

@@ -20,6 +20,7 @@ const (
 // routingTable holds a route for each cell of a directory.
 type routingTable struct {
 	directory *directory.Directory
+	keyGroups keyspace.KeyGroups
 	routes    []route
 	// starts holds the first key of each route.
 	starts     [][]byte
@@ -48,6 +49,7 @@ type route struct {
 func (g *Gateway) buildRoutes(current *directory.Directory) {
 	previous := g.routes.Load()
 	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
+	table.keyGroups = current.GetKeyGroups()
 	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
 	addRegion := func(region string) {
 		if _, found := nodesByRegion[region]; !found {

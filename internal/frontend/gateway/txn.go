@@ -78,7 +78,7 @@ func (c *call) explainRefusal(refusal *cutlinev1.Error) *cutlinev1.Error {
 	request, _ := c.operation.DecodeTxn() // startTxn has validated it.
 	if _, _, err := routes.planTxn(request, c.operation.End); err != nil {
 		refusal = refusal.CloneVT()
-		refusal.Message += "; it cannot commit across groups either: " + err.Error()
+		refusal.Message += "; to commit across groups: " + err.Error()
 	}
 	return refusal
 }

@@ -42,10 +42,10 @@ func NeedsLeaseChecks(operation *cutlinev1.Operation) bool {
 	return request.UsesLeases() && len(request.LeaseChecks) == 0
 }
 
-// listUses records the fence for routingKey, because the cell that owns that key applies the transaction.
-func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Arguments) {
+// listUses records the fence for homeKey, because the cell that owns that key decides the transaction.
+func listUses(request *cutlinev1.TxnRequest, homeKey []byte) (uses []lease.Arguments) {
 	if request.FenceLease != 0 {
-		uses = append(uses, lease.Arguments{ID: request.FenceLease, Key: routingKey, IsFence: true})
+		uses = append(uses, lease.Arguments{ID: request.FenceLease, Key: homeKey, IsFence: true})
 	}
 	for put := range request.ListPuts() {
 		if put.Lease != 0 {
@@ -72,7 +72,7 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, token lease.Token, 
 		service:   s,
 		operation: operation,
 		request:   request,
-		uses:      listUses(request, operation.Key),
+		uses:      listUses(request, request.SelectHomeKey(operation.End)),
 		deadline:  s.config.GetElapsed() + cutlinev1.GetTimeout(operation.TimeoutMs),
 		token:     token,
 		done:      done,
