@@ -29,6 +29,8 @@ const copiedBaseFactor = 3
 // the receiver, which its first flush after a restart raises, so a resumed copy can have to fetch that file again.
 const minTrimmedDivisor = 8
 
+var errUnresolvedHead = errors.New("the peer has collected the late versions that follow the local history")
+
 // CopyPlanner is the checkpoint.CopyPlanner of histories. A position is the revision of a head.
 type CopyPlanner struct {
 	// SkipsCompression is that of Config.
@@ -88,8 +90,8 @@ func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetche
 		bases = selectSparseBases(bases, deltas)
 	} else if ownHead, _ := own.findHeadChain(); ownHead.getResolvedRevision() < head {
 		// The chain of a pin between the two revisions would end in the gap.
-		return nil, nil, fmt.Errorf("the peer has collected versions after revision %d, which is resolved only through %d",
-			head, ownHead.getResolvedRevision())
+		return nil, nil, fmt.Errorf("%w: revision %d is resolved only through %d",
+			errUnresolvedHead, head, ownHead.getResolvedRevision())
 	}
 	selected := make(map[uint64]*tableFile, len(deltas)+len(bases))
 	for _, file := range slices.Concat(deltas, bases) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,9 +28,14 @@ func newCopiedReplica(t *testing.T, config Config) *copiedReplica {
 // applyVersions appends the versions of source that r lacks.
 func (r *copiedReplica) applyVersions(source *harness) {
 	for index := len(r.versions); index < len(source.versions); index++ {
-		r.history.Append(&source.versions[index])
+		r.history.AppendApplied(&source.versions[index], source.getAppliedRevision(index))
 	}
+	r.adoptModel(source)
+}
+
+func (r *copiedReplica) adoptModel(source *harness) {
 	r.versions, r.revision = source.versions, source.revision
+	r.appliedRevisions, r.unresolvedSpan = source.appliedRevisions, source.unresolvedSpan
 }
 
 // copyCheckpoint brings r to the checkpoint of source, replays the later versions, and returns the fetched bytes.
@@ -51,6 +57,11 @@ func (r *copiedReplica) copyCheckpoint(source *harness, isTrimmed bool) (fetched
 		manifest = *manifest.ReplaceFile(trimmed)
 	}
 	kept, manifest.Files, err = planner.SelectFiles(local.Manifest, &manifest)
+	if errors.Is(err, errUnresolvedHead) {
+		// The replica then copies the whole checkpoint.
+		manifest = *remote.Manifest
+		content, err = nil, nil
+	}
 	requireSuccess(r, err)
 	const copyPath = "/copy"
 	imported, err := checkpoint.NewImport(r.fileSystem, copyPath, &manifest)
@@ -71,7 +82,7 @@ func (r *copiedReplica) copyCheckpoint(source *harness, isTrimmed bool) (fetched
 	r.config.Store.Close()
 	requireSuccess(r, r.fileSystem.RemoveAll(storePath))
 	requireSuccess(r, r.fileSystem.Rename(copyPath, storePath))
-	r.versions, r.revision = source.versions, source.revision
+	r.adoptModel(source)
 	r.reopenHistory(r.fileSystem)
 	return fetchedBytes
 }

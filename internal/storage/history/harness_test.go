@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -77,6 +78,14 @@ type harness struct {
 	config   Config
 	versions model
 	revision int64
+	// appliedRevisions holds those of the late versions, by index in versions.
+	appliedRevisions map[int]int64
+	// unresolvedSpan is the distance from revision back to the resolved revision.
+	unresolvedSpan int64
+}
+
+func (h *harness) getAppliedRevision(index int) int64 {
+	return max(h.appliedRevisions[index], h.versions[index].Revision)
 }
 
 func newHarness(t testing.TB, fileSystem filesystem.FS, config Config) *harness {
@@ -104,13 +113,12 @@ func (h *harness) reopenHistory(fileSystem filesystem.FS) {
 	}
 	var rows []string
 	requireSuccess(h, h.history.LoadLatest(func(row *record.Record) { rows = append(rows, formatRow(row)) }))
-	if expected := h.versions.listRows(h.config.Range, flushedRevision); !slices.Equal(rows, expected) {
+	flushedCount := sort.Search(len(h.versions), func(index int) bool { return h.getAppliedRevision(index) > flushedRevision })
+	if expected := h.versions[:flushedCount].listRows(h.config.Range, flushedRevision); !slices.Equal(rows, expected) {
 		h.Fatalf("loaded %v at revision %d, expected %v", rows, flushedRevision, expected)
 	}
-	for index := range h.versions {
-		if h.versions[index].Revision > flushedRevision {
-			h.history.Append(&h.versions[index])
-		}
+	for index := flushedCount; index < len(h.versions); index++ {
+		h.history.AppendApplied(&h.versions[index], h.getAppliedRevision(index))
 	}
 }
 
@@ -150,7 +158,7 @@ func (h *harness) writeKey(key, value string) {
 }
 
 func (h *harness) startFlush() func() error {
-	flush, revision := h.history.StartFlush(h.revision), h.revision
+	flush, revision := h.history.StartResolvedFlush(h.revision, h.revision-h.unresolvedSpan), h.revision
 	return func() error {
 		return flush.Run(checkpoint.Metadata{Index: uint64(revision)}, strings.NewReader(formatState(revision)))
 	}

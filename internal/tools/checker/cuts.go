@@ -58,8 +58,8 @@ func (v *verifier) checkCutSummary(cut *CutObservation) {
 }
 
 func isSameCut(a, b *CutObservation) bool {
-	return a.Watermark == b.Watermark && a.SealedAt == b.SealedAt && slices.Equal(a.Lagging, b.Lagging) &&
-		(len(a.Ranges) == 0 || len(b.Ranges) == 0 || slices.Equal(a.Ranges, b.Ranges))
+	return a.Watermark == b.Watermark && a.SealedAt == b.SealedAt && slices.Equal(a.Lagging, b.Lagging) && a.Horizon == b.Horizon &&
+		(len(a.Ranges) == 0 || len(b.Ranges) == 0 || slices.Equal(a.Ranges, b.Ranges) && slices.Equal(a.SnapshotRanges, b.SnapshotRanges))
 }
 
 func (v *verifier) checkCutOrder() {
@@ -83,8 +83,11 @@ func (v *verifier) checkCutOrder() {
 
 // checkPositionOrder compares the positions at every boundary of either cut.
 func (v *verifier) checkPositionOrder(older, newer *CutObservation) {
-	for _, keys := range slices.Concat(older.Ranges, newer.Ranges) {
+	for _, keys := range slices.Concat(older.Ranges, newer.Ranges, older.SnapshotRanges, newer.SnapshotRanges) {
 		olderPosition, newerPosition := older.getPosition(keys.Start), newer.getPosition(keys.Start)
+		if newerPosition >= olderPosition {
+			olderPosition, newerPosition = older.getReportedPosition(keys.Start), newer.getReportedPosition(keys.Start)
+		}
 		if newerPosition < olderPosition {
 			v.report.addViolation(PromiseCutMonotonic, "the position of key %q is %d in cut %d and %d in cut %d",
 				keys.Start, olderPosition, older.Number, newerPosition, newer.Number)
@@ -170,8 +173,15 @@ func (v *verifier) findCutBefore(timestamp Timestamp) *CutObservation {
 	return v.positionedCuts[count-1]
 }
 
-// getPosition returns the position of key, or 0 if the observation lacks it.
+// getPosition returns the position at which reads evaluate key, or 0 if the observation lacks it.
 func (c *CutObservation) getPosition(key ByteString) int64 {
+	if position, isFound := findPosition(c.SnapshotRanges, key); isFound {
+		return position
+	}
+	return c.getReportedPosition(key)
+}
+
+func (c *CutObservation) getReportedPosition(key ByteString) int64 {
 	position, _ := findPosition(c.Ranges, key)
 	return position
 }

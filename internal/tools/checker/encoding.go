@@ -18,6 +18,7 @@ type historyLine struct {
 	Pin          *Pin            `json:"pin,omitempty"`
 	Window       *Window         `json:"window,omitempty"`
 	Feed         *Feed           `json:"feed,omitempty"`
+	Ledger       *Ledger         `json:"ledger,omitempty"`
 	Leases       *LeaseHistory   `json:"leases,omitempty"`
 	Trailer      *historyTrailer `json:"trailer,omitempty"`
 }
@@ -57,6 +58,9 @@ func (h *History) Encode(writer io.Writer) error {
 	for _, feed := range h.Feeds {
 		encodeLine(historyLine{Feed: feed})
 	}
+	for _, ledger := range h.Ledgers {
+		encodeLine(historyLine{Ledger: ledger})
+	}
 	encodeLine(historyLine{Leases: &h.Leases})
 	encodeLine(historyLine{Trailer: &historyTrailer{
 		Retention: h.Retention, Failures: h.Failures, Recoveries: h.Recoveries,
@@ -92,6 +96,8 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 			history.Windows = append(history.Windows, line.Window)
 		case line.Feed != nil:
 			history.Feeds = append(history.Feeds, line.Feed)
+		case line.Ledger != nil && len(line.Ledger.Accounts) > 0:
+			history.Ledgers = append(history.Ledgers, line.Ledger)
 		case line.Leases != nil:
 			history.Leases = *line.Leases
 		case line.Trailer == nil:

@@ -54,6 +54,9 @@ const (
 	KindTxn       Kind = "txn"
 	KindReadTxn   Kind = "read_txn"
 	KindWriteRows Kind = "write_rows"
+	// KindTransfer and KindAudit are the transactions of a Ledger.
+	KindTransfer Kind = "transfer"
+	KindAudit    Kind = "audit"
 )
 
 // Outcome is what a client learned about a request.
@@ -81,6 +84,7 @@ type History struct {
 	Pins          []*Pin
 	Windows       []*Window
 	Feeds         []*Feed
+	Ledgers       []*Ledger
 	Leases        LeaseHistory
 	// NamespaceCalls are recorded only by the simulation, and are not encoded.
 	NamespaceCalls []*NamespaceCall
@@ -123,6 +127,8 @@ type Operation struct {
 	Rows     []Row `json:"rows,omitempty"`
 	// Txn is not 0 for a part of a transaction or of a write of rows, and the same for all its parts.
 	Txn int `json:"txn,omitempty"`
+	// IsCrossCell is set for a part of a transfer or of an audit.
+	IsCrossCell bool `json:"is_cross_cell,omitempty"`
 	// IsRow is set for a part of a write of rows, which may have a SourceRevision.
 	IsRow          bool  `json:"is_row,omitempty"`
 	SourceRevision int64 `json:"source_revision,omitempty"`
@@ -135,6 +141,8 @@ type Operation struct {
 
 	// isExpiry marks the delete that the cluster makes of the row with Value.
 	isExpiry bool
+	// isSeparated marks a part that a recovery may have kept without the others.
+	isSeparated bool
 	// lostRevision is the revision of an acknowledged write in a lost interval.
 	lostRevision int64
 	// effectInterval, unless zero, holds the only revisions at which a write with an unknown outcome can take effect.
@@ -189,7 +197,10 @@ type CutObservation struct {
 	SealedAt  int64           `json:"sealed_at,omitempty"`
 	Lagging   []RangePosition `json:"lagging,omitempty"`
 	// Ranges is empty, or covers every key in order.
-	Ranges []RangePosition `json:"ranges,omitempty"`
+	Ranges  []RangePosition `json:"ranges,omitempty"`
+	Horizon int64           `json:"horizon,omitempty"`
+	// SnapshotRanges, unless it is empty, replaces Ranges for reads and feeds.
+	SnapshotRanges []RangePosition `json:"snapshot_ranges,omitempty"`
 }
 
 // Pin is an interval in which a pin certainly existed.
@@ -266,7 +277,7 @@ func (o *Operation) Finish(result *cutlinev1.Result, now Timestamp) {
 		o.End = ByteString(result.NextKey)
 	}
 	switch o.Kind {
-	case KindTxn, KindReadTxn:
+	case KindTxn, KindReadTxn, KindTransfer, KindAudit:
 		o.finishTxn(result)
 	case KindWriteRows:
 		o.finishRows()
@@ -289,6 +300,7 @@ func (h *History) RecordCut(client string, cut *cutlinev1.Cut, now Timestamp) *C
 		Client: client, Return: now, Outcome: OutcomeOK,
 		Number: cut.Number, Watermark: cut.Watermark, SealedAt: cut.SealedAt,
 		Lagging: convertPositions(cut.Lagging), Ranges: convertPositions(cut.Ranges),
+		Horizon: cut.Horizon, SnapshotRanges: convertPositions(cut.SnapshotRanges),
 	}
 	h.Cuts = append(h.Cuts, observation)
 	return observation

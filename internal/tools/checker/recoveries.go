@@ -151,6 +151,7 @@ func (o *Operation) forgetResult(mayHaveEffect bool) {
 
 func (c *recoveryChecker) buildFormerHistory() *History {
 	former := &History{Retention: c.history.Retention, Pins: c.history.Pins, Windows: c.history.Windows}
+	former.Ledgers = c.history.Ledgers
 	former.Operations = convertEvents(c.history.Operations, func(operation *Operation) bool {
 		if operation.Return >= c.Call {
 			// An earlier attempt may have taken effect before the recovery.
@@ -196,9 +197,27 @@ func (c *recoveryChecker) getPosition(key ByteString, cutNumber uint64, asOf int
 	return asOf
 }
 
+// divideRanges returns the parts of ranges that have one position in the cut with cutNumber.
+func (c *recoveryChecker) divideRanges(ranges []LostRange, cutNumber uint64) (parts []LostRange) {
+	cut := c.cuts[cutNumber]
+	if cut == nil {
+		return ranges
+	}
+	for _, rest := range ranges {
+		for _, keys := range cut.SnapshotRanges {
+			if rest.Start < keys.Start && isBelowEnd(keys.Start, rest.End) {
+				parts = append(parts, LostRange{rest.Start, keys.Start, rest.LostInterval})
+				rest.Start = keys.Start
+			}
+		}
+		parts = append(parts, rest)
+	}
+	return parts
+}
+
 // listLostParts returns the parts of read whose positions are in a lost interval.
 func (c *recoveryChecker) listLostParts(read *SnapshotRead) (parts []*SnapshotRead) {
-	for _, lost := range c.Ranges {
+	for _, lost := range c.divideRanges(c.Ranges, read.Cut) {
 		part := *read
 		part.Start = max(read.Start, lost.Start)
 		if !lost.overlaps(read.Start, read.End) || !lost.contains(c.getPosition(part.Start, read.Cut, read.AsOf)) {
@@ -230,6 +249,7 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 		}
 		return true
 	})
+	c.separateLostTransfers(&surviving)
 	surviving.Leases.Traces = convertEvents(c.history.Leases.Traces, func(trace *LeaseTrace) bool {
 		c.forgetLostEvents(trace)
 		return true
@@ -328,7 +348,7 @@ func (c *recoveryChecker) explainsReadError(recovery *Recovery, read *SnapshotRe
 			(position == 0 || lost.contains(position))
 	}
 	isLostCut := recovery.Cuts.contains(int64(read.Cut)) && recovery.Cuts.isNamedIn(read.Error)
-	return read.Outcome == OutcomeExpired && (isLostCut || slices.ContainsFunc(recovery.Ranges, isNamed))
+	return read.Outcome == OutcomeExpired && (isLostCut || slices.ContainsFunc(c.divideRanges(recovery.Ranges, read.Cut), isNamed))
 }
 
 // explainsFeedError reports whether feed failed with an interval of recovery that it had to cross.
@@ -351,7 +371,7 @@ func (c *recoveryChecker) listIntervalsAhead(recovery *Recovery, feed *Feed) (ah
 	} else if len(feed.Batches) > 0 && feed.Kind != FeedHistory {
 		fromRevision = feed.Batches[0].Revision
 	}
-	for _, lost := range recovery.Ranges {
+	for _, lost := range c.divideRanges(recovery.Ranges, feed.FromCut) {
 		start := c.getPosition(max(feed.Start, lost.Start), feed.FromCut, fromRevision)
 		if lost.overlaps(feed.Start, feed.End) && start < lost.Through {
 			ahead = append(ahead, lost)

@@ -17,6 +17,8 @@ const (
 	PromiseRefusal       Promise = "refusal"
 	PromiseAtMostOnce    Promise = "at_most_once"
 	PromiseAtomic        Promise = "atomic"
+	PromiseSerializable  Promise = "strictly_serializable"
+	PromiseConstantSum   Promise = "constant_sum"
 	PromiseRevisionOrder Promise = "revision_order"
 	PromiseCausalOrder   Promise = "causal_order"
 	PromiseCutDense      Promise = "cut_dense"
@@ -44,7 +46,7 @@ var Promises = []Promise{
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
 	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention, PromiseLostInterval,
 	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
-	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing, PromiseNamespace,
+	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing, PromiseNamespace, PromiseSerializable, PromiseConstantSum,
 }
 
 // maxMessageCount bounds the messages that a Report keeps per promise, and the

@@ -12,7 +12,7 @@ import (
 // A transaction is recorded as an operation of KindTxn, followed by one write for each of its
 // keys. The checks of single keys cover those parts, and the checks in this file relate them.
 //
-// The checker supports transactions that read one range, and those whose success branch writes
+// The checker supports transactions that read one range or several single keys, and those whose success branch writes
 // single keys and that have at most one guard: an increment with bounds, or a condition that a
 // written key has a certain revision.
 
@@ -22,13 +22,17 @@ func (h *History) beginTxn(parent *Operation, request *cutlinev1.Operation) {
 	if parent.Value = ""; err != nil || len(txn.Failure) > 0 {
 		panic(fmt.Sprintf("the checker does not support the transaction %v: %v", txn, err))
 	}
-	if parent.Kind == KindReadTxn {
+	if parent.Kind == KindReadTxn && len(txn.Success) == 1 {
 		parent.Key, parent.End = ByteString(txn.Success[0].GetRead().GetKey()), ByteString(txn.Success[0].GetRead().GetEnd())
 		return
 	}
+	parent.Kind = classifyTxn(parent.Kind, txn)
 	for _, operation := range txn.Success {
 		part := &Operation{Client: parent.Client, AfterRevision: parent.AfterRevision, Call: parent.Call, Return: parent.Return, Outcome: OutcomeUnknown}
+		part.IsCrossCell = parent.Kind != KindTxn
 		switch kind := operation.Kind.(type) {
+		case *cutlinev1.TxnOperation_Read:
+			part.Kind, part.Key = KindGet, ByteString(kind.Read.Key)
 		case *cutlinev1.TxnOperation_Put:
 			part.Kind, part.Key, part.Value = KindPut, ByteString(kind.Put.Key), ByteString(kind.Put.Value)
 		case *cutlinev1.TxnOperation_Increment:
@@ -45,6 +49,23 @@ func (h *History) beginTxn(parent *Operation, request *cutlinev1.Operation) {
 		part.Txn, parent.parts = len(h.Operations), append(parent.parts, part)
 	}
 	h.Operations = append(h.Operations, parent.parts...)
+}
+
+// classifyTxn tells the transactions of a Ledger from those of one key group, which have at most one read or increment.
+func classifyTxn(kind Kind, txn *cutlinev1.TxnRequest) Kind {
+	incrementCount := 0
+	for _, operation := range txn.Success {
+		if operation.GetIncrement() != nil {
+			incrementCount++
+		}
+	}
+	switch {
+	case kind == KindReadTxn:
+		return KindAudit
+	case incrementCount > 1:
+		return KindTransfer
+	}
+	return kind
 }
 
 // finishTxn derives the outcomes of the parts from that of o.
@@ -66,10 +87,11 @@ func (o *Operation) finishTxn(result *cutlinev1.Result) {
 		switch isGuard := part.IfRevision != nil || part.Min != nil || part.Max != nil; {
 		case o.Outcome == OutcomeConditionFailed && !isGuard:
 			part.Outcome = OutcomeRefused
-		case o.Outcome == OutcomeOK && part.Kind == KindDelete && response.Results[index].Count == 0:
+		case o.Outcome == OutcomeOK && (part.Kind == KindDelete || part.Kind == KindGet) && response.Results[index].Count == 0:
 			part.Outcome = OutcomeNotFound
 		case o.Outcome == OutcomeOK:
 			part.Counter = response.Results[index].Counter
+			part.Rows = ConvertRows(response.Results[index].Rows...)
 		}
 	}
 	o.parts = nil
@@ -88,7 +110,7 @@ func (v *verifier) checkAtomicity() {
 	a := atomicityChecker{report: v.report, keys: map[ByteString]*keyHistory{}, parts: map[int][]*Operation{}}
 	for _, key := range v.keys {
 		for _, write := range key.writes {
-			if write.Txn != 0 && (write.Outcome == OutcomeOK || write.Outcome == OutcomeUnknown) {
+			if write.Txn != 0 && !write.isSeparated && (write.Outcome == OutcomeOK || write.Outcome == OutcomeUnknown) {
 				a.keys[key.key], a.parts[write.Txn] = key, append(a.parts[write.Txn], write)
 			}
 		}

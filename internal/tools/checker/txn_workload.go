@@ -49,6 +49,10 @@ func NewTxnWorkloadRequest(random *rand.Rand, prefix string, knownRevision int64
 			txn.Conditions = []*cutlinev1.TxnCondition{{Key: formatKey(indexes[0]), Target: target}}
 		}
 	}
+	return buildValidTxn(txn)
+}
+
+func buildValidTxn(txn *cutlinev1.TxnRequest) *cutlinev1.Operation {
 	operation, err := txn.BuildOperation()
 	if err != nil {
 		panic(fmt.Sprintf("the generated transaction %v is invalid: %v", txn, err))

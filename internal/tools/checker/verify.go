@@ -79,6 +79,8 @@ func verifyKeys(history *History, options Options) *Report {
 		v.checkRevisionOrder(key)
 	}
 	v.checkAtomicity()
+	v.checkStrictSerializability()
+	v.checkLedgers()
 	v.checkRowResults()
 	v.checkFeeds()
 	v.checkLeases()

@@ -96,9 +96,9 @@ func (v *verifier) checkAssignedRevision(write *Operation, revision int64) {
 	if write.AfterRevision != 0 && v.report.countCheck(PromiseCausalOrder, revision <= write.AfterRevision) {
 		v.report.addViolation(PromiseCausalOrder, "revision %d is not above after_revision: %s", revision, formatEvent(write))
 	}
-	if cut := v.findCutBefore(write.Call); cut != nil && v.report.countCheck(PromiseCutFinal, revision <= cut.getPosition(write.Key)) {
+	if cut := v.findCutBefore(write.Call); cut != nil && v.report.countCheck(PromiseCutFinal, revision <= cut.getReportedPosition(write.Key)) {
 		v.report.addViolation(PromiseCutFinal, "cut %d had position %d before this write was sent, which got revision %d: %s",
-			cut.Number, cut.getPosition(write.Key), revision, formatEvent(write))
+			cut.Number, cut.getReportedPosition(write.Key), revision, formatEvent(write))
 	}
 }
 

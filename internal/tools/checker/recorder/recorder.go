@@ -33,6 +33,7 @@ const (
 )
 
 const (
+	tagPrefix      = "check-"
 	requestTimeout = 3 * time.Second
 	// sessionDuration is how long a client uses one node, on average.
 	sessionDuration = 4 * time.Second
@@ -64,6 +65,9 @@ type Config struct {
 	// With several regions, keys move between them MoveCount times, MoveInterval apart.
 	MoveCount    int
 	MoveInterval time.Duration
+	// AccountCount is 0, or at least 2. It is the number of accounts, in as many cells, among which a quarter as many
+	// clients transfer amounts. The run declares a prefix of each such cell for transactions across cells, for good.
+	AccountCount int
 	// Retention is the cluster's retention window, or 0 if it is not known. If set, some keys of
 	// the run get rules with a longer one.
 	Retention time.Duration
@@ -94,6 +98,7 @@ type Recorder struct {
 	snapshots       snapshotPool
 	pins            pinSet
 	windows         windowRules
+	transfers       transferState
 }
 
 func (r *Recorder) newClient(endpoints []string, timeout time.Duration) (*client.Client, error) {
@@ -107,7 +112,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	config.RecordRate = cmp.Or(config.RecordRate, DefaultRecordRate)
 	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, DefaultRecoveryTimeout)
 	r := &Recorder{
-		config: config, tag: "check-" + strings.ToLower(cryptorand.Text()[:8]),
+		config: config, tag: tagPrefix + strings.ToLower(cryptorand.Text()[:8]),
 		history: checker.History{Retention: config.Retention}, endpointsByRegion: map[string][]string{},
 	}
 	statusClient, err := r.newClient(config.Endpoints, config.RecoveryTimeout)
@@ -130,6 +135,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 
 	r.txnCells = selectTxnCells(r.cells)
+	r.transfers.cells = selectTransferCells(r.cells, config.AccountCount)
 	ctx, r.stopWorkload = context.WithCancel(ctx)
 	r.startTime = time.Now()
 	regions := slices.Sorted(maps.Keys(r.endpointsByRegion))
@@ -147,6 +153,9 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	startClients(config.ClientCount/4, (*worker).runTxnStep)
 	startClients(config.ClientCount/8, (*worker).runRowsStep)
 	startClients(config.ClientCount/4, (*worker).runLeaseStep)
+	if config.AccountCount > 0 {
+		startClients(max(config.ClientCount/4, 2), (*worker).runTransferStep)
+	}
 	if config.SplitCount > 0 {
 		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
 		r.workers.Go(func() { splitter.runSessions(ctx, (*worker).runSplitStep) })

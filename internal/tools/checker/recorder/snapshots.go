@@ -155,6 +155,10 @@ func (w *worker) recordCut(cut client.Cut, err error, observation checker.CutObs
 	observation.Client, observation.Return, observation.Outcome = w.name, w.getTimestamp(), checker.ClassifyError(err)
 	observation.Number, observation.Watermark, observation.SealedAt = cut.Number, cut.Watermark, cut.SealedAt
 	observation.Lagging, observation.Ranges = convertPositions(cut.Lagging), convertPositions(cut.Ranges)
+	if cut.Horizon != 0 {
+		observation.Horizon = cut.Horizon
+		observation.SnapshotRanges = convertPositions(cut.SnapshotRanges)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.history.Cuts = append(w.history.Cuts, &observation)
