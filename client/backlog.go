@@ -14,9 +14,11 @@ type backlog struct {
 	window flow.SendWindow
 	// rerouted holds the calls that were on a connection before. They are older than the unsent ones, and go first.
 	rerouted, unsent callQueue
+	// late holds the calls that takeCall has passed over. They go last.
+	late callQueue
 }
 
-func (b *backlog) countCalls() int { return b.rerouted.count + b.unsent.count }
+func (b *backlog) countCalls() int { return b.rerouted.count + b.unsent.count + b.late.count }
 
 func (b *backlog) addCall(pending *call) {
 	if pending.wasRouted {
@@ -26,17 +28,28 @@ func (b *backlog) addCall(pending *call) {
 	}
 }
 
+// takeCall removes the oldest call that is not about to time out, if there is one. b must not be empty.
+//
+// In strict order, a backlog that is as long as the timeout would leave every call too little time. Taking the newest
+// call instead lets the second oldest one get late too, and so fails most of a backlog that could have been served.
 func (b *backlog) takeCall(now time.Duration) *call {
-	if b.rerouted.count > 0 {
-		return b.rerouted.takeCall(now)
+	for _, queue := range []*callQueue{&b.rerouted, &b.unsent} {
+		for queue.count > 0 {
+			oldest := queue.takeOldestCall()
+			if !oldest.isNearTimeout(now) {
+				return oldest
+			}
+			b.late.addCall(oldest)
+		}
 	}
-	return b.unsent.takeCall(now)
+	return b.late.takeOldestCall()
 }
 
 // removeCalls has the contract of callQueue.removeCalls.
 func (b *backlog) removeCalls(limit time.Duration, failCall func(*call)) {
 	b.rerouted.removeCalls(limit, failCall)
 	b.unsent.removeCalls(limit, failCall)
+	b.late.removeCalls(limit, failCall)
 }
 
 func (p *call) getSizeBytes() int {

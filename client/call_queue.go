@@ -61,23 +61,6 @@ func (q *callQueue) takeOldestCall() *call {
 	return taken
 }
 
-// takeCall removes the oldest call, or the newest if the oldest is about to time out. A queue that is as long as the
-// timeout would otherwise leave every call too little time, and none would succeed. q must not be empty.
-func (q *callQueue) takeCall(now time.Duration) *call {
-	if !q.chunks[0].entries[0].pending.isNearTimeout(now) {
-		return q.takeOldestCall()
-	}
-	q.count--
-	last := &q.chunks[len(q.chunks)-1]
-	lastIndex := len(last.entries) - 1
-	taken := last.entries[lastIndex].pending
-	last.entries = slices.Delete(last.entries, lastIndex, lastIndex+1)
-	if lastIndex == 0 {
-		q.chunks = slices.Delete(q.chunks, len(q.chunks)-1, len(q.chunks))
-	}
-	return taken
-}
-
 // removeCalls removes the calls whose sendBy is before limit, and passes the unfinished ones to failCall, which must not use q.
 func (q *callQueue) removeCalls(limit time.Duration, failCall func(*call)) {
 	for index := range q.chunks {

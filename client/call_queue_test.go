@@ -7,12 +7,12 @@ import (
 	"time"
 )
 
-// TestCallQueueMatchesSlice compares random operations with those on a plain slice.
-func TestCallQueueMatchesSlice(t *testing.T) {
+// TestBacklogMatchesSlice compares random operations with those on a plain slice.
+func TestBacklogMatchesSlice(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var queue callQueue
+	var queue backlog
 	var expected []*call
-	newestCount := 0
+	skippedCount := 0
 	for now := time.Duration(0); now < 20*time.Second; now += time.Millisecond {
 		for range random.IntN(8) {
 			timeout := time.Duration(1+random.IntN(5)) * time.Second
@@ -21,11 +21,8 @@ func TestCallQueueMatchesSlice(t *testing.T) {
 			expected = append(expected, added)
 		}
 		for range min(random.IntN(3+int(now/time.Second)%10), len(expected)) {
-			index := 0
-			if expected[0].isNearTimeout(now) {
-				index = len(expected) - 1
-				newestCount++
-			}
+			index := max(slices.IndexFunc(expected, func(pending *call) bool { return !pending.isNearTimeout(now) }), 0)
+			skippedCount += index
 			if taken := queue.takeCall(now); taken != expected[index] {
 				t.Fatalf("at %v, takeCall did not return call %d of %d", now, index, len(expected))
 			}
@@ -41,11 +38,30 @@ func TestCallQueueMatchesSlice(t *testing.T) {
 			}
 			return pending.isFinished()
 		})
-		if queue.count != len(expected) {
-			t.Fatalf("at %v, count is %d; expected %d", now, queue.count, len(expected))
+		if queue.countCalls() != len(expected) {
+			t.Fatalf("at %v, count is %d; expected %d", now, queue.countCalls(), len(expected))
 		}
 	}
-	if newestCount == 0 {
+	if skippedCount == 0 {
 		t.Fatal("the queue never became as long as a timeout")
+	}
+}
+
+// After 4.1 s without service, the calls of the first 0.1 s are about to time out. They must not make others fail.
+func TestLateCallsDoNotFailRestOfBacklog(t *testing.T) {
+	const timeout, stallEnd = 5 * time.Second, 4100 * time.Millisecond
+	var waiting backlog
+	expiredCount := 0
+	for now := time.Duration(0); now < 20*time.Second; now += time.Millisecond {
+		for range 2 {
+			waiting.addCall(&call{sendBy: now + timeout - getResponseMargin(timeout), expiresAt: now + timeout})
+		}
+		for servedCount := 0; now >= stallEnd && servedCount < 3 && waiting.countCalls() > 0; servedCount++ {
+			waiting.takeCall(now)
+		}
+		waiting.removeCalls(now, func(*call) { expiredCount++ })
+	}
+	if expiredCount > 200 {
+		t.Fatalf("%d calls have expired; expected at most the 200 that were late", expiredCount)
 	}
 }
