@@ -300,6 +300,8 @@ func (p *call) runCallback() {
 	case borrowingKind:
 		p.done(result)
 	}
+	// The next user of p writes this buffer, which has been unused since the last attempt.
+	cpucache.PrefetchSlice(p.operation.Key, cpucache.LineBytes)
 	p.resetCall()
 	callPool.Put(p)
 }

@@ -36,7 +36,8 @@ func runCallbacks(finished *call) {
 // finishSubmission is unlockAndFlush for startCall, whose caller may be a callback.
 func (c *Client) finishSubmission() {
 	finished := c.takeFinishedCalls()
-	if finished != nil || c.hasBacklog() {
+	// With NewOnLoop, the submitter is also the reader of the responses.
+	if c.loop == nil && (finished != nil || c.hasBacklog()) {
 		c.excessCount++
 	}
 	isYieldDue := c.excessCount == yieldCallCount

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/server/heap"
 	"github.com/muralto/cutline/internal/tools/bench"
 )
 
@@ -23,6 +24,13 @@ import (
 const (
 	benchGCPercent    = 400
 	benchBallastBytes = 128 << 20
+)
+
+// A generator of at least minHugeHeapRate requests/s maps the heap up to its first collection before the run. Misses
+// of the TLB cost it CPU time, and each page fault delays the requests of a loop (journal/generator-loops.md).
+const (
+	minHugeHeapRate    = 100_000
+	benchHugeHeapBytes = benchBallastBytes * benchGCPercent / 100
 )
 
 // BenchRunner connects to a store and runs the generator on it.
@@ -71,6 +79,9 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 		if os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 			defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+			if !runOptions.LoadOnly && runOptions.Workload.BaseRate >= minHugeHeapRate*float64(runOptions.ProcessCount) {
+				heap.MapHugeHeap(benchHugeHeapBytes)
+			}
 		}
 		var samples []byte
 		if flags.cutSamplePath != "" {

@@ -62,6 +62,10 @@ func reserveHugeHeap(size int64) addressRange {
 	return reserved
 }
 
+// MapHugeHeap backs the next size bytes of the heap with huge pages, and takes their page faults now. It is for a
+// process that does not call StartTuning.
+func MapHugeHeap(size int64) { mapPages(reserveHugeHeap(size)) }
+
 // heapUsage is what the tuning depends on.
 type heapUsage struct {
 	// liveBytes excludes arenaBytes, which the runtime does not count.

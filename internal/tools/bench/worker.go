@@ -17,7 +17,10 @@ const (
 	// fall behind until no request had the time to succeed.
 	maxSendDelay = requestTimeout / 2
 	// maxTurnArrivalCount bounds the arrivals of a worker in one turn, so that a late pacer still reads responses.
-	maxTurnArrivalCount = 256
+	// It covers the longest turns, in which every connection has a full buffer of them.
+	maxTurnArrivalCount = 8192
+	// Drawing up to maxDrawnCount requests before sending them lets their cache misses overlap.
+	maxDrawnCount = 32
 )
 
 // worker issues requests on one goroutine, and collects their measurements from any.
@@ -96,14 +99,20 @@ func (w *worker) issueDueArrivals(turnStart time.Duration) (nextArrival time.Dur
 			w.drawnRequests = append(w.drawnRequests, drawn)
 		}
 		w.arrivals[index] = w.drawArrival(classes[index], nextArrival)
+		if len(w.drawnRequests) == maxDrawnCount {
+			w.sendDrawnRequests()
+		}
 	}
-	// Drawing all requests first lets their cache misses overlap.
-	now := run.getElapsed()
+	w.sendDrawnRequests()
+	return nextArrival, arrivalCount
+}
+
+func (w *worker) sendDrawnRequests() {
+	now := w.generator.run.getElapsed()
 	for _, drawn := range w.drawnRequests {
 		drawn.sendRequest(now)
 	}
 	w.drawnRequests = w.drawnRequests[:0]
-	return nextArrival, arrivalCount
 }
 
 // drawArrival returns the arrival of class that follows previous, or the end of the
