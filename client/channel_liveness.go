@@ -26,8 +26,17 @@ const (
 type channelLiveness struct {
 	// hasActivity is set by any input, and by the end of a probe. It does not need the mutex.
 	hasActivity atomic.Bool
+	// lastInputAt is an elapsed time. It does not need the mutex.
+	lastInputAt atomic.Int64
 	isProbing   atomic.Bool
 	silence     time.Duration
+	// wasIdle is set if the connection had only idle watches at the last check.
+	wasIdle bool
+}
+
+func (l *channelLiveness) recordInput(now time.Duration) {
+	l.lastInputAt.Store(int64(now))
+	l.hasActivity.Store(true)
 }
 
 // observedConnection passes the size of each successful read to recordInput.
@@ -47,7 +56,7 @@ func (o observedConnection) Read(buffer []byte) (int, error) {
 // newChannelDialer returns the option with which the channel of owner reports its input.
 func (c *Client) newChannelDialer(owner *connection) grpc.DialOption {
 	recordInput := func(byteCount int) {
-		owner.channelLiveness.hasActivity.Store(true)
+		owner.channelLiveness.recordInput(c.getElapsed())
 		if c.config.UseGRPCStream {
 			owner.recordInput(byteCount)
 		}
@@ -71,7 +80,17 @@ func (c *Client) checkChannelLiveness(checked *connection, elapsed, now time.Dur
 	if checked.isClosed || checked.rpcCount == 0 {
 		return
 	}
-	state.silence += min(elapsed, maxTickSilence)
+	if !checked.isActive(now) {
+		state.wasIdle = true
+		return
+	}
+	if state.wasIdle {
+		// No tick has counted the silence of idle watches. A longer one may be a pause of this process.
+		state.wasIdle = false
+		state.silence = min(now-time.Duration(state.lastInputAt.Load()), maxIdleWatchSilence)
+	} else {
+		state.silence += min(elapsed, maxTickSilence)
+	}
 	target := checked.endpoint
 	if now-target.channelFailedAt > channelFailurePeriod {
 		target.channelFailureCount = 0

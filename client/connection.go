@@ -40,6 +40,7 @@ type connection struct {
 	// rpcCount is the number of other RPCs that use the channel. changeCount counts those with rpc.isChange.
 	rpcCount, changeCount int
 	channelLiveness       channelLiveness
+	watches               watchLiveness
 
 	// isSending is set from startSending until takeFrame returns nil.
 	isSending bool

@@ -11,13 +11,14 @@ import (
 const (
 	busyTickInterval = 50 * time.Millisecond
 	idleTickInterval = time.Second
-	// A connection that is in use is pinged after busyPingInterval of silence, any
-	// other after idlePingInterval. It fails pingTimeout later, or failoverTimeout later
-	// if another node responds meanwhile. Two round trips are added to both.
-	busyPingInterval = 100 * time.Millisecond
-	idlePingInterval = 3 * time.Second
-	pingTimeout      = 700 * time.Millisecond
-	failoverTimeout  = 225 * time.Millisecond
+	// An active connection is pinged after busyPingInterval of silence, any other after idlePingInterval, and a
+	// healthy one of an idle Client after idleClientPingInterval. It fails pingTimeout later, or failoverTimeout
+	// later if another node responds meanwhile. Two round trips are added to both.
+	busyPingInterval       = 100 * time.Millisecond
+	idlePingInterval       = 3 * time.Second
+	idleClientPingInterval = 12 * time.Second
+	pingTimeout            = 700 * time.Millisecond
+	failoverTimeout        = 225 * time.Millisecond
 	// A busy Client asks a slow node after slowPingInterval whether it takes clients again.
 	slowPingInterval = 200 * time.Millisecond
 	connectTimeout   = 5 * time.Second
@@ -73,10 +74,7 @@ func (c *Client) handleTimer() {
 	if now-c.lastTickAt >= busyTickInterval {
 		c.handleTick(now)
 	}
-	c.timerAt = now + idleTickInterval
-	if c.isBusy() {
-		c.timerAt = c.lastTickAt + busyTickInterval
-	}
+	c.timerAt = max(min(c.getActivationTime(now), now+idleTickInterval), c.lastTickAt+busyTickInterval)
 	if len(c.delayed) > 0 {
 		c.timerAt = min(c.timerAt, max(c.delayed[0].retryAt, now+time.Millisecond))
 	}
@@ -91,10 +89,20 @@ func (c *Client) recordPause(now time.Duration) {
 	}
 }
 
-func (c *Client) isBusy() bool {
-	return c.outstandingCount+c.waiterCount > 0 || slices.ContainsFunc(c.endpoints, func(target *endpoint) bool {
-		return target.connection != nil && target.connection.isBusy()
-	})
+// getActivationTime returns the time from which c needs a tick every busyTickInterval.
+func (c *Client) getActivationTime(now time.Duration) time.Duration {
+	if c.outstandingCount+c.waiterCount > 0 {
+		return 0
+	}
+	activationTime := endOfTime
+	for _, target := range c.endpoints {
+		if current := target.connection; current != nil && current.pingAge > 0 {
+			return 0
+		} else if current != nil {
+			activationTime = min(activationTime, current.getActivationTime(now))
+		}
+	}
+	return activationTime
 }
 
 func (c *Client) handleTick(now time.Duration) {
@@ -151,7 +159,7 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		return
 	}
 	checked.silence += elapsed
-	isNeeded := checked.isBusy() || (c.primary == nil && (c.hasBacklog() || c.waiterCount > 0))
+	isNeeded := checked.isActive(now) || (c.primary == nil && (c.hasBacklog() || c.waiterCount > 0))
 	switch {
 	case !checked.hasResponded:
 		if checked.silence > connectTimeout {
@@ -174,8 +182,12 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		}
 	case checked.isSlow && checked.silence >= slowPingInterval && c.primary != nil && c.primary.isBusy():
 		c.sendPing(checked, now)
-	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
+	case checked.silence >= idleClientPingInterval || (isNeeded && checked.silence >= busyPingInterval):
 		c.sendPing(checked, now)
+	case checked.silence >= idlePingInterval:
+		if isHealthy := checked.isReady() && !checked.isSlow; !isHealthy || now >= c.getActivationTime(now) {
+			c.sendPing(checked, now)
+		}
 	}
 }
 

@@ -93,6 +93,8 @@ type watcher struct {
 	// revision is the highest of all updates.
 	revision   int64
 	linkProber linkProber
+	// lastChangeAt is the time of the last update with changes, or 0.
+	lastChangeAt time.Duration
 }
 
 var errWatchMoved = errors.New("another node reaches a lagging range of the watch, or has a faster link")
@@ -100,6 +102,8 @@ var errWatchMoved = errors.New("another node reaches a lagging range of the watc
 // runAttempt runs the watch on selected, and on the nodes that reach its lagging ranges. After a
 // failure of such a node the watch returns to selected, so that only an error of selected counts against it.
 func (w *watcher) runAttempt(ctx context.Context, selected *grpc.ClientConn) error {
+	w.carrier.watches.watchCount.Add(1)
+	defer w.carrier.watches.watchCount.Add(-1)
 	for channel := selected; ; {
 		w.probeAt = 0
 		err := w.readUpdates(ctx, channel)
@@ -191,6 +195,9 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			}
 			w.request.ResumeToken, w.revision = update.ResumeToken, max(w.revision, update.Revision)
 			w.client.observeRevision(update.Revision)
+			if len(update.Changes) > 0 {
+				w.recordChanges(receivedAt)
+			}
 			converted := WatchUpdate{
 				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
 				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(w.lagging),
