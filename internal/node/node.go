@@ -77,8 +77,12 @@ type Tuning struct {
 type Config struct {
 	// Disk must be initialized. The node uses it until its executors have stopped.
 	Disk *Disk
-	// Identity must match the directory's description of the node, except in its feature level.
-	Identity  *cutlinev1.NodeIdentity
+	// Identity must match the directory's description of the node, except in its feature level and addresses.
+	Identity *cutlinev1.NodeIdentity
+	// JoinEndpoints and ExchangeAddresses are addresses.Config.JoinEndpoints and addresses.Config.Exchange.
+	JoinEndpoints     []string
+	ExchangeAddresses func(endpoint string, announced []directory.Address, done func([]directory.Address))
+
 	Executors executor.Factory
 	// Loops carry the requests. If it is empty, the node creates them for CoreCount.
 	Loops     executor.LoopSet
@@ -135,6 +139,7 @@ type Node struct {
 	// initial is the directory that created the cluster; nil on a node that joined later.
 	initial   *directory.Directory
 	hasFailed atomic.Bool
+	addresses addressState
 	budgetState
 	splitState
 	epochState
@@ -183,7 +188,7 @@ func (n *Node) recoverState() error {
 		return err
 	}
 	self := current.FindNodeByDisk(disk.GetID())
-	if err := CheckIdentity(self, config.Identity); err != nil {
+	if err := CheckIdentity(current, disk.GetID(), config.Identity); err != nil {
 		return err
 	}
 	if err := n.checkFeatureLevel(current); err != nil {
@@ -223,9 +228,10 @@ func (n *Node) recoverState() error {
 		GetElapsed:          n.clock.GetElapsed,
 		PostAfter:           config.Executors.NewExecutor("throttle", 1).PostAfter,
 	})
+	n.controlLoop = config.Executors.NewExecutor("control", 1)
 	n.endpoint = peer.NewEndpoint(peer.Config{
 		Background: n.Background,
-		Self:       self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
+		Self:       self.ID, Network: n.newGossipNetwork(), Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
 		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory, DefersStamps: true,
 		SyncLatency: n.log.GetLatency(), Loops: n.Loops,
@@ -236,7 +242,7 @@ func (n *Node) recoverState() error {
 // assembleComponents creates the parts that use the endpoint. None sends before start.
 func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (err error) {
 	config, disk, tuning, executors := &n.config, n.config.Disk, n.config.Tuning, n.config.Executors
-	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
+	n.diskLoop = executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
 	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
 	n.Replicas = replica.NewManager(replica.Config{
@@ -319,6 +325,7 @@ func (n *Node) startComponents() {
 	n.endpoint.Start()
 	n.Host.Start()
 	n.Balancer.Start()
+	n.addresses.gossip.Start()
 	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
 	n.controlLoop.Post(n.syncWithRoot)
 	executor.RepeatAligned(n.controlLoop, n.clock, membershipReportInterval, 0, n.reportMemberships)
@@ -333,19 +340,26 @@ func (n *Node) startComponents() {
 	n.config.OnReady(n)
 }
 
-// CheckIdentity returns an error unless described, an entry of a directory, is the
-// node with identity.
-func CheckIdentity(described *directory.Node, identity *cutlinev1.NodeIdentity) error {
+// CheckIdentity returns an error unless the node with identity may run on the disk with diskID of current.
+func CheckIdentity(current *directory.Directory, diskID string, identity *cutlinev1.NodeIdentity) error {
+	const code = cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	described := current.FindNodeByDisk(diskID)
 	if described == nil {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the cluster has no node with the disk of %q", identity.Name)
+		return cutlinev1.Errorf(code, "the cluster has no node with the disk of %q", identity.Name)
 	}
 	for _, setting := range [][3]string{
-		{"name", described.Name, identity.Name}, {"region", described.Region, identity.Region}, {"zone", described.Zone, identity.Zone},
-		{"peer address", described.PeerAddress, identity.PeerAddress}, {"client address", described.ClientAddress, identity.ClientAddress},
+		{"name", described.Name, identity.Name},
+		{"region", described.Region, identity.Region},
+		{"zone", described.Zone, identity.Zone},
 	} {
 		if setting[1] != setting[2] {
-			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the data directory belongs to a node with %s %q, not %q", setting[0], setting[1], setting[2])
+			return cutlinev1.Errorf(code, "the data directory belongs to a node with %s %q, not %q",
+				setting[0], setting[1], setting[2])
 		}
+	}
+	if HasMoved(described, identity) && current.FeatureLevel < directory.FeatureLevelChangedAddresses {
+		return cutlinev1.Errorf(code, "the data directory belongs to a node with client address %q and peer address %q, "+
+			"which can change only once all nodes have been upgraded", described.ClientAddress, described.PeerAddress)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 func (n *Node) checkRetirement(current *directory.Directory) error {
 	self := current.GetNode(n.endpoint.GetNodeID())
 	switch {
-	case !self.Retired || policy.FindLocalSuccessor(current, self) != nil:
+	case !self.Retired || n.hasLocalSuccessor(current):
 		return nil
 	case current.HasReplicaOn(self.ID):
 		// A group may have no quorum without this node, so it runs until its replicas have moved.
@@ -30,12 +30,18 @@ func (n *Node) checkRetirement(current *directory.Directory) error {
 	}
 }
 
+// hasLocalSuccessor reports whether the node that has taken the name of this one has last run at its present address.
+func (n *Node) hasLocalSuccessor(current *directory.Directory) bool {
+	newest := &directory.Directory{Root: current.Root, Nodes: n.addresses.gossip.ApplyTo(current.Nodes)}
+	return policy.FindLocalSuccessor(newest, newest.GetNode(n.endpoint.GetNodeID())) != nil
+}
+
 // requestReinstatement asks the root to give this node its name back, if a disk that ran at the
 // same address has taken it. It runs on controlLoop, and is repeated until the directory shows the result.
 func (n *Node) requestReinstatement() {
 	current := n.GetDirectory()
 	self := current.GetNode(n.endpoint.GetNodeID())
-	if !self.Retired || n.isReinstating || policy.FindLocalSuccessor(current, self) == nil {
+	if !self.Retired || n.isReinstating || !n.hasLocalSuccessor(current) {
 		return
 	}
 	n.config.Logger.Warn("another data directory has taken the name of this node; requesting reinstatement")

@@ -85,7 +85,7 @@ func (e *enrollment) Bootstrap(encoded []byte) error {
 		return nil
 	default:
 	}
-	if err := node.CheckIdentity(first.FindNodeByDisk(e.diskID), e.identity); err != nil {
+	if err := node.CheckIdentity(first, e.diskID, e.identity); err != nil {
 		return err
 	}
 	if err := e.disk.Initialize(first, node.Tuning{}); err != nil {
@@ -96,13 +96,17 @@ func (e *enrollment) Bootstrap(encoded []byte) error {
 	return nil
 }
 
+func (e *enrollment) newNotServingError() error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q is not serving a cluster", e.identity.Name)
+}
+
 // Join implements grpcapi.ClusterBackend.
 func (e *enrollment) Join(
 	ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64,
 ) ([]byte, error) {
 	running := e.running.Load()
 	if running == nil {
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q is not serving a cluster", e.identity.Name)
+		return nil, e.newNotServingError()
 	}
 	if identity == nil {
 		return nil, newInvalid("identity is required")

@@ -195,11 +195,15 @@ func (i *instance) runInstance(ctx context.Context) error {
 	if err := enrollment.waitUntilInitialized(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	return i.runNode(ctx, api, network, failures, tcp)
+	if err := enrollment.checkFormerAddress(ctx); err != nil {
+		return err
+	}
+	return i.runNode(ctx, enrollment, api, network, failures, tcp)
 }
 
 func (i *instance) runNode(
-	ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error, tcp *transport.TCP,
+	ctx context.Context, enrollment *enrollment, api *grpcapi.Server, network transport.Network,
+	failures chan error, tcp *transport.TCP,
 ) error {
 	budgets, err := getBudgets(i.options)
 	if err != nil {
@@ -210,6 +214,7 @@ func (i *instance) runNode(
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
+		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
 		UsesTLS: i.guard != nil,
 		Tuning: node.Tuning{
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),

@@ -1021,6 +1021,51 @@ func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
+type NodeAddresses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque to clients.
+	Addresses     []byte `protobuf:"bytes,1,opt,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAddresses) Reset() {
+	*x = NodeAddresses{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAddresses) ProtoMessage() {}
+
+func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAddresses.ProtoReflect.Descriptor instead.
+func (*NodeAddresses) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NodeAddresses) GetAddresses() []byte {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *NodeIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1030,7 +1075,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1087,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1100,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
@@ -1075,7 +1120,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1132,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1145,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinResponse) GetDirectory() []byte {
@@ -1196,7 +1241,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\twall_time\x18\x04 \x01(\x03R\bwallTime\"0\n" +
 	"\x10BootstrapRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x13\n" +
-	"\x11BootstrapResponse\"C\n" +
+	"\x11BootstrapResponse\"-\n" +
+	"\rNodeAddresses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x01(\fR\taddresses\"C\n" +
 	"\vJoinRequest\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\",\n" +
 	"\fJoinResponse\x12\x1c\n" +
@@ -1208,12 +1255,13 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
 	"\x16CELL_STATE_UNAVAILABLE\x10\x04\x12\x1c\n" +
 	"\x18CELL_STATE_REFUSING_PUTS\x10\x05\x12\x16\n" +
-	"\x12CELL_STATE_UNKNOWN\x10\x062\xa0\x02\n" +
+	"\x12CELL_STATE_UNKNOWN\x10\x062\xeb\x02\n" +
 	"\aCluster\x12=\n" +
 	"\tGetStatus\x12\x1c.cutline.v1.GetStatusRequest\x1a\x12.cutline.v1.Status\x12Q\n" +
 	"\fDescribeNode\x12\x1f.cutline.v1.DescribeNodeRequest\x1a .cutline.v1.DescribeNodeResponse\x12H\n" +
 	"\tBootstrap\x12\x1c.cutline.v1.BootstrapRequest\x1a\x1d.cutline.v1.BootstrapResponse\x129\n" +
-	"\x04Join\x12\x17.cutline.v1.JoinRequest\x1a\x18.cutline.v1.JoinResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\x04Join\x12\x17.cutline.v1.JoinRequest\x1a\x18.cutline.v1.JoinResponse\x12I\n" +
+	"\x11ExchangeAddresses\x12\x19.cutline.v1.NodeAddresses\x1a\x19.cutline.v1.NodeAddressesB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_cluster_proto_rawDescOnce sync.Once
@@ -1228,7 +1276,7 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cutline_v1_cluster_proto_goTypes = []any{
 	(CellState)(0),               // 0: cutline.v1.CellState
 	(*NodeIdentity)(nil),         // 1: cutline.v1.NodeIdentity
@@ -1243,8 +1291,9 @@ var file_cutline_v1_cluster_proto_goTypes = []any{
 	(*DescribeNodeResponse)(nil), // 10: cutline.v1.DescribeNodeResponse
 	(*BootstrapRequest)(nil),     // 11: cutline.v1.BootstrapRequest
 	(*BootstrapResponse)(nil),    // 12: cutline.v1.BootstrapResponse
-	(*JoinRequest)(nil),          // 13: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),         // 14: cutline.v1.JoinResponse
+	(*NodeAddresses)(nil),        // 13: cutline.v1.NodeAddresses
+	(*JoinRequest)(nil),          // 14: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),         // 15: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
@@ -1258,13 +1307,15 @@ var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	2,  // 8: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
 	9,  // 9: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
 	11, // 10: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	13, // 11: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	8,  // 12: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	10, // 13: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	12, // 14: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	14, // 15: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
+	14, // 11: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	13, // 12: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
+	8,  // 13: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	10, // 14: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	12, // 15: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	15, // 16: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	13, // 17: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1282,7 +1333,7 @@ func file_cutline_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

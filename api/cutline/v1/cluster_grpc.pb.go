@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Cluster_GetStatus_FullMethodName    = "/cutline.v1.Cluster/GetStatus"
-	Cluster_DescribeNode_FullMethodName = "/cutline.v1.Cluster/DescribeNode"
-	Cluster_Bootstrap_FullMethodName    = "/cutline.v1.Cluster/Bootstrap"
-	Cluster_Join_FullMethodName         = "/cutline.v1.Cluster/Join"
+	Cluster_GetStatus_FullMethodName         = "/cutline.v1.Cluster/GetStatus"
+	Cluster_DescribeNode_FullMethodName      = "/cutline.v1.Cluster/DescribeNode"
+	Cluster_Bootstrap_FullMethodName         = "/cutline.v1.Cluster/Bootstrap"
+	Cluster_Join_FullMethodName              = "/cutline.v1.Cluster/Join"
+	Cluster_ExchangeAddresses_FullMethodName = "/cutline.v1.Cluster/ExchangeAddresses"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -41,6 +42,8 @@ type ClusterClient interface {
 	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
 	// Join adds a node to the cluster. `cutline server --join` calls it.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// ExchangeAddresses lets nodes find each other after restarts on new addresses. Only nodes call it.
+	ExchangeAddresses(ctx context.Context, in *NodeAddresses, opts ...grpc.CallOption) (*NodeAddresses, error)
 }
 
 type clusterClient struct {
@@ -91,6 +94,16 @@ func (c *clusterClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *clusterClient) ExchangeAddresses(ctx context.Context, in *NodeAddresses, opts ...grpc.CallOption) (*NodeAddresses, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeAddresses)
+	err := c.cc.Invoke(ctx, Cluster_ExchangeAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -107,6 +120,8 @@ type ClusterServer interface {
 	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
 	// Join adds a node to the cluster. `cutline server --join` calls it.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// ExchangeAddresses lets nodes find each other after restarts on new addresses. Only nodes call it.
+	ExchangeAddresses(context.Context, *NodeAddresses) (*NodeAddresses, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -128,6 +143,9 @@ func (UnimplementedClusterServer) Bootstrap(context.Context, *BootstrapRequest) 
 }
 func (UnimplementedClusterServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedClusterServer) ExchangeAddresses(context.Context, *NodeAddresses) (*NodeAddresses, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeAddresses not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -222,6 +240,24 @@ func _Cluster_Join_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ExchangeAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NodeAddresses)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ExchangeAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ExchangeAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ExchangeAddresses(ctx, req.(*NodeAddresses))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -244,6 +280,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Cluster_Join_Handler,
+		},
+		{
+			MethodName: "ExchangeAddresses",
+			Handler:    _Cluster_ExchangeAddresses_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -19,6 +19,8 @@ type ClusterBackend interface {
 	DescribeNode() *cutlinev1.DescribeNodeResponse
 	Bootstrap(directory []byte) error
 	Join(ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64) (directory []byte, err error)
+	// ExchangeAddresses takes and returns the content of cutlinev1.NodeAddresses.
+	ExchangeAddresses(addresses []byte) ([]byte, error)
 }
 
 // RootBackend serves cuts and pins. Its methods do not block, and call done once.

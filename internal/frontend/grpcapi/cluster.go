@@ -45,3 +45,13 @@ func (c *clusterService) Join(ctx context.Context, request *cutlinev1.JoinReques
 	}
 	return &cutlinev1.JoinResponse{Directory: directory}, nil
 }
+
+func (c *clusterService) ExchangeAddresses(
+	_ context.Context, request *cutlinev1.NodeAddresses,
+) (*cutlinev1.NodeAddresses, error) {
+	addresses, err := c.backend.ExchangeAddresses(request.Addresses)
+	if err != nil {
+		return nil, cutlinev1.ConvertError(err)
+	}
+	return &cutlinev1.NodeAddresses{Addresses: addresses}, nil
+}

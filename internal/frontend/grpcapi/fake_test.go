@@ -131,6 +131,8 @@ func (f *fakeBackend) DescribeNode() *cutlinev1.DescribeNodeResponse {
 
 func (f *fakeBackend) Bootstrap([]byte) error { return errors.New("disk failure") }
 
+func (f *fakeBackend) ExchangeAddresses(addresses []byte) ([]byte, error) { return addresses, nil }
+
 func (f *fakeBackend) Join(_ context.Context, identity *cutlinev1.NodeIdentity, _ int64) ([]byte, error) {
 	return []byte(identity.Name), nil
 }

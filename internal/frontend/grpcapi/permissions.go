@@ -88,6 +88,8 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
+	cutlinev1.Cluster_ExchangeAddresses_FullMethodName: require(checkMember).markEffect(),
+
 	// Package etcdapi checks the grant on the namespace of each call.
 	etcdpb.Lease_LeaseGrant_FullMethodName:      perEtcdOperation,
 	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant.markRenewal(),
@@ -227,6 +229,14 @@ func checkUpdateRestore(call *checkedCall, _ *cutlinev1.UpdateRestoreRequest) *c
 		return denial
 	}
 	return call.server.getCaller(call.ctx).CheckRestoringCertificate()
+}
+
+func checkMember(call *checkedCall, _ *cutlinev1.NodeAddresses) *cutlinev1.Error {
+	if call.server.getCaller(call.ctx).IsMember() {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"this call needs the certificate of a node of the cluster")
 }
 
 func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {

@@ -31,6 +31,8 @@ type Node struct {
 	Zone          string `json:"zone"`
 	PeerAddress   string `json:"peer_address"`
 	ClientAddress string `json:"client_address"`
+	// AddressVersion is the Address.Version of the two addresses. It needs FeatureLevelChangedAddresses.
+	AddressVersion uint64 `json:"address_version,omitempty"`
 	// Decommissioning is set while the replicas of the node move to others, and stays set afterwards.
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// Retired is set once a node with the same name and another disk has joined, or its

@@ -74,8 +74,11 @@ const (
 	// of a pair of loops at once.
 	FeatureLevelPeerStreams
 
+	// FeatureLevelChangedAddresses adds the root change and the field with which a node gets new addresses.
+	FeatureLevelChangedAddresses
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelPeerStreams
+	SupportedFeatureLevel = FeatureLevelChangedAddresses
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake

@@ -36,6 +36,8 @@ type Change struct {
 	RegionOrder      []string           `json:"region_order,omitempty"`
 
 	FeatureLevel *FeatureLevelUpdate `json:"feature_level,omitempty"`
+	// Addresses needs directory.FeatureLevelChangedAddresses.
+	Addresses []directory.Address `json:"addresses,omitempty"`
 	// Namespace needs directory.FeatureLevelNamespaces.
 	Namespace *NamespaceChange `json:"namespace,omitempty"`
 
@@ -104,6 +106,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID}
 	case change.FeatureLevel != nil:
 		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
+	case len(change.Addresses) > 0:
+		s.updateAddresses(change.Addresses)
+		return &Result{ID: change.ID}
 	case len(change.RecoverCells) > 0:
 		return &Result{ID: change.ID, Error: s.recoverCells(change.RecoverCells)}
 	case change.RecoverRoot != nil:

@@ -54,6 +54,7 @@ var faults = []struct {
 	{"crash_during_io", 3, (*injector).armCrash},
 	{"region_power_loss", 2, func(i *injector, victim *Node) func() { return cutPower(i.ListRegionNodes(victim.RegionIndex)) }},
 	{"total_power_loss", 1, func(i *injector, _ *Node) func() { return cutPower(i.Nodes) }},
+	{"new_addresses", 2, (*injector).changePeerAddresses},
 	{"pause", 3, (*injector).pauseNode},
 	{"node_partition", 3, func(i *injector, victim *Node) func() { return i.blockLinks([]*Node{victim}, i.Nodes, true) }},
 	{"region_partition", 2, func(i *injector, victim *Node) func() {

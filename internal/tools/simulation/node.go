@@ -37,6 +37,8 @@ type Node struct {
 	MayLoseData bool
 	// AbandonCount is how often the node has found its data untrustworthy.
 	AbandonCount int
+	// JoinEndpoints is node.Config.JoinEndpoints for the next start.
+	JoinEndpoints []string
 	// AcceptedTime is node.Config.AcceptedTime for the next start.
 	AcceptedTime int64
 	// MinPeerFeatureLevel is node.Config.MinPeerFeatureLevel for the next start.
@@ -229,6 +231,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		Network: &observedNetwork{Network: process.GetNetwork(), invariants: &c.invariants, process: process},
 		// Nodes differ in their number of event loops.
 		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
+		JoinEndpoints: n.JoinEndpoints, ExchangeAddresses: n.requestAddresses,
 		AcceptedTime: n.AcceptedTime, MinPeerFeatureLevel: n.MinPeerFeatureLevel,
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {

@@ -35,6 +35,16 @@ type Machine struct {
 // GetAddress returns the peer address of m.
 func (m *Machine) GetAddress() string { return m.address }
 
+// SetAddress replaces the peer address of m by one that no machine has.
+func (m *Machine) SetAddress(address string) {
+	delete(m.network.byAddress, m.address)
+	m.address = address
+	m.network.byAddress[address] = m
+}
+
+// IsConnectedTo reports whether neither direction between m and other is blocked.
+func (m *Machine) IsConnectedTo(other *Machine) bool { return m.canReach(other) && other.canReach(m) }
+
 // GetDisk returns the disk of m.
 func (m *Machine) GetDisk() *Disk { return m.disk }
 
