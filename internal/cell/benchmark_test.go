@@ -2,7 +2,6 @@ package cell
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -14,13 +13,14 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/arena"
-	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (
 	benchmarkCellCount = 96
-	// entriesPerIteration is the number of entries that one event loop iteration applies.
-	entriesPerIteration = 12
+	// writesPerTurn is the number of writes that one turn of an event loop applies.
+	writesPerTurn = 192
+	// otherBytesPerTurn is the memory with which the rest of a turn evicts the cells from the CPU cache.
+	otherBytesPerTurn = 1 << 20
 )
 
 func getCPUTime() time.Duration {
@@ -87,17 +87,22 @@ func (n *benchmarkNode) drawValue() []byte { return n.values[n.random.IntN(len(n
 
 // runWrites applies entries of writesPerEntry writes at a simulated rate per second.
 // setWrite chooses the type and the key number of each write to a cell.
-func (n *benchmarkNode) runWrites(b *testing.B, writesPerEntry, rate int, isPrefetched bool, setWrite func(cellIndex int) (cutlinev1.OperationType, int)) {
+func (n *benchmarkNode) runWrites(
+	b *testing.B, writesPerEntry, rate int, setWrite func(cellIndex int) (cutlinev1.OperationType, int),
+) {
 	var (
-		entries    [entriesPerIteration][]byte
-		targets    [entriesPerIteration]int
-		prefetcher table.Prefetcher
+		entries       = make([][]byte, writesPerTurn/writesPerEntry)
+		targets       = make([]int, len(entries))
+		otherMemory   = make([]byte, otherBytesPerTurn)
+		applyDuration time.Duration
+		batch         EntryBatch
 	)
 	b.ReportAllocs()
 	start := getCPUTime()
-	for range b.N/(entriesPerIteration*writesPerEntry) + 1 {
+	for range b.N/writesPerTurn + 1 {
+		clear(otherMemory)
 		for index := range entries {
-			cellIndex := n.random.IntN(len(n.cells))
+			cellIndex := n.random.IntN(len(n.cells)/len(entries))*len(entries) + index
 			n.now += int64(writesPerEntry * 1_000_000 / rate)
 			targets[index], entries[index] = cellIndex, AppendEntryHeader(entries[index][:0], n.now)
 			for range writesPerEntry {
@@ -108,23 +113,23 @@ func (n *benchmarkNode) runWrites(b *testing.B, writesPerEntry, rate int, isPref
 				entries[index] = AppendCommand(entries[index], write)
 			}
 		}
-		if isPrefetched {
-			for index, target := range targets {
-				n.cells[target].PrefetchEntry(&prefetcher, entries[index])
-			}
-			prefetcher.LoadBatch()
+		applyStart := time.Now()
+		for index, target := range targets {
+			batch.AddEntry(n.cells[target], entries[index])
 		}
 		for index, target := range targets {
-			if err := n.cells[target].Apply(entries[index], n.observers[target]); err != nil {
+			if err := batch.TakeEntry(n.cells[target], entries[index]).Apply(n.observers[target]); err != nil {
 				b.Fatal(err)
 			}
 		}
+		applyDuration += time.Since(applyStart)
 	}
 	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(applyDuration)/float64(b.N), "apply-ns/op")
 }
 
 // BenchmarkLargeNode has 12M keys with uniformly random accesses, and values whose
-// sizes are drawn again for each write. Its times include encoding the entries.
+// sizes are drawn again for each write. Only apply-ns/op excludes encoding the entries.
 func BenchmarkLargeNode(b *testing.B) {
 	node := newBenchmarkNode(b, 125_000, 170, 0.6)
 	// Each cell inserts and deletes the keys with odd numbers in the same scattered order.
@@ -140,9 +145,10 @@ func BenchmarkLargeNode(b *testing.B) {
 		}
 		return put, 2 * node.random.IntN(node.keysPerCell)
 	}
-	for _, isPrefetched := range []bool{false, true} {
-		b.Run(fmt.Sprint("write/prefetched=", isPrefetched), func(b *testing.B) { node.runWrites(b, 3, 120_000, isPrefetched, setWrite) })
+	for index := range node.observers {
+		node.observers[index] = newStoredCell(b, node.memory)
 	}
+	b.Run("write", func(b *testing.B) { node.runWrites(b, 2, 120_000, setWrite) })
 	runtime.GC()
 	start := getCPUTime()
 	runtime.GC()
@@ -171,5 +177,5 @@ func (n *benchmarkNode) newSkewedPuts() func(int) (cutlinev1.OperationType, int)
 func BenchmarkSaturatedNode(b *testing.B) {
 	node := newBenchmarkNode(b, 10_400, 128, 0)
 	setWrite := node.newSkewedPuts()
-	b.Run("put", func(b *testing.B) { node.runWrites(b, 64, 1_000_000, true, setWrite) })
+	b.Run("put", func(b *testing.B) { node.runWrites(b, 64, 1_000_000, setWrite) })
 }

@@ -17,9 +17,7 @@ package cell
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strconv"
-	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
@@ -30,12 +28,8 @@ import (
 	"github.com/muralto/cutline/internal/twophase"
 )
 
-const (
-	// maxCounterBytes is the length of the lowest int64 in decimal.
-	maxCounterBytes = 20
-	// maxPrefetchedEntryBytes is the size of about 16 typical commands.
-	maxPrefetchedEntryBytes = 4 << 10
-)
+// maxCounterBytes is the length of the lowest int64 in decimal.
+const maxCounterBytes = 20
 
 // Observer receives the effects of Apply, in revision order. Its arguments are
 // valid only during the call.
@@ -64,8 +58,8 @@ type Cell struct {
 	// lostIntervals includes those of the cell's ancestors.
 	lostIntervals []directory.LostInterval
 
-	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
-	prefetchedEntryCount int
+	// entryCount increases with each Apply. It is not replicated.
+	entryCount uint64
 
 	// hasCheckedRules is that flag of the command that is being applied.
 	hasCheckedRules bool
@@ -158,80 +152,35 @@ func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observe
 // malformed, or holds anything that this release does not know, it returns an error and
 // changes nothing.
 func (c *Cell) Apply(data []byte, observer Observer) error {
-	if IsLossEntry(data) {
-		return c.applyLossEntry(data)
-	}
-	if IsCompressedEntry(data) {
-		return c.applyCompressedEntry(data, observer)
-	}
-	return c.applyCommands(data, observer)
-}
-
-func (c *Cell) applyCommands(data []byte, observer Observer) error {
-	buffer := commandBufferPool.Get().(*commandBuffer)
-	entryTime, commands, err := decodeEntry(data, *buffer)
-	if err == nil {
-		c.expiry.observeEntryTime(c.revision, entryTime)
-		if len(commands) == 0 {
-			c.revision = max(c.revision+1, entryTime)
-		}
-		isPrefetched := len(data) <= maxPrefetchedEntryBytes && c.prefetchedEntryCount > 0
-		if isPrefetched {
-			c.prefetchedEntryCount--
-		}
-		for batch := range slices.Chunk(commands, table.PrefetchBatchSize) {
-			if !isPrefetched {
-				var prefetcher table.Prefetcher
-				c.prefetchCommands(&prefetcher, batch)
-				prefetcher.LoadBatch()
-			}
-			for index := range batch {
-				write := &batch[index]
-				write.setFingerprints()
-				c.hasCheckedRules = write.flags&hasCheckedRules != 0
-				observer.HandleOutcome(&write.attempt, c.applyCommand(write, entryTime, observer))
-			}
-		}
-		c.results.dropExpired(c.revision)
-	}
-	buffer.releaseCommands(commands)
-	c.version = record.Record{}
+	batch := entryBatchPool.Get().(*EntryBatch)
+	err := batch.TakeEntry(c, data).Apply(observer)
+	entryBatchPool.Put(batch)
 	return err
 }
 
-// PrefetchEntry adds the keys of a log entry to the batch of prefetcher, so that the
-// cache misses of short entries of different cells overlap. The caller then loads the
-// batch and applies the entries. It affects no result, and ignores long entries, which
-// Apply prefetches in parts.
-func (c *Cell) PrefetchEntry(prefetcher *table.Prefetcher, data []byte) {
-	if len(data) > maxPrefetchedEntryBytes {
-		return
+func (c *Cell) applyEntry(entry *DecodedEntry, observer Observer) error {
+	c.entryCount++
+	switch {
+	case entry.err != nil:
+		return entry.err
+	case IsLossEntry(entry.data):
+		return c.applyLossEntry(entry.data)
+	case IsCompressedEntry(entry.data):
+		return c.applyCompressedEntry(entry.data, observer)
 	}
-	buffer := commandBufferPool.Get().(*commandBuffer)
-	_, commands, err := decodeEntry(data, *buffer)
-	if err == nil {
-		c.prefetchCommands(prefetcher, commands)
-		c.prefetchedEntryCount++
+	c.expiry.observeEntryTime(c.revision, entry.time)
+	if entry.start == entry.end {
+		c.revision = max(c.revision+1, entry.time)
 	}
-	buffer.releaseCommands(commands)
-}
-
-// commandBuffer is empty memory for decoding. The cells share it, so it stays in the CPU cache.
-type commandBuffer []command
-
-var commandBufferPool = sync.Pool{New: func() any { return new(commandBuffer) }}
-
-func (b *commandBuffer) releaseCommands(used []command) {
-	clear(used)
-	*b = used[:0]
-	commandBufferPool.Put(b)
-}
-
-func (c *Cell) prefetchCommands(prefetcher *table.Prefetcher, commands []command) {
-	for index := range commands {
-		prefetcher.AddWrite(c.table, commands[index].key, len(commands[index].value))
-		c.results.prefetchOutcome(&commands[index].request)
+	for index := entry.start; index < entry.end; index++ {
+		write := entry.batch.getCommand(index)
+		write.setFingerprints()
+		c.hasCheckedRules = write.flags&hasCheckedRules != 0
+		observer.HandleOutcome(&write.attempt, c.applyCommand(write, entry.time, observer))
 	}
+	c.results.dropExpired(c.revision)
+	c.version = record.Record{}
+	return nil
 }
 
 func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) Outcome {

@@ -16,7 +16,6 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/arena"
-	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (
@@ -265,9 +264,6 @@ func FuzzApply(f *testing.F) {
 			t.Skip("a loss entry takes no revision; see FuzzLossEntry")
 		}
 		subject := newHarness(t, keyspace.Range{})
-		var prefetcher table.Prefetcher
-		subject.cell.PrefetchEntry(&prefetcher, entry)
-		prefetcher.LoadBatch()
 		err := subject.cell.Apply(entry, subject)
 		if revision := subject.cell.GetRevision(); (err == nil) != (revision > 0) || (err != nil && len(subject.outcomes) > 0) {
 			t.Fatalf("Apply returned %v with revision %d and %d outcomes", err, revision, len(subject.outcomes))

@@ -15,7 +15,7 @@ const compressedEntryType = 0x81
 
 // Only an entry of a size between these limits is compressed.
 const (
-	minCompressibleEntryBytes = maxPrefetchedEntryBytes + 1
+	minCompressibleEntryBytes = 4<<10 + 1
 	maxCompressibleEntryBytes = 8 << 20
 )
 
@@ -51,5 +51,8 @@ func (c *Cell) applyCompressedEntry(data []byte, observer Observer) error {
 		return fmt.Errorf("%w: cell entry: %w", codec.ErrCorrupt, err)
 	}
 	*buffer = entry
-	return c.applyCommands(entry, observer)
+	if IsCompressedEntry(entry) || IsLossEntry(entry) {
+		return fmt.Errorf("%w: compressed cell entry holds an entry of type %d", codec.ErrNewerFormat, entry[0])
+	}
+	return c.Apply(entry, observer)
 }

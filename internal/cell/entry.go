@@ -241,7 +241,7 @@ func decodeEntry(data []byte, commands []command) (int64, []command, error) {
 	if entryTime > maxTime {
 		reader.Fail()
 	}
-	prefetchedBytes := 0
+	prefetchedBytes := min(decodeAheadBytes, len(data)) // EntryBatch has prefetched these.
 	for reader.HasMore() {
 		// Commands are chained by their lengths, so the processor cannot read ahead.
 		prefetchEnd := min(len(data)-reader.GetRemainingBytes()+decodeAheadBytes, len(data))

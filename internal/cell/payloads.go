@@ -59,11 +59,7 @@ func (c *Cell) storeFailure(write *command, failure *cutlinev1.Error) Outcome {
 // addOutcomeWithPayload is addOutcome for an outcome whose code has a payload. It returns
 // outcome with the address of the payload as its detail.
 func (s *resultSet) addOutcomeWithPayload(request *RequestKey, outcome Outcome, payload []byte) Outcome {
-	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
-	if !isFound {
-		s.insertBucket(bucketIndex, request.Deadline>>bucketBits)
-	}
-	payloads := &s.buckets[bucketIndex].payloads
+	payloads := &s.ensureBucket(request.Deadline).payloads
 	previousBytes := payloads.memoryBytes
 	outcome.detail = payloads.addPayload(payload)
 	s.payloadBytes += payloads.memoryBytes - previousBytes
@@ -73,6 +69,5 @@ func (s *resultSet) addOutcomeWithPayload(request *RequestKey, outcome Outcome, 
 
 // getPayload returns the payload of the stored outcome of a request with deadline.
 func (s *resultSet) getPayload(deadline int64, outcome Outcome) []byte {
-	bucketIndex, _ := s.findBucketIndex(deadline)
-	return s.buckets[bucketIndex].payloads.getPayload(outcome.detail)
+	return s.findBucket(deadline).payloads.getPayload(outcome.detail)
 }

@@ -3,10 +3,12 @@ package cell
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/hashindex"
 )
@@ -68,7 +70,9 @@ type resultSet struct {
 	// buckets are sorted by number, and numbers holds their numbers.
 	numbers []int64
 	buckets []*resultBucket
-	memory  *arena.Arena
+	// recent is nil, or the bucket of the last added outcome. Nearly all writes of a second share it.
+	recent *resultBucket
+	memory *arena.Arena
 	// payloadBytes is the memory of the payloads of all buckets.
 	payloadBytes int64
 }
@@ -81,28 +85,59 @@ func (s *resultSet) hashRequest(request *RequestKey) uint32 {
 }
 
 func (s *resultSet) findBucketIndex(deadline int64) (index int, isFound bool) {
-	number := deadline >> bucketBits
-	if last := len(s.numbers) - 1; last >= 0 && s.numbers[last] == number {
-		return last, true
-	}
-	return slices.BinarySearch(s.numbers, number)
+	return slices.BinarySearch(s.numbers, deadline>>bucketBits)
 }
 
-// prefetchOutcome prefetches what findOutcome and addOutcome access for a new request.
-func (s *resultSet) prefetchOutcome(request *RequestKey) {
-	if bucketIndex, isFound := s.findBucketIndex(request.Deadline); isFound {
-		s.buckets[bucketIndex].index.PrefetchSlots(s.hashRequest(request))
-		s.buckets[bucketIndex].results.PrefetchEnd()
+// findBucket returns the bucket of deadline, or nil.
+func (s *resultSet) findBucket(deadline int64) *resultBucket {
+	if s.recent != nil && s.recent.number == deadline>>bucketBits {
+		return s.recent
+	}
+	if bucketIndex, isFound := s.findBucketIndex(deadline); isFound {
+		return s.buckets[bucketIndex]
+	}
+	return nil
+}
+
+// ensureBucket returns the bucket of deadline, which it creates if necessary.
+func (s *resultSet) ensureBucket(deadline int64) *resultBucket {
+	s.recent = s.findBucket(deadline)
+	if s.recent == nil {
+		s.recent = s.insertBucket(deadline)
+	}
+	return s.recent
+}
+
+// addRecentBucket adds what addDirectory reads to batch.
+func (s *resultSet) addRecentBucket(batch *cpucache.Batch) {
+	if s.recent != nil {
+		cpucache.AddPrefix(batch, s.recent, unsafe.Offsetof(s.recent.payloads))
+		cpucache.AddValue(batch, &s.numbers[0])
+	}
+}
+
+// addDirectory adds what addOutcomeMemory usually reads to batch.
+func (s *resultSet) addDirectory(batch *cpucache.Batch) {
+	if s.recent != nil {
+		s.recent.index.AddDirectory(batch)
+		s.recent.results.AddLastPage(batch)
+	}
+}
+
+// addOutcomeMemory adds what findOutcome and addOutcome access for a new request to batch.
+func (s *resultSet) addOutcomeMemory(batch *cpucache.Batch, request *RequestKey) {
+	if bucket := s.findBucket(request.Deadline); bucket != nil {
+		bucket.index.AddSlots(batch, s.hashRequest(request))
+		bucket.results.AddEnd(batch)
 	}
 }
 
 // findOutcome returns codeRequestIDReused if the result with the ID and the deadline of request is that of another write.
 func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound bool) {
-	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
-	if !isFound {
+	bucket := s.findBucket(request.Deadline)
+	if bucket == nil {
 		return Outcome{}, false
 	}
-	bucket := s.buckets[bucketIndex]
 	for id := range bucket.index.ListCandidates(s.hashRequest(request)) {
 		if stored := bucket.results.GetElement(int(id - 1)); stored.id == request.ID && stored.deadlineOffset == getDeadlineOffset(request.Deadline) {
 			if !stored.getFingerprint().matchesWrite(request.fingerprint) {
@@ -116,11 +151,7 @@ func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound b
 
 // addOutcome stores the outcome of request, which must not have one.
 func (s *resultSet) addOutcome(request *RequestKey, outcome Outcome) {
-	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
-	if !isFound {
-		s.insertBucket(bucketIndex, request.Deadline>>bucketBits)
-	}
-	bucket := s.buckets[bucketIndex]
+	bucket := s.ensureBucket(request.Deadline)
 	bucket.results.Append(storedResult{
 		id: request.ID, deadlineOffset: getDeadlineOffset(request.Deadline),
 		revision: outcome.revision, detail: outcome.detail, code: outcome.code,
@@ -130,7 +161,9 @@ func (s *resultSet) addOutcome(request *RequestKey, outcome Outcome) {
 }
 
 // insertBucket adds a bucket that is sized like the one of the preceding second.
-func (s *resultSet) insertBucket(bucketIndex int, number int64) {
+func (s *resultSet) insertBucket(deadline int64) *resultBucket {
+	number := deadline >> bucketBits
+	bucketIndex, _ := s.findBucketIndex(deadline)
 	expectedCount := 0
 	if bucketIndex > 0 && s.numbers[bucketIndex-1] == number-1 {
 		expectedCount = min(s.buckets[bucketIndex-1].results.GetLength(), maxExpectedResults)
@@ -140,6 +173,7 @@ func (s *resultSet) insertBucket(bucketIndex int, number int64) {
 	}
 	bucket.referenceCount.Store(1)
 	s.numbers, s.buckets = slices.Insert(s.numbers, bucketIndex, number), slices.Insert(s.buckets, bucketIndex, bucket)
+	return bucket
 }
 
 // dropExpired drops the buckets whose deadlines are all below revision.
@@ -152,6 +186,7 @@ func (s *resultSet) dropExpired(revision int64) {
 
 // dropBuckets drops the first count buckets.
 func (s *resultSet) dropBuckets(count int) {
+	s.recent = nil
 	for _, bucket := range s.buckets[:count] {
 		s.payloadBytes -= bucket.payloads.memoryBytes
 		bucket.index.Release()

@@ -57,7 +57,7 @@ func BenchmarkSaturatedStorage(b *testing.B) {
 		node.observers[index] = stored[index]
 	}
 	b.Run("put", func(b *testing.B) {
-		node.runWrites(b, 64, 1_000_000, true, func(cellIndex int) (cutlinev1.OperationType, int) {
+		node.runWrites(b, 64, 1_000_000, func(cellIndex int) (cutlinev1.OperationType, int) {
 			if stored[cellIndex].versions.GetUnflushedBytes() > 12<<20+cellIndex<<15 {
 				stored[cellIndex].flushState(b, node.cells[cellIndex].CaptureState())
 			}

@@ -27,7 +27,7 @@ type eventLoop struct {
 
 	entryBuffer []byte
 	results     cell.ResultBuffer
-	prefetcher  table.Prefetcher
+	applyBatch
 }
 
 func newEventLoop(loopExecutor executor.Loop, manager *Manager) *eventLoop {

@@ -16,7 +16,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
-	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
@@ -184,14 +183,18 @@ func (r *replica) Start() {
 
 // Prefetch implements multiraft.Machine.
 func (r *replica) Prefetch(data []byte) {
-	cpucache.PrefetchValueForWrite(&r.cellMutex)
-	r.cell.PrefetchEntry(&r.loop.prefetcher, data)
+	if !cell.IsSplitEntry(data) {
+		r.loop.announceEntry(r, data)
+	}
 }
 
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
-	r.loop.prefetcher.LoadBatch()
-	err := r.ApplyState(data)
+	var decoded *cell.DecodedEntry
+	if !cell.IsSplitEntry(data) {
+		decoded = r.loop.takeEntry(r, data)
+	}
+	err := r.applyState(data, decoded)
 	if err == nil {
 		r.FinishApply(data)
 	}
@@ -212,7 +215,10 @@ func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 }
 
 // ApplyState implements multiraft.ParallelMachine.
-func (r *replica) ApplyState(data []byte) error {
+func (r *replica) ApplyState(data []byte) error { return r.applyState(data, nil) }
+
+// applyState is ApplyState. decoded is the entry in data, or nil.
+func (r *replica) applyState(data []byte, decoded *cell.DecodedEntry) error {
 	var err error
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
@@ -220,7 +226,11 @@ func (r *replica) ApplyState(data []byte) error {
 	} else {
 		r.cell.SetApplyTime(r.getApplyTime())
 		r.lockCell()
-		err = r.cell.Apply(data, r)
+		if decoded != nil {
+			err = decoded.Apply(r)
+		} else {
+			err = r.cell.Apply(data, r)
+		}
 		r.cellMutex.Unlock()
 	}
 	if err != nil {

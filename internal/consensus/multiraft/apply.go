@@ -8,23 +8,21 @@ import (
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
-// These bound what is prefetched at once. The memory of a longer backlog would leave the CPU cache again
+// These bound a batch of announced entries. The memory of a longer backlog would leave the CPU cache again
 // before its apply, so a loop that has fallen behind would also become slower.
 const (
-	maxPrefetchedEntries = 16
-	maxPrefetchedBytes   = 8 << 10
+	maxAnnouncedBytes = 32 << 10
+	// entryOverheadBytes is added to the size of each entry.
+	entryOverheadBytes = 128
 )
 
-// applyGroups applies the committed entries of groups. An entry has few commands, so it takes several
-// groups at a time through each step, which lets their cache misses overlap.
+// applyGroups applies the committed entries of groups. An entry has few commands, so it announces those of several
+// groups before it applies any, which lets their cache misses overlap.
 func applyGroups(groups []*Group) {
 	for len(groups) > 0 {
 		groupCount := 0
-		for byteCount := 0; groupCount < len(groups) && byteCount < maxPrefetchedBytes; groupCount++ {
-			byteCount += groups[groupCount].prefetchEntryData()
-		}
-		for _, group := range groups[:groupCount] {
-			group.announceEntries()
+		for remainingBytes := maxAnnouncedBytes; groupCount < len(groups) && remainingBytes > 0; groupCount++ {
+			remainingBytes -= groups[groupCount].announceEntries()
 		}
 		for _, group := range groups[:groupCount] {
 			group.applyCommitted()
@@ -44,30 +42,22 @@ func (g *Group) canApply() bool {
 	return g.hasUnappliedEntries() && !hasFlushBacklog(g.getPausableMachine())
 }
 
-// listNextEntries returns the first entries that applyCommitted would apply.
-func (g *Group) listNextEntries() []raftpb.Entry {
-	if !g.canApply() {
-		return nil
+// announceEntries passes the first committed entries to Machine.Prefetch, and returns their size.
+func (g *Group) announceEntries() (byteCount int) {
+	// canApply reads memory of the Machine that Prefetch has yet to load, so only a paused group calls it here.
+	if !g.hasUnappliedEntries() || g.truncation.flushWait.deadline != 0 && !g.canApply() {
+		return 0
 	}
-	return g.listEntries(g.applied.index+1, min(g.hardState.Commit, g.applied.index+maxPrefetchedEntries)+1)
-}
-
-// prefetchEntryData returns the size of the data of the next entries.
-func (g *Group) prefetchEntryData() (byteCount int) {
-	for _, entry := range g.listNextEntries() {
-		cpucache.PrefetchSlice(entry.Data, maxPrefetchedBytes/4)
-		byteCount += len(entry.Data)
-	}
-	return byteCount
-}
-
-func (g *Group) announceEntries() {
-	for _, entry := range g.listNextEntries() {
+	cpucache.PrefetchValueForWrite(&g.appliedIndex)
+	entries := g.listUnappliedEntries()
+	for index := 0; index < len(entries) && byteCount < maxAnnouncedBytes; index++ {
+		entry := &entries[index]
 		if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
-			cpucache.PrefetchValueForWrite(&g.appliedIndex)
 			g.machine.Prefetch(entry.Data)
 		}
+		byteCount += len(entry.Data) + entryOverheadBytes
 	}
+	return byteCount
 }
 
 // applyCommitted applies the entries through the commit index, and never one beyond it (I4).

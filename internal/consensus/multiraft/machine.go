@@ -48,7 +48,8 @@ type Machine interface {
 	// An error stops the node.
 	Apply(data []byte) error
 	// Prefetch announces the data of a following Apply, so that the cache misses of
-	// different groups can overlap. It must not affect any result.
+	// different groups can overlap. It must not affect any result. The calls for one group are
+	// consecutive, and start at its next proposal. That Apply may never follow.
 	Prefetch(data []byte)
 	// Flush follows Group.RequestFlush, after the loop has run its queued tasks and
 	// before it sends messages.

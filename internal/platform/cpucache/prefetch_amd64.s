@@ -28,3 +28,23 @@ next:
 	CMPQ AX, BX
 	JCS  next
 	RET
+
+// func prefetchRanges(ranges *uintptr, count int)
+TEXT ·prefetchRanges(SB), NOSPLIT, $0-16
+	MOVQ ranges+0(FP), SI
+	MOVQ count+8(FP), CX
+
+nextRange:
+	MOVQ (SI), AX
+	MOVQ AX, BX
+	ANDQ $63, BX
+
+nextLine:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	SUBQ       $1, BX
+	JCC        nextLine
+	ADDQ       $8, SI
+	SUBQ       $1, CX
+	JNE        nextRange
+	RET

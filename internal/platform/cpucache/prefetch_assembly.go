@@ -9,3 +9,6 @@ func prefetchRange(start unsafe.Pointer, size uintptr)
 
 //go:noescape
 func prefetchRangeForWrite(start unsafe.Pointer, size uintptr)
+
+//go:noescape
+func prefetchRanges(ranges *uintptr, count int)

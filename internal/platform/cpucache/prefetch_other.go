@@ -7,3 +7,5 @@ import "unsafe"
 func prefetchRange(unsafe.Pointer, uintptr) {}
 
 func prefetchRangeForWrite(unsafe.Pointer, uintptr) {}
+
+func prefetchRanges(*uintptr, int) {}

@@ -68,12 +68,21 @@ func (v *Vector[T]) RemoveLast() {
 	}
 }
 
-// PrefetchEnd prefetches the memory that the next few calls of Append write.
-func (v *Vector[T]) PrefetchEnd() {
+// AddLastPage adds the page number that AddEnd reads to batch.
+func (v *Vector[T]) AddLastPage(batch *cpucache.Batch) {
+	if len(v.pages) > 0 {
+		cpucache.AddValue(batch, &v.pages[len(v.pages)-1])
+	}
+}
+
+// AddEnd adds the memory that the next few calls of Append write to batch.
+func (v *Vector[T]) AddEnd(batch *cpucache.Batch) {
+	spare := v.small[len(v.small):cap(v.small)]
 	if len(v.pages) > 0 {
 		page := GetElements[T](v.memory, v.pages[len(v.pages)-1])
-		cpucache.PrefetchSlice(page[v.length-(len(v.pages)-1)*len(page):], 2*cpucache.LineBytes)
+		spare = page[v.length-(len(v.pages)-1)*len(page):]
 	}
+	cpucache.AddSlice(batch, spare, 2*cpucache.LineBytes+1)
 }
 
 // GetMemoryBytes returns the size of the allocated elements.

@@ -80,6 +80,34 @@ func (x *Index) ListCandidates(hash uint32) iter.Seq[uint32] {
 	}
 }
 
+// FindFirstCandidate returns the first ID of ListCandidates, or 0.
+func (x *Index) FindFirstCandidate(hash uint32) uint32 {
+	for id := range x.ListCandidates(hash) {
+		return id
+	}
+	return 0
+}
+
+// AddDirectory adds the directory of a small index to batch.
+func (x *Index) AddDirectory(batch *cpucache.Batch) {
+	cpucache.AddSlice(batch, x.directory, 4*cpucache.LineBytes)
+}
+
+// AddSegment adds the directory entry that AddSlots reads to batch.
+func (x *Index) AddSegment(batch *cpucache.Batch, hash uint32) {
+	if len(x.directory) > 0 {
+		cpucache.AddValue(batch, x.getSegment(hash))
+	}
+}
+
+// AddSlots adds the first slots that ListCandidates reads to batch.
+func (x *Index) AddSlots(batch *cpucache.Batch, hash uint32) {
+	if len(x.directory) > 0 {
+		slots := x.getSegment(hash).slots
+		cpucache.AddSlice(batch, slots[slots.getHomeIndex(hash):], cpucache.LineBytes+1)
+	}
+}
+
 // PrefetchSegment prefetches the directory entry that PrefetchSlots reads.
 func (x *Index) PrefetchSegment(hash uint32) {
 	if len(x.directory) > 0 {

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -25,6 +26,8 @@ type AscendingBatch struct {
 	hasLeaves bool
 	splitLeaf nodeID
 }
+
+var prefetcherPool = sync.Pool{New: func() any { return new(Prefetcher) }}
 
 // noLeaf is not the ID of a leaf.
 const noLeaf = ^nodeID(0)
@@ -88,11 +91,12 @@ type leafSearch struct {
 // Prepare starts a batch of keys, which must be strictly ascending. Until the batch ends,
 // the table may change only through its Put, in the order of keys.
 func (b *AscendingBatch) Prepare(table *Table, keys [][]byte) {
-	var prefetcher Prefetcher
+	prefetcher := prefetcherPool.Get().(*Prefetcher)
 	for _, key := range keys {
 		prefetcher.AddKey(table, key)
 	}
 	prefetcher.LoadBatch()
+	prefetcherPool.Put(prefetcher)
 	*b = AscendingBatch{table: table, splitLeaf: noLeaf}
 	x := &table.ordered
 	if x.leaves.GetLength() == 0 || bytes.Compare(keys[0], x.highestKey) > 0 {

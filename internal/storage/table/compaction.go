@@ -2,6 +2,28 @@ package table
 
 import "slices"
 
+// compactIDs gives the unused IDs beyond getHoleLimit to the records with the last IDs.
+func (t *Table) compactIDs() {
+	records := &t.records
+	if len(records.unusedIDs) == int(records.getLastID()) {
+		t.Release()
+		return
+	}
+	keptCount := int(getHoleLimit(records.getLastID()))
+	if len(records.unusedIDs) <= keptCount {
+		return
+	}
+	slices.Sort(records.unusedIDs)
+	for _, unusedID := range slices.Backward(records.unusedIDs[keptCount:]) {
+		if lastID := records.getLastID(); lastID != unusedID {
+			t.replaceIndexedID(lastID, unusedID)
+			records.replaceID(lastID, unusedID)
+		}
+		records.locations.RemoveLast()
+	}
+	records.unusedIDs = records.unusedIDs[:keptCount]
+}
+
 // replaceIndexedID makes both indexes refer to the record with previousID by nextID.
 func (t *Table) replaceIndexedID(previousID, nextID recordID) {
 	key := t.records.getKey(previousID)

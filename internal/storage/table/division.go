@@ -36,7 +36,7 @@ func (t *Table) DeleteFrom(start []byte, maxCount int) (mayHaveMore bool) {
 		ids = append(ids, id)
 		return len(ids) < maxCount
 	})
-	// Delete changes only the highest ID, so descending order keeps the remaining entries valid.
+	// The slots of a loaded table are in the order of their IDs, so descending order moves the fewest.
 	slices.Sort(ids)
 	entries := make([]Entry, len(ids))
 	for index, id := range ids {
@@ -44,7 +44,8 @@ func (t *Table) DeleteFrom(start []byte, maxCount int) (mayHaveMore bool) {
 		t.hashed.PrefetchSlots(entries[index].hash)
 	}
 	for _, entry := range slices.Backward(entries) {
-		t.Delete(entry)
+		t.removeEntry(entry)
 	}
+	t.compactIDs()
 	return len(ids) == maxCount
 }

@@ -22,7 +22,10 @@ type child struct {
 	separatorEnd uint32
 }
 
-const childBytes = int64(unsafe.Sizeof(child{}))
+const (
+	childBytes           = int64(unsafe.Sizeof(child{}))
+	maxNodePrefetchBytes = 32 * cpucache.LineBytes
+)
 
 // getSeparator requires index > 0.
 func (n *innerNode) getSeparator(index int) []byte {
@@ -30,7 +33,6 @@ func (n *innerNode) getSeparator(index int) []byte {
 }
 
 func (n *innerNode) findChildIndex(key []byte) int {
-	const maxNodePrefetchBytes = 32 * cpucache.LineBytes
 	cpucache.PrefetchSlice(n.children, maxNodePrefetchBytes)
 	cpucache.PrefetchSlice(n.separators, maxNodePrefetchBytes)
 	low, high := 0, len(n.children)

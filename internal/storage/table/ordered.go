@@ -104,23 +104,34 @@ func getCapacity(height int) int {
 // It searches every searchStride-th ID, then one stride, and prefetches the candidates
 // of each step together: a plain binary search waits for seven records in turn.
 func (x *orderedIndex) findIDIndex(current *leaf, key []byte) int {
-	countLowerKeys := func(ids []recordID, stride int) int {
-		x.records.prefetchSlots(ids, stride, keyOffset+uintptr(len(key)))
-		return stride * sort.Search(len(ids)/stride, func(index int) bool {
-			return bytes.Compare(x.records.getKey(ids[(index+1)*stride-1]), key) >= 0
-		})
-	}
 	cpucache.PrefetchValue(current)
 	ids := current.getIDs()
-	start := countLowerKeys(ids, searchStride)
-	return start + countLowerKeys(ids[start:min(start+searchStride-1, len(ids))], 1)
+	x.records.prefetchSlots(ids, searchStride, keyOffset+uintptr(len(key)))
+	start := x.countLowerKeys(ids, searchStride, key)
+	ids = selectStride(ids, start)
+	x.records.prefetchSlots(ids, 1, keyOffset+uintptr(len(key)))
+	return start + x.countLowerKeys(ids, 1, key)
 }
+
+// countLowerKeys returns the number of ids whose keys are below key, rounded down to a multiple of stride.
+func (x *orderedIndex) countLowerKeys(ids []recordID, stride int, key []byte) int {
+	return stride * sort.Search(len(ids)/stride, func(index int) bool {
+		return bytes.Compare(x.records.getKey(ids[(index+1)*stride-1]), key) >= 0
+	})
+}
+
+// selectStride returns the IDs that remain candidates once countLowerKeys has returned start for searchStride.
+func selectStride(ids []recordID, start int) []recordID {
+	return ids[start:min(start+searchStride-1, len(ids))]
+}
+
+func (x *orderedIndex) isHighestKey(key []byte) bool { return bytes.Compare(key, x.highestKey) > 0 }
 
 func (x *orderedIndex) insertKey(key []byte, id, successor recordID) {
 	if x.leaves.GetLength() == 0 {
 		x.root = x.allocateNode(0)
 	}
-	isHighest := bytes.Compare(key, x.highestKey) > 0
+	isHighest := x.isHighestKey(key)
 	if isHighest {
 		x.highestKey = append(x.highestKey[:0], key...)
 	}

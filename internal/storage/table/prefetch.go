@@ -1,11 +1,17 @@
 package table
 
-import "github.com/muralto/cutline/internal/platform/cpucache"
+import (
+	"unsafe"
+
+	"github.com/muralto/cutline/internal/platform/cpucache"
+)
 
 const (
 	// PrefetchBatchSize is the number of keys whose cache misses overlap.
 	PrefetchBatchSize = 32
 	maxPrefetchBytes  = 8 * cpucache.LineBytes
+	// typicalVarintBytes is the usual size of the version and the principal in a slot.
+	typicalVarintBytes = 2
 )
 
 // Prefetcher loads the records of a batch of keys, in any tables, into the CPU
@@ -13,133 +19,147 @@ const (
 // for the whole batch, so that the misses of different keys overlap. It affects no
 // result. The zero Prefetcher is empty.
 type Prefetcher struct {
-	lookups  [PrefetchBatchSize]pendingLookup
-	keyCount int
+	lookups  []pendingLookup
+	searches []pendingSearch
+	memory   cpucache.Batch
 }
+
+type accessKind uint8
+
+const (
+	accessRead accessKind = iota
+	accessPut
+	accessDelete
+)
 
 type pendingLookup struct {
-	table *Table
-	hash  uint32
-	// writtenBytes estimates the slot size of the record that will replace this one. It is 0 for a read.
-	writtenBytes uint32
-	address      *location
+	table   *Table
+	key     []byte
+	address *location
+	hash    uint32
+	// classIndex estimates the size class of the record that an accessPut writes.
+	classIndex uint16
+	kind       accessKind
 }
 
-// AddKey adds key of table to the batch. A full batch is loaded first.
-func (p *Prefetcher) AddKey(table *Table, key []byte) {
-	if p.keyCount == len(p.lookups) {
-		p.LoadBatch()
-	}
-	hash := table.hashKey(key)
-	table.hashed.PrefetchSegment(hash)
-	p.lookups[p.keyCount] = pendingLookup{table: table, hash: hash}
-	p.keyCount++
+// AddKey adds key of table to the batch, ahead of a Find. Neither may change until LoadBatch.
+func (p *Prefetcher) AddKey(table *Table, key []byte) { p.addLookup(table, key, accessRead, 0) }
+
+// AddPut is AddKey ahead of a Put with a value of valueBytes.
+func (p *Prefetcher) AddPut(table *Table, key []byte, valueBytes int) {
+	p.addLookup(table, key, accessPut, getClassIndex(keyOffset+len(key)+typicalVarintBytes+valueBytes))
 }
 
-// AddWrite is AddKey ahead of a Put with a value of valueBytes. A record whose size changes moves to
-// another size class, so the batch also loads both classes, and the slot that the record would get.
-func (p *Prefetcher) AddWrite(table *Table, key []byte, valueBytes int) {
-	p.AddKey(table, key)
-	if valueBytes > 0 {
-		// The version and the principal usually have one byte each.
-		p.lookups[p.keyCount-1].writtenBytes = uint32(keyOffset + len(key) + 2 + valueBytes)
-	}
+// AddDelete is AddKey ahead of a Delete.
+func (p *Prefetcher) AddDelete(table *Table, key []byte) { p.addLookup(table, key, accessDelete, 0) }
+
+// AddHeader adds what each point operation reads of t itself to batch.
+func (t *Table) AddHeader(batch *cpucache.Batch) {
+	cpucache.AddPrefix(batch, t, unsafe.Offsetof(t.ordered))
+}
+
+func (p *Prefetcher) addLookup(table *Table, key []byte, kind accessKind, classIndex uint16) {
+	p.lookups = append(p.lookups, pendingLookup{})
+	lookup := &p.lookups[len(p.lookups)-1]
+	lookup.table = table
+	lookup.key = key
+	lookup.hash = table.hashKey(key)
+	lookup.kind = kind
+	lookup.classIndex = classIndex
+	table.hashed.AddSegment(&p.memory, lookup.hash)
 }
 
 // LoadBatch loads the records of the batch, and empties it.
 func (p *Prefetcher) LoadBatch() {
-	lookups := p.lookups[:p.keyCount]
-	for index := range lookups {
-		lookups[index].prefetchHashSlots()
+	p.memory.PrefetchRanges()
+	for index := range p.lookups {
+		p.lookups[index].table.hashed.AddSlots(&p.memory, p.lookups[index].hash)
 	}
-	for index := range lookups {
-		lookups[index].prefetchLocation()
+	p.memory.PrefetchRanges()
+	for index := range p.lookups {
+		p.addLocation(&p.lookups[index])
 	}
-	for index := range lookups {
-		lookups[index].prefetchRecord()
+	p.memory.PrefetchRanges()
+	for index := range p.lookups {
+		p.addSlots(&p.lookups[index])
 	}
-	for index := range lookups {
-		if lookup := &lookups[index]; lookup.writtenBytes != 0 && lookup.address != nil {
-			lookup.table.records.classes[lookup.address.classIndex].prefetchFreeList()
+	p.memory.PrefetchRanges()
+	p.loadSearches()
+	clear(p.lookups)
+	p.lookups = p.lookups[:0]
+}
+
+// getWrittenClass returns nil unless the lookup is for a Put, and the table already has its class.
+func (l *pendingLookup) getWrittenClass() *sizeClass {
+	if classes := l.table.records.classes; l.kind == accessPut && int(l.classIndex) < len(classes) {
+		return &classes[l.classIndex]
+	}
+	return nil
+}
+
+func (p *Prefetcher) addLocation(lookup *pendingLookup) {
+	id := lookup.table.hashed.FindFirstCandidate(lookup.hash)
+	if id != 0 {
+		lookup.address = lookup.table.records.getLocation(id)
+		cpucache.AddValue(&p.memory, lookup.address)
+	}
+	if class := lookup.getWrittenClass(); class != nil {
+		cpucache.AddValue(&p.memory, class)
+	}
+	if id == 0 && lookup.kind == accessPut || id != 0 && lookup.kind == accessDelete {
+		p.addSearch(&lookup.table.ordered, lookup.key, id == 0)
+	}
+}
+
+// addSlots adds the slot of the record. A record whose size changes moves to another size class, so a
+// write also needs the class that it leaves, and the slot that it would get.
+func (p *Prefetcher) addSlots(lookup *pendingLookup) {
+	records := &lookup.table.records
+	if address := lookup.address; address != nil {
+		slot := records.getSlotAt(*address)
+		if lookup.kind == accessRead || address.classIndex == lookup.classIndex {
+			cpucache.AddSlice(&p.memory, slot, maxPrefetchBytes)
+			return
 		}
+		cpucache.AddSlice(&p.memory, slot, uintptr(keyOffset+len(lookup.key)+typicalVarintBytes))
+		cpucache.AddValue(&p.memory, &records.classes[address.classIndex])
 	}
-	clear(lookups)
-	p.keyCount = 0
-}
-
-// getWrittenClass returns nil if the lookup is for a read, or the table has no such class yet.
-func (l *pendingLookup) getWrittenClass() (class *sizeClass, classIndex uint16) {
-	if l.writtenBytes == 0 {
-		return nil, 0
-	}
-	classIndex = getClassIndex(int(l.writtenBytes))
-	if classes := l.table.records.classes; int(classIndex) < len(classes) {
-		class = &classes[classIndex]
-	}
-	return class, classIndex
-}
-
-func (l *pendingLookup) prefetchHashSlots() {
-	l.table.hashed.PrefetchSlots(l.hash)
-	if class, _ := l.getWrittenClass(); class != nil {
-		cpucache.PrefetchValue(class)
-	}
-}
-
-func (l *pendingLookup) prefetchLocation() {
-	for id := range l.table.hashed.ListCandidates(l.hash) {
-		l.address = l.table.records.getLocation(id)
-		cpucache.PrefetchValue(l.address)
-		break
-	}
-	if class, _ := l.getWrittenClass(); class != nil {
-		class.prefetchFreeList()
-	}
-}
-
-func (l *pendingLookup) prefetchRecord() {
-	records := &l.table.records
-	if l.address != nil {
-		cpucache.PrefetchSlice(records.getSlotAt(*l.address), maxPrefetchBytes)
-	}
-	class, classIndex := l.getWrittenClass()
-	if class == nil || l.address != nil && l.address.classIndex == classIndex {
-		l.writtenBytes = 0
-		return
-	}
-	if l.address != nil {
-		cpucache.PrefetchValue(&records.classes[l.address.classIndex])
-	}
-	cpucache.PrefetchSlice(records.getFreeSpace(class), min(uintptr(l.writtenBytes), maxPrefetchBytes))
-}
-
-// prefetchFreeList prefetches what allocateSlot and freeSlot read of c.
-func (c *sizeClass) prefetchFreeList() {
-	if len(c.holes) > 0 {
-		cpucache.PrefetchValue(&c.holes[len(c.holes)-1])
-	} else if len(c.slabs) > 0 {
-		cpucache.PrefetchValue(&c.slabs[len(c.slabs)-1])
+	if class := lookup.getWrittenClass(); class != nil {
+		cpucache.AddSlice(&p.memory, records.getFreeSpace(class), uintptr(getSlotBytes(lookup.classIndex)))
 	}
 }
 
 // getFreeSpace returns the memory at which allocateSlot continues class, unless it needs a new slab.
 func (s *recordStore) getFreeSpace(class *sizeClass) []byte {
 	switch {
-	case len(class.holes) > 0:
-		return s.getSlotAt(class.holes[len(class.holes)-1])
-	case len(class.slabs) > 0:
-		return s.getSlab(class.slabs[len(class.slabs)-1])[class.usedBytes:]
+	case class.holeCount > 0:
+		return s.getSlotAt(class.firstHole)
+	case class.slotCount > 0:
+		return s.getSlab(class.lastSlab)[class.usedBytes:]
 	default:
 		return nil
 	}
 }
 
+// addLocations adds the location of every stride-th ID to batch.
+func (s *recordStore) addLocations(batch *cpucache.Batch, ids []recordID, stride int) {
+	for index := stride - 1; index < len(ids); index += stride {
+		cpucache.AddValue(batch, s.getLocation(ids[index]))
+	}
+}
+
+// addSlots adds the first maxBytes of the slot of every stride-th ID to batch.
+func (s *recordStore) addSlots(batch *cpucache.Batch, ids []recordID, stride int, maxBytes uintptr) {
+	for index := stride - 1; index < len(ids); index += stride {
+		cpucache.AddSlice(batch, s.getSlot(ids[index]), min(maxBytes, maxPrefetchBytes))
+	}
+}
+
 // prefetchSlots prefetches the first maxBytes of the slot of every stride-th ID.
 func (s *recordStore) prefetchSlots(ids []recordID, stride int, maxBytes uintptr) {
-	for index := stride - 1; index < len(ids); index += stride {
-		cpucache.PrefetchValue(s.getLocation(ids[index]))
-	}
-	for index := stride - 1; index < len(ids); index += stride {
-		cpucache.PrefetchSlice(s.getSlot(ids[index]), min(maxBytes, maxPrefetchBytes))
-	}
+	var batch cpucache.Batch
+	s.addLocations(&batch, ids, stride)
+	batch.PrefetchRanges()
+	s.addSlots(&batch, ids, stride, maxBytes)
+	batch.PrefetchRanges()
 }

@@ -18,7 +18,7 @@ const (
 	maxPagedSlotBytes = arena.PageBytes / 8
 	// A class starts with heap slabs of doubling sizes, which keeps small tables small.
 	maxSmallSlabBytes = arena.PageBytes / 4
-	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots.
+	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots. The same holds for unused IDs.
 	maxHoleCount = 32
 	slotsPerHole = 64
 
@@ -26,7 +26,7 @@ const (
 	sliceHeaderBytes = int64(unsafe.Sizeof([]byte(nil)))
 )
 
-// recordID identifies a record until the next deletion. The IDs are 1 to the number of records.
+// recordID identifies a record until the next deletion. The IDs are nearly dense, and start at 1.
 type recordID = uint32
 
 // location is the address of a slot.
@@ -43,9 +43,12 @@ type location struct {
 type sizeClass struct {
 	// slotCount includes the holes, which have the ID 0.
 	slotCount uint32
-	// usedBytes is the size of the slots in the last slab, which is never empty.
+	holeCount uint32
+	// firstHole starts a list of holeCount slots, each of which holds the location of the next.
+	firstHole location
+	// usedBytes is the size of the slots in lastSlab, the last of slabs, which is never empty.
 	usedBytes uint32
-	holes     []location
+	lastSlab  uint32
 	slabs     []uint32
 }
 
@@ -55,6 +58,8 @@ type recordStore struct {
 	classes []sizeClass
 	// The location of an ID is at index ID-1.
 	locations arena.Vector[location]
+	// unusedIDs have no record. They spare most deletions the renumbering of another record.
+	unusedIDs []recordID
 	// heapSlabs is nil at unusedHeapIndexes.
 	heapSlabs         [][]byte
 	unusedHeapIndexes []uint32
@@ -94,8 +99,8 @@ func (s *recordStore) getKey(id recordID) []byte { return decodeKey(s.getSlot(id
 
 func (s *recordStore) addRecord(row *record.Record) recordID {
 	address := s.allocateSlot(getClassIndex(getEncodedSize(row)))
-	s.locations.Append(address)
-	id := s.getLastID()
+	id := s.allocateID()
+	*s.getLocation(id) = address
 	encodeSlot(s.getSlotAt(address), id, row)
 	return id
 }
@@ -111,29 +116,45 @@ func (s *recordStore) replaceRecord(id recordID, row *record.Record) {
 
 func (s *recordStore) getLastID() recordID { return recordID(s.locations.GetLength()) }
 
-// removeRecord reassigns id to the record with the last ID.
-func (s *recordStore) removeRecord(id recordID) {
-	address := s.getLocation(id)
-	s.freeSlot(*address)
-	if lastID := s.getLastID(); lastID != id {
-		*address = *s.getLocation(lastID)
-		encodeID(s.getSlotAt(*address), id)
+func (s *recordStore) allocateID() recordID {
+	if last := len(s.unusedIDs) - 1; last >= 0 {
+		id := s.unusedIDs[last]
+		s.unusedIDs = s.unusedIDs[:last]
+		return id
 	}
-	s.locations.RemoveLast()
+	s.locations.Append(location{})
+	return s.getLastID()
 }
+
+func (s *recordStore) removeRecord(id recordID) {
+	s.freeSlot(*s.getLocation(id))
+	s.unusedIDs = append(s.unusedIDs, id)
+}
+
+// replaceID gives the record with previousID the unused nextID.
+func (s *recordStore) replaceID(previousID, nextID recordID) {
+	address := *s.getLocation(previousID)
+	*s.getLocation(nextID) = address
+	encodeID(s.getSlotAt(address), nextID)
+}
+
+// getHoleLimit returns how many of count slots or IDs may be unused.
+func getHoleLimit(count uint32) uint32 { return min(maxHoleCount, count/slotsPerHole) }
 
 func (s *recordStore) allocateSlot(classIndex uint16) location {
 	for len(s.classes) <= int(classIndex) {
 		s.classes = append(s.classes, sizeClass{})
 	}
 	class, slotBytes := &s.classes[classIndex], getSlotBytes(classIndex)
-	if last := len(class.holes) - 1; last >= 0 {
-		address := class.holes[last]
-		class.holes = class.holes[:last]
+	if class.holeCount > 0 {
+		address := class.firstHole
+		s.unlinkHole(class, address)
 		return address
 	}
-	if len(class.slabs) == 0 || int(class.usedBytes+slotBytes) > len(s.getSlab(class.slabs[len(class.slabs)-1])) {
-		class.slabs, class.usedBytes = append(class.slabs, s.allocateSlab(int(slotBytes), int(class.slotCount))), 0
+	if class.slotCount == 0 || int(class.usedBytes+slotBytes) > len(s.getSlab(class.lastSlab)) {
+		class.lastSlab = s.allocateSlab(int(slotBytes), int(class.slotCount))
+		class.slabs = append(class.slabs, class.lastSlab)
+		class.usedBytes = 0
 	}
 	class.slotCount++
 	class.usedBytes += slotBytes
@@ -141,36 +162,56 @@ func (s *recordStore) allocateSlot(classIndex uint16) location {
 }
 
 func (c *sizeClass) getLastLocation(classIndex uint16) location {
-	return location{slab: c.slabs[len(c.slabs)-1], offset: uint16(c.usedBytes - getSlotBytes(classIndex)), classIndex: classIndex}
+	return location{slab: c.lastSlab, offset: uint16(c.usedBytes - getSlotBytes(classIndex)), classIndex: classIndex}
+}
+
+// unlinkHole removes the hole at address from the list of class.
+func (s *recordStore) unlinkHole(class *sizeClass, address location) {
+	class.holeCount--
+	next := decodeNextHole(s.getSlotAt(address), address.classIndex)
+	if class.firstHole == address {
+		class.firstHole = next
+		return
+	}
+	previous := s.getSlotAt(class.firstHole)
+	for decodeNextHole(previous, address.classIndex) != address {
+		previous = s.getSlotAt(decodeNextHole(previous, address.classIndex))
+	}
+	encodeHole(previous, next)
 }
 
 func (s *recordStore) freeSlot(address location) {
 	class := &s.classes[address.classIndex]
-	encodeID(s.getSlotAt(address), 0)
-	class.holes = append(class.holes, address)
-	for len(class.holes) > min(maxHoleCount, int(class.slotCount/slotsPerHole)) {
+	encodeHole(s.getSlotAt(address), class.firstHole)
+	class.firstHole = address
+	class.holeCount++
+	for class.holeCount > getHoleLimit(class.slotCount) {
 		s.removeLastSlot(class, address.classIndex)
 	}
 }
 
 // removeLastSlot shortens class by one hole.
 func (s *recordStore) removeLastSlot(class *sizeClass, classIndex uint16) {
-	lastLocation, holeIndex := class.getLastLocation(classIndex), len(class.holes)-1
+	lastLocation := class.getLastLocation(classIndex)
 	lastSlot := s.getSlotAt(lastLocation)
 	if id := decodeID(lastSlot); id != 0 {
-		copy(s.getSlotAt(class.holes[holeIndex]), lastSlot)
-		*s.getLocation(id) = class.holes[holeIndex]
+		hole := class.firstHole
+		s.unlinkHole(class, hole)
+		copy(s.getSlotAt(hole), lastSlot)
+		*s.getLocation(id) = hole
 	} else {
-		holeIndex = slices.Index(class.holes, lastLocation)
+		s.unlinkHole(class, lastLocation)
 	}
-	class.holes = slices.Delete(class.holes, holeIndex, holeIndex+1)
 	class.slotCount--
-	if class.usedBytes -= uint32(len(lastSlot)); class.usedBytes > 0 {
+	class.usedBytes -= uint32(len(lastSlot))
+	if class.usedBytes > 0 {
 		return
 	}
-	s.freeSlab(lastLocation.slab)
-	if class.slabs = class.slabs[:len(class.slabs)-1]; len(class.slabs) > 0 {
-		class.usedBytes = uint32(len(s.getSlab(class.slabs[len(class.slabs)-1])) / len(lastSlot) * len(lastSlot))
+	s.freeSlab(class.lastSlab)
+	class.slabs = class.slabs[:len(class.slabs)-1]
+	if len(class.slabs) > 0 {
+		class.lastSlab = class.slabs[len(class.slabs)-1]
+		class.usedBytes = uint32(len(s.getSlab(class.lastSlab)) / len(lastSlot) * len(lastSlot))
 	}
 }
 

@@ -75,6 +75,26 @@ func encodeID(slot []byte, id recordID) { binary.LittleEndian.PutUint32(slot[idO
 
 func decodeID(slot []byte) recordID { return binary.LittleEndian.Uint32(slot[idOffset:]) }
 
+// A hole holds the ID 0, and at these offsets the slab and the offset of the next hole.
+const (
+	nextSlabOffset = 4
+	nextHoleOffset = 8
+)
+
+func encodeHole(slot []byte, next location) {
+	encodeID(slot, 0)
+	binary.LittleEndian.PutUint32(slot[nextSlabOffset:], next.slab)
+	binary.LittleEndian.PutUint16(slot[nextHoleOffset:], next.offset)
+}
+
+func decodeNextHole(slot []byte, classIndex uint16) location {
+	return location{
+		slab:       binary.LittleEndian.Uint32(slot[nextSlabOffset:]),
+		offset:     binary.LittleEndian.Uint16(slot[nextHoleOffset:]),
+		classIndex: classIndex,
+	}
+}
+
 func decodeKey(slot []byte) []byte {
 	end := keyOffset + int(binary.LittleEndian.Uint16(slot[keyLengthOffset:]))
 	return slot[keyOffset:end:end]

@@ -3,7 +3,7 @@
 // Records live in pointer-free size-class slabs, and have IDs that stay the same
 // when they move. A hash index serves point operations. An ordered index serves
 // ranges, and changes only when a key is inserted or deleted. A deletion keeps the IDs
-// of records and of leaves dense, so the indexes shrink with the number of records.
+// of records and of leaves nearly dense, so the indexes shrink with the number of records.
 //
 // A Table is not safe for concurrent use. The keys and values that it returns
 // alias its slabs: they are valid until the next Put, Delete or Release, and must
@@ -83,16 +83,14 @@ func (t *Table) putBefore(successor recordID, entry Entry, row *record.Record) {
 
 // Delete removes the record of entry, which must exist.
 func (t *Table) Delete(entry Entry) {
-	lastID := t.records.getLastID()
-	if lastID == 1 {
-		t.Release()
-		return
-	}
+	t.removeEntry(entry)
+	t.compactIDs()
+}
+
+// removeEntry changes the ID of no other record. compactIDs must follow.
+func (t *Table) removeEntry(entry Entry) {
 	t.ordered.deleteKey(t.records.getKey(entry.id), entry.id)
 	t.hashed.Delete(entry.hash, entry.id)
-	if lastID != entry.id {
-		t.replaceIndexedID(lastID, entry.id)
-	}
 	t.records.removeRecord(entry.id)
 }
 
