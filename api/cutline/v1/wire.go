@@ -63,9 +63,39 @@ func (r *fieldReader) skipBytes(length int) {
 
 // readField advances to the next field. It returns false at the end and after an error.
 func (r *fieldReader) readField() bool {
-	if len(r.data) == 0 {
-		return false
+	// Nearly every field has a tag of one byte, whose wire type is varintField or bytesField, and then a varint.
+	data := r.data
+	if len(data) < 2 || data[0] < 1<<3 || data[0]&0x85 != 0 {
+		return len(data) > 0 && r.readAnyField()
 	}
+	value, end := uint64(data[1]), 2
+	if value >= 0x80 {
+		value &= 0x7f
+		for shift := 7; data[end-1] >= 0x80; shift += 7 {
+			if end == len(data) || shift > 56 {
+				return r.readAnyField()
+			}
+			value |= uint64(data[end]&0x7f) << (shift & 63)
+			end++
+		}
+	}
+	r.tag = uint64(data[0])
+	data = data[end:]
+	switch {
+	case r.tag&7 == varintField:
+		r.integer = value
+		r.data = data
+	case value <= uint64(len(data)):
+		r.content = data[:value:value]
+		r.data = data[value:]
+	default:
+		return r.readAnyField()
+	}
+	return true
+}
+
+// readAnyField is readField for any field, which may be malformed.
+func (r *fieldReader) readAnyField() bool {
 	r.tag = r.readVarint()
 	switch number := r.tag >> 3; {
 	case number == 0 || number > uint64(protowire.MaxValidNumber):
@@ -310,13 +340,6 @@ func (b *ScanBuffer) Decode(message []byte) (err error) {
 func AppendOperation(buffer []byte, operation *Operation) []byte {
 	buffer = reserveElement(buffer, operation.SizeVT())
 	_, _ = operation.MarshalToSizedBufferVT(buffer) // It has no failing path.
-	return buffer
-}
-
-// AppendResult appends result to buffer, an encoded BatchResponse.
-func AppendResult(buffer []byte, result *Result) []byte {
-	buffer = reserveElement(buffer, result.SizeVT())
-	_, _ = result.MarshalToSizedBufferVT(buffer) // It has no failing path.
 	return buffer
 }
 

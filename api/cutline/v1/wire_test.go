@@ -126,3 +126,14 @@ func TestPreparedOperationKeepsAllFieldsOfClient(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkDecodeGet(b *testing.B) {
+	get := &Operation{Id: 100_000, Type: OperationType_OPERATION_TYPE_GET, Key: make([]byte, 50), TimeoutMs: 5000}
+	message, _ := get.MarshalVT()
+	var buffer OperationBuffer
+	for b.Loop() {
+		if err := buffer.Decode(message); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
