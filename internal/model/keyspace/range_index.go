@@ -40,13 +40,20 @@ func (h keyHead) getBorrow(other keyHead) uint64 {
 type RangeIndex struct {
 	starts [][]byte
 	heads  []keyHead
+	// firstEqualHeads holds, for each of heads, the lowest index with an equal one.
+	firstEqualHeads []int32
 }
 
 // NewRangeIndex retains starts, which are ascending and begin with the empty key.
 func NewRangeIndex(starts [][]byte) RangeIndex {
 	created := RangeIndex{starts: starts}
-	for _, start := range starts {
+	first := 0
+	for index, start := range starts {
 		created.heads = append(created.heads, getKeyHead(start))
+		if created.heads[index] != created.heads[first] {
+			first = index
+		}
+		created.firstEqualHeads = append(created.firstEqualHeads, int32(first))
 	}
 	return created
 }
@@ -61,9 +68,41 @@ func (r *RangeIndex) FindRange(key []byte) int {
 		mask := head.getBorrow(r.heads[index+half]) - 1
 		index += half & int(mask)
 	}
-	if r.heads[index].getBorrow(head) == 1 {
+	return r.finishSearch(index, head, key)
+}
+
+// SearchBatchSize is the number of keys that FindRanges accepts.
+const SearchBatchSize = 16
+
+// FindRanges sets indexes[i] to FindRange(keys[i]). Each step of a search waits for the previous one, so FindRanges
+// takes each step for all keys, which the processor can overlap.
+func (r *RangeIndex) FindRanges(keys [][]byte, indexes *[SearchBatchSize]int) {
+	var storage [SearchBatchSize]keyHead
+	heads, found := storage[:len(keys)], indexes[:len(keys)]
+	for index, key := range keys {
+		heads[index] = getKeyHead(key)
+		found[index] = 0
+	}
+	for count := len(r.heads); count > 1; count -= count / 2 {
+		half := count / 2
+		candidates := r.heads[half:]
+		for index := range heads {
+			mask := heads[index].getBorrow(candidates[found[index]]) - 1
+			found[index] += half & int(mask)
+		}
+	}
+	for index, key := range keys {
+		found[index] = r.finishSearch(found[index], heads[index], key)
+	}
+}
+
+// finishSearch returns the range of key, given the index of the last head that is at most the head of key.
+func (r *RangeIndex) finishSearch(index int, head keyHead, key []byte) int {
+	if r.heads[index] != head {
 		return index
 	}
 	// The heads are equal, so the remaining bytes decide.
-	return sort.Search(index+1, func(candidate int) bool { return bytes.Compare(r.starts[candidate], key) > 0 }) - 1
+	first := int(r.firstEqualHeads[index])
+	tied := r.starts[first : index+1]
+	return first + sort.Search(len(tied), func(candidate int) bool { return bytes.Compare(tied[candidate], key) > 0 }) - 1
 }

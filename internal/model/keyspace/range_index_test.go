@@ -46,6 +46,17 @@ func TestRangeIndexMatchesBinarySearch(t *testing.T) {
 				t.Fatalf("key %q is in range %d of %q; expected %d", key, actual, starts, expected)
 			}
 		}
+		keys := make([][]byte, random.IntN(SearchBatchSize+1))
+		for keyIndex := range keys {
+			keys[keyIndex] = drawKey()
+		}
+		var found [SearchBatchSize]int
+		index.FindRanges(keys, &found)
+		for keyIndex, key := range keys {
+			if expected := searchStarts(starts, key); found[keyIndex] != expected {
+				t.Fatalf("key %q of a batch is in range %d of %q; expected %d", key, found[keyIndex], starts, expected)
+			}
+		}
 	}
 }
 
@@ -62,6 +73,12 @@ func BenchmarkFindRange(b *testing.B) {
 		b.Run(fmt.Sprint("index/", rangeCount), func(b *testing.B) {
 			for count := 0; b.Loop(); count++ {
 				index.FindRange(keys[count%len(keys)])
+			}
+		})
+		b.Run(fmt.Sprint("batch/", rangeCount), func(b *testing.B) {
+			var found [SearchBatchSize]int
+			for count := 0; count < b.N; count += SearchBatchSize {
+				index.FindRanges(keys[count%len(keys):][:SearchBatchSize], &found)
 			}
 		})
 		b.Run(fmt.Sprint("search/", rangeCount), func(b *testing.B) {
