@@ -3,6 +3,7 @@ package cell
 import (
 	"cmp"
 	"iter"
+	"unsafe"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -13,7 +14,16 @@ import (
 )
 
 // PrefetchHeader prefetches what every Read accesses. It is safe for concurrent use.
-func (c *Cell) PrefetchHeader() { cpucache.PrefetchValue(&c.revision) }
+func (c *Cell) PrefetchHeader() {
+	cpucache.PrefetchPrefix(c, unsafe.Offsetof(c.table)+unsafe.Sizeof(c.table))
+}
+
+// PrefetchIndexes prefetches what the header references: the bounds of the range, and the roots of the table.
+func (c *Cell) PrefetchIndexes() {
+	cpucache.PrefetchPrefix(c.table, 3*cpucache.LineBytes)
+	cpucache.PrefetchSlice(c.keys.Start, 1)
+	cpucache.PrefetchSlice(c.keys.End, 1)
+}
 
 // PrefetchKey adds key to the batch of prefetcher, ahead of a Read.
 func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetcher.AddKey(c.table, key) }

@@ -51,6 +51,17 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "answer_probe_with_cached_term", path: "internal/consensus/multiraft/read_probes.go",
+		scenario:    "TestHistoryOfReadsOnResumedLeader",
+		original:    "known.refreshView(statusVersion)",
+		replacement: "known.refreshView(0)",
+	},
+	{
+		name: "take_read_index_of_earlier_probe", path: "internal/consensus/multiraft/confirmer.go",
+		original:    "round: c.prober.nextRound,",
+		replacement: "round: c.prober.firstRound,",
+	},
+	{
 		name: "accept_claim_of_deposed_leader", path: "internal/consensus/multiraft/term_polls.go",
 		scenario:    "TestHistoryOfForwardedReadsOnDeposedLeader",
 		original:    " || sample.term != claim.Term",

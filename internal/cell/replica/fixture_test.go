@@ -93,7 +93,9 @@ func (*fixture) ClaimLeadership(*multiraft.Confirmer, uint32, multiraft.ReadCall
 	return multiraft.LeaderClaim{}
 }
 
-func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, tag uint32, _ bool, done multiraft.ReadCallback) {
+func (f *fixture) ConfirmReadWith(
+	_ *multiraft.Confirmer, _ directory.GroupID, tag uint32, _ bool, done multiraft.ReadCallback,
+) {
 	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { done(tag, err) })
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"unsafe"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -78,19 +79,13 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		read.Done.Prefetch()
 		cpucache.PrefetchSlice(read.Key, cpucache.LineBytes)
 		if index == 0 || read.queue != batch[index-1].queue {
-			cpucache.PrefetchValueForWrite(&read.queue.target.cellMutex)
+			cpucache.PrefetchValueForWrite(read.queue.cellMutex)
+			cpucache.PrefetchPrefix(read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
 			read.queue.cell.PrefetchHeader()
 		}
 	}
 	for index := range batch {
-		switch queue := batch[index].queue; {
-		case queue.isLocked:
-		case mayWait:
-			queue.target.cellMutex.RLock()
-			queue.isLocked = true
-		default:
-			queue.isLocked = queue.target.cellMutex.TryRLock()
-		}
+		batch[index].queue.lockCell(mayWait)
 	}
 	for index := range batch {
 		if read := &batch[index]; read.queue.isLocked {
@@ -109,9 +104,23 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	for index := range batch {
 		if queue := batch[index].queue; queue.isLocked {
 			queue.isLocked = false
-			queue.target.cellMutex.RUnlock()
+			queue.cellMutex.RUnlock()
 		}
 	}
+}
+
+// lockCell sets isLocked, unless the cell is applying an entry and mayWait is not set.
+func (q *readQueue) lockCell(mayWait bool) {
+	switch {
+	case q.isLocked:
+		return
+	case mayWait:
+		q.cellMutex.RLock()
+	case !q.cellMutex.TryRLock():
+		return
+	}
+	q.isLocked = true
+	q.cell.PrefetchIndexes()
 }
 
 func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
@@ -128,7 +137,7 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		operation = &r.getOperation
 		operation.Key = read.Key
 	}
-	result := target.cell.Read(operation, target.config.PageBytes, &r.results)
+	result := queue.cell.Read(operation, r.manager.config.PageBytes, &r.results)
 	if isPaced(operation) {
 		r.txns.taskCost += r.results.GetTxnCost() + requestByteCost*int64(len(operation.Value))
 	}

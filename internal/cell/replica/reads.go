@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"sync"
+	"time"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/idmap"
 	"github.com/muralto/cutline/internal/storage/table"
@@ -12,6 +16,9 @@ import (
 
 // An idle Reader keeps up to maxRetainedSlots slots, which exceeds the operations that the streams of a loop may have.
 const maxRetainedSlots = 64 << 10
+
+// currencyCheckInterval is a small part of the time that it takes to detect a replica that is behind.
+const currencyCheckInterval = 10 * time.Millisecond
 
 // Read is one attempt of an operation that is no write, on the local replica of a cell.
 type Read struct {
@@ -78,10 +85,12 @@ type Reader struct {
 // readQueue holds the state of one cell in one Reader.
 type readQueue struct {
 	target *replica
-	// group and cell are those of target, whose cache lines a read then need not load.
-	group raftGroup
-	cell  *cell.Cell
-	usage queueUsage
+	// group, cell and cellMutex are those of target, whose cache lines a read then need not load.
+	group        raftGroup
+	cell         *cell.Cell
+	cellMutex    *sync.RWMutex
+	usage        queueUsage
+	currentUntil time.Duration
 	// unsampledCount counts the reads since the last sample of the load.
 	unsampledCount int32
 	isLocked       bool
@@ -106,10 +115,25 @@ func (m *Manager) NewReader(loop executor.Loop, confirmer *multiraft.Confirmer) 
 	return r
 }
 
-// IsCurrent reports whether the cell has a local replica that knows its leader, and is not behind that.
-func (r *Reader) IsCurrent(cellID directory.GroupID) bool {
+// PrefetchCell prefetches what IsCurrent and AddRead access of a cell.
+func (r *Reader) PrefetchCell(cellID directory.GroupID) {
+	if queue := r.queues.GetValue(cellID); queue != nil {
+		cpucache.PrefetchValue(queue)
+		r.confirmer.PrefetchGroup(cellID)
+	}
+}
+
+// IsCurrent reports whether the cell has a local replica that knew its leader, and was not behind that, at most
+// currencyCheckInterval before the elapsed time now. It is only a hint for routing.
+func (r *Reader) IsCurrent(cellID directory.GroupID, now time.Duration) bool {
 	queue := r.findQueue(cellID)
-	return queue != nil && queue.group.GetLeader() != 0 && !queue.group.IsBehind()
+	if queue == nil {
+		return false
+	}
+	if now >= queue.currentUntil && queue.group.GetLeader() != 0 && !queue.group.IsBehind() {
+		queue.currentUntil = now + currencyCheckInterval
+	}
+	return now < queue.currentUntil
 }
 
 // AddRead starts the confirmation of read.
@@ -140,7 +164,7 @@ func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
 			return
 		}
 	}
-	queue.group.ConfirmReadWith(r.confirmer, slotIndex, read.IsReroutable, r.confirmCallback)
+	queue.group.ConfirmReadWith(r.confirmer, cellID, slotIndex, read.IsReroutable, r.confirmCallback)
 }
 
 func (r *Reader) allocateSlot() uint32 {
@@ -193,7 +217,7 @@ func (r *Reader) findQueue(id directory.GroupID) *readQueue {
 	queue := r.queues.GetValue(id)
 	if queue == nil {
 		if target := r.registry.byID[id]; target != nil && target.group.IsAdmitted() {
-			queue = &readQueue{target: target, group: target.group, cell: target.cell}
+			queue = &readQueue{target: target, group: target.group, cell: target.cell, cellMutex: &target.cellMutex}
 			r.queues.SetValue(id, queue)
 		}
 	}

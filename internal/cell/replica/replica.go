@@ -43,7 +43,9 @@ type raftGroup interface {
 	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
 	IsBehind() bool
-	ConfirmReadWith(confirmer *multiraft.Confirmer, tag uint32, isReroutable bool, done multiraft.ReadCallback)
+	ConfirmReadWith(
+		confirmer *multiraft.Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done multiraft.ReadCallback,
+	)
 	ClaimLeadership(confirmer *multiraft.Confirmer, tag uint32, done multiraft.ReadCallback) multiraft.LeaderClaim
 }
 

@@ -2,11 +2,13 @@ package multiraft
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/idmap"
 )
@@ -67,14 +69,21 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	return c
 }
 
+// PrefetchGroup prefetches what ConfirmReadWith accesses for the group with id.
+func (c *Confirmer) PrefetchGroup(id directory.GroupID) {
+	if tracker := c.trackers.GetValue(id); tracker != nil {
+		cpucache.PrefetchPrefix(tracker, unsafe.Offsetof(tracker.lateness))
+	}
+}
+
 // ConfirmReadWith is ConfirmRead for the loop of c, which must be the caller and runs done once, with tag.
 // The Machine may have been closed when done runs. If isReroutable is set, the read could go to another replica, and
-// may end with ErrLate.
-func (g *Group) ConfirmReadWith(c *Confirmer, tag uint32, isReroutable bool, done ReadCallback) {
+// may end with ErrLate. id is that of g, and spares the usual read any access to g.
+func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done ReadCallback) {
 	c.openTurn()
-	tracker := c.trackers.GetValue(g.id)
+	tracker := c.trackers.GetValue(id)
 	if tracker == nil || tracker.group != g {
-		tracker = &readTracker{group: g}
+		tracker = &readTracker{groupView: groupView{group: g}, groupID: g.id, publishedApplied: &g.appliedIndex}
 		c.trackers.SetValue(g.id, tracker)
 	}
 	c.reads = append(c.reads, pendingRead{
@@ -84,7 +93,9 @@ func (g *Group) ConfirmReadWith(c *Confirmer, tag uint32, isReroutable bool, don
 	if isReroutable {
 		c.rerouteBudget.RecordReads(1)
 	}
-	tracker.refreshStatus(&c.prober)
+	if tracker.refreshView(c.host.statusVersion.Load()) {
+		tracker.discardReplies(&c.prober)
+	}
 	tracker.addProbes()
 	if c.prober.nextRound <= tracker.quorumRound {
 		// A single voter gets no reply.

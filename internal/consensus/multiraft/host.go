@@ -132,6 +132,10 @@ type Host struct {
 	// firstLoadCount counts the replicas that are reading their checkpoints for the first time since the start.
 	firstLoadCount atomic.Int64
 	_              cpu.CacheLinePad
+	// statusVersion rises after each replacement of a readStatus and each change of an admissionState, before the loop
+	// sends or applies anything that follows from it. While it is unchanged, a Confirmer need not access the groups.
+	statusVersion atomic.Uint64
+	_             cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
 }

@@ -50,11 +50,12 @@ type pendingReads struct {
 // callback runs during the pass, so no read can arrive after its tracker has observed the term.
 func (c *Confirmer) advanceReads() {
 	c.passNumber++
+	statusVersion := c.host.statusVersion.Load()
 	for index := range c.reads {
 		read := &c.reads[index]
 		tracker := read.tracker
 		if tracker.passNumber != c.passNumber {
-			tracker.startPass(c.passNumber, &c.prober)
+			tracker.startPass(c.passNumber, statusVersion, &c.prober)
 		}
 		if read.index == 0 {
 			read.index = tracker.getReadIndex(read.round)

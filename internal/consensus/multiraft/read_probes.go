@@ -77,9 +77,8 @@ type receivedProbe struct {
 
 // probedGroup caches the reply of one replica, whose parts are in five cache lines.
 type probedGroup struct {
-	group *Group
+	groupView
 	// answer is derived from status.
-	status *readStatus
 	answer receivedProbe
 }
 
@@ -97,10 +96,11 @@ func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
 	reader := codec.NewReader(payload)
 	round := reader.ReadUint()
 	r.dropRemovedGroups(host)
+	statusVersion := host.statusVersion.Load()
 	self := host.config.Endpoint.GetNodeID()
 	r.probes = r.probes[:0]
 	for reader.HasMore() {
-		r.addProbe(decodeReadProbe(reader, self))
+		r.addProbe(decodeReadProbe(reader, self), statusVersion)
 	}
 	if reader.Err() != nil {
 		return nil
@@ -124,25 +124,23 @@ func (r *probeResponder) dropRemovedGroups(host *Host) {
 }
 
 // addProbe appends the answer to probe to r.probes.
-func (r *probeResponder) addProbe(probe readProbe) {
+func (r *probeResponder) addProbe(probe readProbe, statusVersion uint64) {
 	known := r.groups.GetValue(probe.group)
 	if known == nil {
 		if g := (*r.hostGroups)[probe.group]; g != nil {
-			known = &probedGroup{group: g}
+			known = &probedGroup{groupView: groupView{group: g}}
 			r.groups.SetValue(probe.group, known)
 		}
 	}
-	// Admission may raise the term, so it is checked before the status is loaded.
-	if known == nil || known.group.replicaID != probe.recipient || !known.group.IsAdmitted() {
+	if known != nil && known.refreshView(statusVersion) {
+		known.answer = buildAnswer(readProbe{group: probe.group, recipient: known.group.replicaID}, known.status)
+	}
+	if known == nil || known.answer.reply.readProbe != probe || known.admission != admissionGranted {
 		r.probes = append(r.probes, receivedProbe{reply: readReply{readProbe: probe}})
 		return
 	}
-	if status := known.group.readStatus.Load(); status != known.status {
-		known.status = status
-		known.answer = buildAnswer(probe, status)
-	}
 	if status := known.answer.leaderStatus; status != nil {
-		cpucache.PrefetchValue(&status.readIndex)
+		cpucache.PrefetchValue(status)
 	}
 	r.probes = append(r.probes, known.answer)
 }

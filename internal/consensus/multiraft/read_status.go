@@ -54,9 +54,14 @@ func (g *Group) publishReadStatus() {
 		status.readIndex.Store(commit)
 	}
 	if status != previous {
-		g.readStatus.Store(status)
-		g.host.wakeConfirmers(^uint64(0))
+		g.replaceReadStatus(status)
 	}
+}
+
+func (g *Group) replaceReadStatus(status *readStatus) {
+	g.readStatus.Store(status)
+	g.host.statusVersion.Add(1)
+	g.host.wakeConfirmers(^uint64(0))
 }
 
 // publishApplied follows each change of applied.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -18,13 +19,35 @@ import (
 // read index until it has committed in its term, because its commit index may be below its predecessor's.
 // It must also have the membership of this replica, or a majority of removed voters could confirm the read.
 
+// groupView caches what a replica has published, so that its Confirmer need not access the Group.
+type groupView struct {
+	group *Group
+	// admission and status were loaded after Host.statusVersion had reached statusVersion.
+	statusVersion uint64
+	status        *readStatus
+	admission     admissionState
+}
+
+// refreshView reports whether status has changed. statusVersion is a value of Host.statusVersion.
+func (v *groupView) refreshView(statusVersion uint64) bool {
+	if v.statusVersion == statusVersion && v.status != nil {
+		return false
+	}
+	previous := v.status
+	v.statusVersion = statusVersion
+	// Admission may raise the term, so it is checked before the status is loaded.
+	v.admission = v.group.getAdmissionState()
+	v.status = v.group.readStatus.Load()
+	return v.status != previous
+}
+
 // readTracker holds what one Confirmer has learned about the quorum of one group. It keeps only watermarks, which
 // cover any number of reads, and the usual read accesses nothing else of the group.
 type readTracker struct {
-	group *Group
+	groupView
+	groupID directory.GroupID
 	// The fields from term through voters are from the term and the membership of status.
-	status *readStatus
-	term   uint64
+	term uint64
 	// A quorum has answered quorumRound or a later one. The leader had leaderCommit when it answered leaderRound.
 	quorumRound, leaderRound, leaderCommit uint64
 	generation                             uint32
@@ -37,14 +60,15 @@ type readTracker struct {
 	// passNumber is that of the last pass over the pending reads that has called startPass. The next two fields are
 	// valid during that pass.
 	passNumber          uint64
-	admission           admissionState
 	isApplyWatchStarted bool
-	// appliedIndex is the highest read index that was found applied in that pass.
+	// appliedIndex is the highest index that was found applied in that pass.
 	appliedIndex uint64
 
-	lastReadAt   time.Duration
-	voterStorage [2]probedVoter
-	lateness     trackerLateness
+	// publishedApplied is group.appliedIndex. Taking its address would load the first cache line of group.
+	publishedApplied *atomic.Uint64
+	lastReadAt       time.Duration
+	voterStorage     [2]probedVoter
+	lateness         trackerLateness
 }
 
 type probedVoter struct {
@@ -59,22 +83,13 @@ type ReadCallback func(tag uint32, err error)
 // ConfirmRead calls done on the loop: with nil once the Machine holds every entry
 // that was committed before this call, otherwise with ErrUnavailable.
 func (g *Group) ConfirmRead(done func(error)) {
-	g.ConfirmReadWith(g.loop.confirmer, 0, false, func(_ uint32, err error) { done(err) })
+	g.ConfirmReadWith(g.loop.confirmer, g.id, 0, false, func(_ uint32, err error) { done(err) })
 }
 
-// refreshStatus reports whether the term, the leader or the membership has changed, and then discards the replies.
-func (t *readTracker) refreshStatus(sender *prober) bool {
-	status := t.group.readStatus.Load()
-	if status == t.status {
-		return false
-	}
-	t.setStatus(status, sender)
-	return true
-}
-
-func (t *readTracker) setStatus(status *readStatus, sender *prober) {
+// discardReplies follows a change of the term, the leader or the membership in t.status.
+func (t *readTracker) discardReplies(sender *prober) {
+	status := t.status
 	self, leader, membership := t.group.replicaID, status.leader, status.membership
-	t.status = status
 	t.term = status.term
 	t.generation = membership.Generation
 	t.quorumRound = 0
@@ -100,7 +115,7 @@ func (t *readTracker) setStatus(status *readStatus, sender *prober) {
 // addProbes requests a round for all reads that have arrived.
 func (t *readTracker) addProbes() {
 	for index := range t.voters {
-		t.voters[index].addProbe(t.group.id)
+		t.voters[index].addProbe(t.groupID)
 	}
 }
 
@@ -129,9 +144,9 @@ func (t *readTracker) recordAnswer(reply *readReply, round uint64) {
 		t.leaderCommit = reply.readIndex
 	}
 	// The pass at the end of this turn loads both, and the consensus loop has probably written them.
-	cpucache.PrefetchValue(&t.group.appliedIndex)
+	cpucache.PrefetchValue(t.publishedApplied)
 	if t.isLeader {
-		cpucache.PrefetchValue(&t.status.readIndex)
+		cpucache.PrefetchValue(t.status)
 	}
 }
 
@@ -146,14 +161,14 @@ func (t *readTracker) hasQuorumForRound(round uint64) bool {
 	})
 }
 
-// startPass observes this replica's own term. All reads of the pass with passNumber have arrived before that.
-func (t *readTracker) startPass(passNumber uint64, sender *prober) {
+// startPass observes this replica's own term. All reads of the pass with passNumber have arrived before
+// statusVersion was loaded.
+func (t *readTracker) startPass(passNumber, statusVersion uint64, sender *prober) {
 	t.passNumber = passNumber
 	t.isApplyWatchStarted = false
 	t.appliedIndex = 0
-	// Admission may raise the term, so it is checked before the status is loaded.
-	t.admission = t.group.getAdmissionState()
-	if t.refreshStatus(sender) {
+	if t.refreshView(statusVersion) {
+		t.discardReplies(sender)
 		t.addProbes()
 	}
 }
@@ -176,12 +191,13 @@ func (t *readTracker) getReadIndex(round uint64) uint64 {
 
 // watchAppliedIndex reports whether index is applied. If not, the loop of the group will wake c.
 func (t *readTracker) watchAppliedIndex(index uint64, c *Confirmer) bool {
-	if index > t.appliedIndex && !t.isApplyWatchStarted {
-		if t.group.watchAppliedIndex(index, c.bit) {
-			t.appliedIndex = index
-		} else {
-			t.isApplyWatchStarted = true
-		}
+	if index <= t.appliedIndex || t.isApplyWatchStarted {
+		return index <= t.appliedIndex
 	}
+	t.appliedIndex = t.publishedApplied.Load()
+	if index > t.appliedIndex && t.group.watchAppliedIndex(index, c.bit) {
+		t.appliedIndex = index
+	}
+	t.isApplyWatchStarted = index > t.appliedIndex
 	return index <= t.appliedIndex
 }

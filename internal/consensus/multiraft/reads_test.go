@@ -106,18 +106,23 @@ func (s *readScript) runCommand(a scriptArguments) {
 		membership := &directory.Membership{Generation: generation, Voters: a.getReplicas("voters"), Outgoing: a.getReplicas("outgoing")}
 		status := &readStatus{readEpoch: readEpoch{term: term, leader: leader, membership: membership}}
 		status.readIndex.Store(a.getNumber("read-index", 0))
-		s.group.readStatus.Store(status)
-		s.confirmer.wakeSignal.Raise()
+		s.group.replaceReadStatus(status)
+	case "revoke":
+		s.group.setAdmissionState(admissionRevoked)
+	case "probe":
+		message := s.confirmer.responder.buildReply(s.group.host, readProbe{group: localGroupID, recipient: 1}.appendTo([]byte{1}))
+		reply := decodeReadReply(codec.NewReader(message[1:]), 1)
+		s.recordEvent("term=%d read-index=%d generation=%d", reply.term, reply.readIndex, reply.generation)
 	case "apply":
 		s.group.applied.index = a.getNumber("index", 0)
 		s.group.publishApplied()
 	case "read":
-		s.group.ConfirmReadWith(s.confirmer, 0, false, finishRead)
+		s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, finishRead)
 	case "read-repeatedly":
 		// Each read arrives in a turn of its own.
 		for index := range a.getNumber("count", 0) {
 			s.confirmer.port.GetLoop().PostAfter(time.Duration(index)*100*time.Microsecond, func() {
-				s.group.ConfirmReadWith(s.confirmer, 0, false, finishRead)
+				s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, finishRead)
 			})
 		}
 	case "claim":
@@ -183,7 +188,7 @@ func FuzzReadProbesAndReplies(f *testing.F) {
 		}
 		s.confirmer.port.GetLoop().Post(func() {
 			// Without a leader no probe is sent, so no reply may confirm the read.
-			s.group.ConfirmReadWith(s.confirmer, 0, false, func(uint32, error) {
+			s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, func(uint32, error) {
 				t.Fatal("a reply without a probe confirmed the read")
 			})
 			s.confirmer.handleReplies(peer.Address{Node: 2}, payload)

@@ -132,6 +132,7 @@ func (g *Group) setAdmissionState(next admissionState) {
 			g.id, g.replicaID, current, next, g.fence.isFenced()))
 	}
 	g.admissionState.Store(uint32(next))
+	g.host.statusVersion.Add(1)
 }
 
 // role is what a replica knows of the leader of its term. The library may pass several roles between two outputs, so

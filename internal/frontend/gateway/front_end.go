@@ -52,6 +52,7 @@ type FrontEnd struct {
 	callCount       uint64
 	requestIDPrefix uint64
 
+	lookahead routeLookahead
 	memory    callMemory
 	forwarder forwarder
 	origins   originTable
@@ -84,8 +85,11 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 
 // BeginBatch precedes the operations of one request of a client. They share an arrival time, so admission
 // takes them whole even if they pass its limit. Otherwise that would hold for all requests of a turn, and
-// each long turn would admit the work for a longer one.
-func (f *FrontEnd) BeginBatch() {
+// each long turn would admit the work for a longer one. operations may be nil. Otherwise the caller passes each of
+// them to StartOperation, in order and before it returns.
+func (f *FrontEnd) BeginBatch(operations []*cutlinev1.Operation) {
+	f.lookahead.upcoming = operations
+	f.lookahead.routes = nil
 	if f.isTurnOpen {
 		f.now = f.config.Clock.GetElapsed()
 	}
@@ -98,6 +102,7 @@ func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller)
 	c := f.newCall(operation.GetId(), cutlinev1.GetTimeout(operation.GetTimeoutMs()))
 	c.caller = caller
 	c.isStreamed = true
+	c.route = f.takeRoute(operation)
 	f.startCall(c, operation)
 }
 
@@ -144,9 +149,11 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 	f.admitCall(c, operation)
 }
 
-// admitCall is startCall for a valid operation.
+// admitCall is startCall for a valid operation. The key of a transaction may have changed since StartOperation.
 func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
-	c.route = f.routes.findRoute(operation.Key)
+	if c.route == nil || operation.Type.IsTxn() {
+		c.route = f.routes.findRoute(operation.Key)
+	}
 	// A refused operation is not copied.
 	c.operation = operation
 	if refusal := f.acquireCredits(c); refusal != nil {

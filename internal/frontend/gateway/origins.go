@@ -70,7 +70,7 @@ func (o *origin) acceptRequest(id uint64, isWrite bool) bool {
 
 // handleRequests drops the rest of a malformed message.
 func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
-	f.BeginBatch()
+	f.BeginBatch(nil)
 	reader := codec.NewReader(payload)
 	startID := reader.ReadUint()
 	firstID := reader.ReadUint()

@@ -130,7 +130,7 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
 	isRead := !c.operation.Type.IsWrite()
-	if isRead && c.failureCount == 0 && c.route.hasLocalMember && f.reader.IsCurrent(c.route.cellID) {
+	if isRead && c.failureCount == 0 && c.route.hasLocalMember && f.reader.IsCurrent(c.route.cellID, f.now) {
 		return g.self, scopeReplica
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())

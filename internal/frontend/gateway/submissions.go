@@ -46,7 +46,7 @@ func (g *Gateway) submitOperations(batch ...submission) {
 }
 
 func (f *FrontEnd) startSubmissions(batch []submission) {
-	f.BeginBatch()
+	f.BeginBatch(nil)
 	for _, submitted := range batch {
 		c := f.newCall(submitted.operation.GetId(), submitted.timeout)
 		f.sharing.recordSubmission()

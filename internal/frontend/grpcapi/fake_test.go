@@ -72,7 +72,7 @@ type fakeFrontEnd struct {
 	operationCount atomic.Int64
 }
 
-func (*fakeFrontEnd) BeginBatch() {}
+func (*fakeFrontEnd) BeginBatch([]*cutlinev1.Operation) {}
 
 func (f *fakeFrontEnd) StartOperation(operation *cutlinev1.Operation, caller gateway.Caller) {
 	f.operationCount.Add(1)

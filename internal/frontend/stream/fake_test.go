@@ -95,7 +95,7 @@ func newFixture(t *testing.T) *fixture {
 func (*fixture) GetClusterTime() int64       { return 1 }
 func (*fixture) IsSlowForClient(uint64) bool { return false }
 
-func (*fixture) BeginBatch() {}
+func (*fixture) BeginBatch([]*cutlinev1.Operation) {}
 
 func (f *fixture) StartOperation(operation *cutlinev1.Operation, caller gateway.Caller) {
 	f.running = append(f.running, runningOperation{operation.Id, caller})

@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 const (
@@ -70,6 +71,7 @@ func (q *responseQueue) appendResult(result *cutlinev1.Result) {
 	last := q.queued[len(q.queued)-1]
 	previousLength := len(last.frame)
 	last.frame = cutlinev1.AppendResult(last.frame, result)
+	cpucache.PrefetchSpareCapacity(last.frame, 6*cpucache.LineBytes)
 	last.resultCount++
 	q.resultCount++
 	q.setSize(q.sizeBytes + len(last.frame) - previousLength)

@@ -25,7 +25,7 @@ var errStopping = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOW
 
 // FrontEnd executes the operations of one loop, with the contract of gateway.FrontEnd.
 type FrontEnd interface {
-	BeginBatch()
+	BeginBatch(operations []*cutlinev1.Operation)
 	StartOperation(operation *cutlinev1.Operation, caller gateway.Caller)
 }
 

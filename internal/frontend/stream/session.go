@@ -132,7 +132,7 @@ func (s *session) handleRequest(message []byte) {
 		s.window.acknowledgeRequests(s.window.receivedCount)
 	}
 	s.checkClientBlocked()
-	s.loop.frontEnd.BeginBatch()
+	s.loop.frontEnd.BeginBatch(admitted)
 	for _, operation := range admitted {
 		s.startOperation(operation)
 	}

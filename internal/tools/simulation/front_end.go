@@ -22,7 +22,7 @@ func (n *Node) executeOnFrontEnd(running *node.Node, operations []*cutlinev1.Ope
 	loop := running.Loops.Client[0]
 	loop.Post(func() {
 		front := running.Gateway.GetFrontEnd(loop)
-		front.BeginBatch()
+		front.BeginBatch(operations)
 		for _, operation := range operations {
 			front.StartOperation(operation, gateway.Caller{Receiver: handler})
 		}
