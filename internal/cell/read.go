@@ -15,7 +15,7 @@ import (
 
 // PrefetchHeader prefetches what every Read accesses. It is safe for concurrent use.
 func (c *Cell) PrefetchHeader() {
-	cpucache.PrefetchPrefix(c, unsafe.Offsetof(c.table)+unsafe.Sizeof(c.table))
+	cpucache.PrefetchPrefix(c, unsafe.Offsetof(c.commits)+cpucache.LineBytes/2)
 }
 
 // PrefetchIndexes prefetches what the header references: the bounds of the range, and the roots of the table.

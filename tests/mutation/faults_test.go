@@ -47,7 +47,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/pending_reads.go",
-		original:    " && tracker.watchAppliedIndex(read.index, c)",
+		original:    " && tracker.isApplied(readIndex, c)",
 		replacement: "",
 	},
 	{
@@ -58,8 +58,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "take_read_index_of_earlier_probe", path: "internal/consensus/multiraft/confirmer.go",
-		original:    "round: c.prober.nextRound,",
-		replacement: "round: c.prober.firstRound,",
+		original:    "read.round = c.prober.nextRound",
+		replacement: "read.round = c.prober.firstRound",
 	},
 	{
 		name: "accept_claim_of_deposed_leader", path: "internal/consensus/multiraft/term_polls.go",

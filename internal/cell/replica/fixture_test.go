@@ -201,7 +201,7 @@ func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {
 		if operation.Type.IsWrite() {
 			f.writer.AddWrite(Attempt{Cell: testCellID, Operation: operation, Done: calls[index]})
 		} else {
-			f.reader.AddRead(testCellID, Read{Operation: operation, Key: operation.Key, Done: calls[index]})
+			f.reader.AddRead(testCellID, &Read{Operation: operation, Key: operation.Key, Done: calls[index]})
 		}
 	}
 	f.writer.SubmitWrites()

@@ -23,13 +23,28 @@ type confirmedRead struct {
 // others, and then holds no other lock.
 func (r *Reader) evaluateReads() {
 	r.txns.taskCost = 0
-	for slotIndexes := range slices.Chunk(r.sortConfirmedReads(), len(r.batch)) {
-		for index, slotIndex := range slotIndexes {
+	r.taskNumber++
+	// A handler may add a read that is confirmed at once.
+	confirmed := r.confirmed
+	r.confirmed = r.spareConfirmed[:0]
+	r.spareConfirmed = confirmed
+	for remaining := confirmed; len(remaining) > 0; {
+		count := min(len(remaining), len(r.batch))
+		for index, slotIndex := range remaining[:count] {
 			r.takeRead(slotIndex, &r.batch[index])
 		}
-		r.evaluateBatch(r.batch[:len(slotIndexes)], false)
+		remaining = remaining[count:]
+		for _, slotIndex := range remaining[:min(len(remaining), len(r.batch))] {
+			cpucache.PrefetchValueForWrite(&r.slots[slotIndex])
+		}
+		r.evaluateBatch(r.batch[:count], false)
 	}
-	for remaining := r.contended; len(remaining) > 0; {
+	// Most of the contended cells have finished their entry meanwhile.
+	retriedCount := len(r.contended)
+	for batch := range slices.Chunk(r.contended, len(r.batch)) {
+		r.evaluateBatch(batch, false)
+	}
+	for remaining := r.contended[retriedCount:]; len(remaining) > 0; {
 		count := 1
 		for count < min(len(remaining), table.PrefetchBatchSize) && remaining[count].queue == remaining[0].queue {
 			count++
@@ -37,39 +52,9 @@ func (r *Reader) evaluateReads() {
 		r.evaluateBatch(remaining[:count], true)
 		remaining = remaining[count:]
 	}
-	clear(r.batch[:min(len(r.batch), len(r.sorted))])
+	clear(r.batch[:min(len(r.batch), len(confirmed))])
 	clear(r.contended)
 	r.contended = r.contended[:0]
-}
-
-// sortConfirmedReads empties r.confirmed, and returns its elements grouped by cell, with a counting sort. The reads of
-// a cell then share its lock and its cache lines.
-func (r *Reader) sortConfirmedReads() []uint32 {
-	queues := r.sortedQueues[:0]
-	for _, slotIndex := range r.confirmed {
-		queue := r.slots[slotIndex].queue
-		if queue.confirmedCount == 0 {
-			queues = append(queues, queue)
-		}
-		queue.confirmedCount++
-	}
-	startIndex := int32(0)
-	for _, queue := range queues {
-		queue.sortedIndex = startIndex
-		startIndex += queue.confirmedCount
-		queue.confirmedCount = 0
-		queue.resultBytes = 0
-	}
-	r.sorted = slices.Grow(r.sorted[:0], len(r.confirmed))[:len(r.confirmed)]
-	for _, slotIndex := range r.confirmed {
-		queue := r.slots[slotIndex].queue
-		r.sorted[queue.sortedIndex] = slotIndex
-		queue.sortedIndex++
-	}
-	clear(queues)
-	r.sortedQueues = queues
-	r.confirmed = r.confirmed[:0]
-	return r.sorted
 }
 
 // evaluateBatch answers reads, or adds them to contended unless mayWait is set.
@@ -127,6 +112,10 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 	queue := read.queue
 	target := queue.target
 	operation := read.Operation
+	if queue.taskNumber != r.taskNumber {
+		queue.taskNumber = r.taskNumber
+		queue.resultBytes = 0
+	}
 	switch {
 	case target.isClosed.Load():
 		return &cutlinev1.Result{Error: target.newClosedError()}

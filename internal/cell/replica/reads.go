@@ -62,6 +62,8 @@ type Reader struct {
 	claims []multiraft.LeaderClaim
 	// confirmed holds indexes of slots. While it is not empty, evaluateTask is deferred.
 	confirmed []uint32
+	// taskNumber counts the runs of evaluateTask.
+	taskNumber uint64
 	// The callbacks are bound once, so that passing them does not allocate.
 	evaluateTask    func()
 	confirmCallback multiraft.ReadCallback
@@ -69,13 +71,12 @@ type Reader struct {
 	txns txnReads
 
 	// Scratch space of evaluateReads.
-	sorted       []uint32
-	sortedQueues []*readQueue
-	batch        [table.PrefetchBatchSize]confirmedRead
-	contended    []confirmedRead
-	getOperation cutlinev1.Operation
-	results      cell.ResultBuffer
-	prefetcher   table.Prefetcher
+	spareConfirmed []uint32
+	batch          [table.PrefetchBatchSize]confirmedRead
+	contended      []confirmedRead
+	getOperation   cutlinev1.Operation
+	results        cell.ResultBuffer
+	prefetcher     table.Prefetcher
 
 	// queues has only replicas of registry.
 	registry *registry
@@ -94,10 +95,9 @@ type readQueue struct {
 	// unsampledCount counts the reads since the last sample of the load.
 	unsampledCount int32
 	isLocked       bool
-	// confirmedCount is the number of reads in Reader.confirmed. They start at sortedIndex once that is sorted.
-	confirmedCount, sortedIndex int32
-	// resultBytes is the size of the results in the current evaluateReads.
+	// resultBytes is the size of the results in the evaluateReads with taskNumber.
 	resultBytes int
+	taskNumber  uint64
 }
 
 // readSlot has the size of a cache line.
@@ -136,8 +136,8 @@ func (r *Reader) IsCurrent(cellID directory.GroupID, now time.Duration) bool {
 	return now < queue.currentUntil
 }
 
-// AddRead starts the confirmation of read.
-func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
+// AddRead starts the confirmation of a copy of read.
+func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 	queue := r.findQueue(cellID)
 	if queue == nil {
 		read.failRead(newUnavailableError("cell %d has no admitted replica on this node", cellID))
@@ -156,7 +156,13 @@ func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
 		queue.target.load.addSample(read.Key, false)
 	}
 	slotIndex := r.allocateSlot()
-	r.slots[slotIndex] = readSlot{Read: read, queue: queue}
+	// A copy of the whole struct would load it across several pending stores, which stalls the processor.
+	slot := &r.slots[slotIndex]
+	slot.Operation = read.Operation
+	slot.Key = read.Key
+	slot.Done = read.Done
+	slot.AcceptsClaim = read.AcceptsClaim
+	slot.queue = queue
 	if read.AcceptsClaim {
 		// Even if the callback has run, the read is evaluated only in a later task.
 		r.claims[slotIndex] = queue.group.ClaimLeadership(r.confirmer, slotIndex, r.confirmCallback)

@@ -86,9 +86,14 @@ func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, tag uint32, 
 		tracker = &readTracker{groupView: groupView{group: g}, groupID: g.id, publishedApplied: &g.appliedIndex}
 		c.trackers.SetValue(g.id, tracker)
 	}
-	c.reads = append(c.reads, pendingRead{
-		tracker: tracker, round: c.prober.nextRound, arrivedAt: c.now, done: done, tag: tag, isReroutable: isReroutable,
-	})
+	c.reads = append(c.reads, pendingRead{})
+	read := &c.reads[len(c.reads)-1]
+	read.tracker = tracker
+	read.round = c.prober.nextRound
+	read.arrivedAt = c.now
+	read.done = done
+	read.tag = tag
+	read.isReroutable = isReroutable
 	tracker.lastReadAt = c.now
 	if isReroutable {
 		c.rerouteBudget.RecordReads(1)
@@ -155,9 +160,6 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 func (c *Confirmer) handleTick() {
 	c.scheduleAdvance()
 	c.tickReads()
-	for index := range c.reads {
-		c.reads[index].tracker.lastReadAt = c.now
-	}
 	c.trackers.DeleteValues(func(_ directory.GroupID, tracker *readTracker) bool {
 		return c.now-tracker.lastReadAt >= idleTimeout
 	})

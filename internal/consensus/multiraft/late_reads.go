@@ -111,7 +111,7 @@ func (c *Confirmer) checkLateRead(read *pendingRead) {
 		return
 	}
 	if read.isReroutable && c.rerouteBudget.AdmitReads(1, c.now) {
-		c.finished = append(c.finished, finishedRead{done: read.done, tag: read.tag, outcome: readLate})
+		c.addFinished(read, readLate)
 		// The entry stays without its caller, because its age shows when the replica is far behind.
 		read.isReroutable = false
 		read.done = func(uint32, error) {}

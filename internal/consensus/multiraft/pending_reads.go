@@ -16,14 +16,12 @@ type pendingRead struct {
 	done         ReadCallback
 	tag          uint32
 	isReroutable bool
-	outcome      readOutcome
 }
 
 type readOutcome uint8
 
 const (
-	readPending readOutcome = iota
-	readSucceeded
+	readSucceeded readOutcome = iota
 	readLate
 	readUnavailable
 )
@@ -51,37 +49,38 @@ type pendingReads struct {
 func (c *Confirmer) advanceReads() {
 	c.passNumber++
 	statusVersion := c.host.statusVersion.Load()
-	for index := range c.reads {
-		read := &c.reads[index]
+	reads, keptCount := c.reads, 0
+	for index := range reads {
+		read := &reads[index]
 		tracker := read.tracker
 		if tracker.passNumber != c.passNumber {
 			tracker.startPass(c.passNumber, statusVersion, &c.prober)
 		}
-		if read.index == 0 {
-			read.index = tracker.getReadIndex(read.round)
+		readIndex := read.index
+		if readIndex == 0 {
+			readIndex = tracker.getReadIndex(read.round)
 		}
-		if tracker.admission == admissionDeleted {
-			read.outcome = readUnavailable
-		} else if read.index != 0 && tracker.watchAppliedIndex(read.index, c) {
-			read.outcome = readSucceeded
+		switch {
+		case tracker.admission == admissionDeleted:
+			c.addFinished(read, readUnavailable)
+		case readIndex != 0 && tracker.isApplied(readIndex, c):
+			c.addFinished(read, readSucceeded)
+		default:
+			reads[keptCount] = *read
+			reads[keptCount].index = readIndex
+			keptCount++
 		}
 	}
-	c.finishReads()
+	c.finishReads(keptCount)
 }
 
-// finishReads removes the reads that have an outcome, and runs their callbacks, which may add or fail reads.
-func (p *pendingReads) finishReads() {
-	keptCount := 0
-	for index := range p.reads {
-		if read := &p.reads[index]; read.outcome != readPending {
-			p.finished = append(p.finished, finishedRead{done: read.done, tag: read.tag, outcome: read.outcome})
-			continue
-		}
-		if keptCount != index {
-			p.reads[keptCount] = p.reads[index]
-		}
-		keptCount++
-	}
+// addFinished schedules the callback of read.
+func (p *pendingReads) addFinished(read *pendingRead, outcome readOutcome) {
+	p.finished = append(p.finished, finishedRead{done: read.done, tag: read.tag, outcome: outcome})
+}
+
+// finishReads drops the reads after the first keptCount, and runs the scheduled callbacks, which may add or fail reads.
+func (p *pendingReads) finishReads(keptCount int) {
 	clear(p.reads[keptCount:])
 	p.reads = p.reads[:keptCount]
 	for p.calledCount < len(p.finished) {
@@ -94,31 +93,39 @@ func (p *pendingReads) finishReads() {
 	p.calledCount = 0
 }
 
-// failReads fails the reads of g, before it returns.
-func (p *pendingReads) failReads(g *Group) {
+// failMatchingReads fails the reads for which matches returns true, before it returns.
+func (p *pendingReads) failMatchingReads(matches func(*pendingRead) bool) {
+	keptCount := 0
 	for index := range p.reads {
-		if read := &p.reads[index]; read.tracker.group == g {
-			read.outcome = readUnavailable
+		if read := &p.reads[index]; matches(read) {
+			p.addFinished(read, readUnavailable)
+		} else {
+			p.reads[keptCount] = *read
+			keptCount++
 		}
 	}
-	p.finishReads()
+	p.finishReads(keptCount)
+}
+
+// failReads fails the reads of g.
+func (p *pendingReads) failReads(g *Group) {
+	p.failMatchingReads(func(read *pendingRead) bool { return read.tracker.group == g })
 }
 
 // tickReads fails the reads that are late or have timed out, and repeats the probes of the others.
 func (c *Confirmer) tickReads() {
 	c.passNumber++
 	for index := range c.reads {
-		c.checkLateRead(&c.reads[index])
-	}
-	for index := range c.reads {
 		read := &c.reads[index]
-		tracker, age := read.tracker, c.now-read.arrivedAt
-		if tracker.lateness.isFarBehind || age >= tracker.group.getTiming().readTimeout {
-			read.outcome = readUnavailable
-		} else if read.index == 0 && age >= probeTimeout {
-			// A probe or its reply may have been lost.
-			tracker.addProbes()
+		c.checkLateRead(read)
+		read.tracker.lastReadAt = c.now
+		// A probe or its reply may have been lost.
+		if read.index == 0 && c.now-read.arrivedAt >= probeTimeout {
+			read.tracker.addProbes()
 		}
 	}
-	c.finishReads()
+	c.failMatchingReads(func(read *pendingRead) bool {
+		tracker := read.tracker
+		return tracker.lateness.isFarBehind || c.now-read.arrivedAt >= tracker.group.getTiming().readTimeout
+	})
 }

@@ -189,11 +189,12 @@ func (t *readTracker) getReadIndex(round uint64) uint64 {
 	}
 }
 
-// watchAppliedIndex reports whether index is applied. If not, the loop of the group will wake c.
+// isApplied reports whether index is applied. If not, the loop of the group will wake c.
+func (t *readTracker) isApplied(index uint64, c *Confirmer) bool {
+	return index <= t.appliedIndex || !t.isApplyWatchStarted && t.watchAppliedIndex(index, c)
+}
+
 func (t *readTracker) watchAppliedIndex(index uint64, c *Confirmer) bool {
-	if index <= t.appliedIndex || t.isApplyWatchStarted {
-		return index <= t.appliedIndex
-	}
 	t.appliedIndex = t.publishedApplied.Load()
 	if index > t.appliedIndex && t.group.watchAppliedIndex(index, c.bit) {
 		t.appliedIndex = index

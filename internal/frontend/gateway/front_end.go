@@ -100,10 +100,28 @@ func (f *FrontEnd) BeginBatch(operations []*cutlinev1.Operation) {
 // It does not retain operation.
 func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller) {
 	c := f.newCall(operation.GetId(), cutlinev1.GetTimeout(operation.GetTimeoutMs()))
-	c.caller = caller
+	// A copy of the whole struct would load it across several pending stores, which stalls the processor.
+	c.caller.Receiver = caller.Receiver
+	c.caller.Tag = caller.Tag
+	c.caller.Connection = caller.Connection
 	c.isStreamed = true
 	c.route = f.takeRoute(operation)
-	f.startCall(c, operation)
+	if !f.startLocalGet(c, operation) {
+		f.startCall(c, operation)
+	}
+}
+
+// startLocalGet is startCall for the usual operation of a stream: a valid get, which needs no admission, of a cell
+// whose local replica is current. For any other operation it returns false, and changes nothing.
+func (f *FrontEnd) startLocalGet(c *call, operation *cutlinev1.Operation) bool {
+	isGet := operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_GET
+	if !isGet || !f.hasCurrentReplica(c.route) || cutlinev1.ValidateKey(operation.Key) != nil {
+		return false
+	}
+	c.operation = sharedGet
+	c.key = append(c.shortKey[:0], operation.Key...)
+	f.reader.AddRead(c.route.cellID, &replica.Read{Operation: sharedGet, Key: c.key, Done: c, IsReroutable: true})
+	return true
 }
 
 // openTurn precedes any use of the values of the turn, and any work that finishTurn must send.
@@ -200,7 +218,7 @@ func (f *FrontEnd) startAttempt(c *call) {
 	case c.scope == scopeReplica && f.gateway.isFarBehind(c.route.cellID):
 		c.failAttempt(codeUnavailable, "cell %d: this replica is far behind its leader", c.route.cellID)
 	default:
-		f.reader.AddRead(c.route.cellID, replica.Read{
+		f.reader.AddRead(c.route.cellID, &replica.Read{
 			Operation:    c.operation,
 			Key:          c.key,
 			Done:         c,

@@ -130,7 +130,7 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
 	isRead := !c.operation.Type.IsWrite()
-	if isRead && c.failureCount == 0 && c.route.hasLocalMember && f.reader.IsCurrent(c.route.cellID, f.now) {
+	if isRead && c.failureCount == 0 && f.hasCurrentReplica(c.route) {
 		return g.self, scopeReplica
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
@@ -168,6 +168,11 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		}
 	}
 	return g.findFastVoter(c.route.cell, int(c.failureCount+c.failureCount/3), endpoint.IsLive), scopeReplica
+}
+
+// hasCurrentReplica reports whether the first attempt of a read certainly belongs on the local replica of target.
+func (f *FrontEnd) hasCurrentReplica(target *route) bool {
+	return target.hasLocalMember && target.remoteNodes == nil && f.reader.IsCurrent(target.cellID, f.now)
 }
 
 // isAvoided reports whether node, or the link to it, is too slow for the reads of a cell.

@@ -109,14 +109,14 @@ func decodeSlot(slot []byte, row *record.Record) {
 	offset += size
 	valueLength := binary.LittleEndian.Uint32(slot[valueLengthOffset:])
 	end := offset + int(valueLength&^(sourceRevisionFlag|restoredByFlag|expiryFlag))
-	*row = record.Record{
-		Key:            key,
-		Value:          slot[offset:end:end],
-		Revision:       int64(binary.LittleEndian.Uint64(slot[revisionOffset:])),
-		CreateRevision: int64(binary.LittleEndian.Uint64(slot[createRevisionOffset:])),
-		Version:        version,
-		Principal:      uint32(principal),
-	}
+	// A composite literal would be built on the stack, and its copy would stall on the pending stores.
+	*row = record.Record{}
+	row.Key = key
+	row.Value = slot[offset:end:end]
+	row.Revision = int64(binary.LittleEndian.Uint64(slot[revisionOffset:]))
+	row.CreateRevision = int64(binary.LittleEndian.Uint64(slot[createRevisionOffset:]))
+	row.Version = version
+	row.Principal = uint32(principal)
 	if valueLength&sourceRevisionFlag != 0 {
 		row.SourceRevision = int64(binary.LittleEndian.Uint64(slot[end:]))
 		end += sourceRevisionBytes
