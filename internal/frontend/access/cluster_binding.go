@@ -51,6 +51,12 @@ func (c *Caller) IsMember() bool {
 		c.checkCertificateCluster(current) == nil
 }
 
+// MayBeMember is IsMember, but holds for any node's certificate until the guard has a directory. The peer port accepts
+// those too.
+func (c *Caller) MayBeMember() bool {
+	return c.guard.getDirectory() == nil && c.identity.Role == certificates.RoleNode || c.IsMember()
+}
+
 func (c *Caller) isUnboundClient() bool {
 	return c.clusterID == "" && c.identity.Role == certificates.RoleClient
 }

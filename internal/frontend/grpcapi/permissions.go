@@ -88,7 +88,7 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
-	cutlinev1.Cluster_ExchangeAddresses_FullMethodName: require(checkMember).markEffect(),
+	cutlinev1.Cluster_ExchangeAddresses_FullMethodName: {check: checkExchangeAddresses, isUnmetered: true},
 
 	// Package etcdapi checks the grant on the namespace of each call.
 	etcdpb.Lease_LeaseGrant_FullMethodName:      perEtcdOperation,
@@ -231,12 +231,12 @@ func checkUpdateRestore(call *checkedCall, _ *cutlinev1.UpdateRestoreRequest) *c
 	return call.server.getCaller(call.ctx).CheckRestoringCertificate()
 }
 
-func checkMember(call *checkedCall, _ *cutlinev1.NodeAddresses) *cutlinev1.Error {
-	if call.server.getCaller(call.ctx).IsMember() {
+// checkExchangeAddresses cannot wait for the directory of the guard, which follows the first answer of a peer.
+func checkExchangeAddresses(call *checkedCall, _ any) *cutlinev1.Error {
+	if call.server.getCaller(call.ctx).MayBeMember() {
 		return nil
 	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"this call needs the certificate of a node of the cluster")
+	return call.NewDenial("is no node of this cluster")
 }
 
 func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {

@@ -77,7 +77,9 @@ func TestRolledBackDiskFindsMovedWitnesses(t *testing.T) {
 		cutPower([]*Node{victim, holder})
 		disk.RestoreBlocks(image)
 		s.Network.Heal()
-		startMovedNodes("1", slices.DeleteFunc(slices.Clone(s.Nodes), func(other *Node) bool { return other == holder })...)
+		witnesses := s.ListRegionNodes(0)
+		startMovedNodes("1", append([]*Node{lagging, victim}, witnesses...)...)
+		s.Scheduler.Schedule(time.Second, cutPower(witnesses))
 		s.stepUntil(failoverTimeout, "the rollback is detected", func() bool {
 			replica := victim.GetGroup(s.cell.ID)
 			s.require(replica == nil || !replica.IsAdmitted(), "the rolled-back replica is admitted")
