@@ -111,8 +111,8 @@ func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 	}
 }
 
-// releaseCredits returns what acquireCredits has acquired for c, which ends with result.
-func (c *call) releaseCredits(result *cutlinev1.Result) {
+// releaseCredits returns what acquireCredits has acquired for c.
+func (c *call) releaseCredits(isServed bool) {
 	if c.reservedBytes > 0 {
 		c.front.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
 	}
@@ -121,6 +121,6 @@ func (c *call) releaseCredits(result *cutlinev1.Result) {
 		if c.operation.Type.IsWrite() {
 			admission.SetSyncLatency(c.front.config.Endpoint.GetSpeedStatus().MedianSyncLatency)
 		}
-		admission.ReleaseCredit(c.credit, result.Revision != 0, c.front.config.Clock.GetElapsed())
+		admission.ReleaseCredit(c.credit, isServed, c.front.config.Clock.GetElapsed())
 	}
 }

@@ -157,10 +157,7 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != codeUnknown {
 		result = newFailure(codeUnknown, "an attempt may have taken effect; the last one failed: %s", err.Message)
 	}
-	c.releaseCredits(result)
-	if c.sampledAt != 0 {
-		c.recordLatency(result)
-	}
+	c.recordOutcome(result.Revision != 0)
 	result.Id = c.id
 	if c.origin != nil {
 		f.addReply(c.origin, c.route, result, claim)
@@ -174,6 +171,14 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 		c.caller.Receiver.FinishOperation(c.caller.Tag, result)
 	}
 	f.memory.releaseCall(c)
+}
+
+// recordOutcome precedes the release of c. isServed is set if the result is from a cell, and so has a revision.
+func (c *call) recordOutcome(isServed bool) {
+	c.releaseCredits(isServed)
+	if c.sampledAt != 0 {
+		c.recordLatency(isServed)
+	}
 }
 
 // continueList prepends the earlier rows to result, and reports whether the list

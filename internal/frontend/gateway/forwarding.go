@@ -176,17 +176,28 @@ func (f *FrontEnd) handleReply(source *link, reply *receivedReply) {
 		f.checkClaim(attempt, claimedResult{leader: source.node, claim: reply.claim, encoded: reply.encodedResult})
 		return
 	}
-	if result := f.decodeForwarded(attempt.call, reply.encodedResult); result != nil {
+	isRemote := attempt.call.route.remoteNodes != nil
+	isSuccess := f.passResult(attempt.call, reply.encodedResult)
+	if !isSuccess {
+		result := f.decodeForwarded(attempt.call, reply.encodedResult)
+		if result == nil {
+			return
+		}
 		if code := result.Error.GetCode(); code == codeUnavailable || code == codeUnknown {
 			f.gateway.recordPairedFailure(source.node, &attempt)
-		} else if attempt.call.route.remoteNodes != nil && result.Error == nil {
-			f.gateway.pairedFailures.removeNode(source.node)
 		}
+		isSuccess = result.Error == nil
 		attempt.call.FinishAttempt(result)
+	}
+	if isRemote && isSuccess {
+		f.gateway.pairedFailures.removeNode(source.node)
 	}
 }
 
 func (f *FrontEnd) finishForwarded(c *call, encodedResult []byte) {
+	if f.passResult(c, encodedResult) {
+		return
+	}
 	if result := f.decodeForwarded(c, encodedResult); result != nil {
 		c.FinishAttempt(result)
 	}

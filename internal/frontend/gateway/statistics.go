@@ -54,13 +54,13 @@ func getSampleWeight(isRegularSample bool) int {
 	return 0
 }
 
-// recordLatency measures a sampled call that ends with result.
-func (c *call) recordLatency(result *cutlinev1.Result) {
+// recordLatency measures a sampled call at its end.
+func (c *call) recordLatency(isServed bool) {
 	g := c.front.gateway
 	duration := g.config.Clock.GetElapsed() - c.sampledAt
 	isRegularSample := c.origin == nil && c.random == 0
-	// Only a result from a cell has a revision. Refusals are fast, and would hide congestion.
-	if result.Revision != 0 && c.isForeground() {
+	// Refusals are fast, and would hide congestion.
+	if isServed && c.isForeground() {
 		g.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
 	}
 	switch {

@@ -56,25 +56,41 @@ type responseQueue struct {
 
 func (q *responseQueue) hasFullBatch() bool { return q.sizeBytes >= frames.FullBatchBytes }
 
+func (q *responseQueue) isNearLimit() bool {
+	return q.sizeBytes > MaxUnsentBytes-cutlinev1.MaxBatchBytes
+}
+
+func (q *responseQueue) isNodeFull() bool {
+	return q.accountedBytes > 0 && q.nodeBytes.Load() >= maxNodeUnsentBytes
+}
+
 // appendResult does not retain result.
 func (q *responseQueue) appendResult(result *cutlinev1.Result) {
-	isNearLimit := q.sizeBytes > MaxUnsentBytes-cutlinev1.MaxBatchBytes
-	if isNearLimit && q.sizeBytes+GetResultSize(result) > MaxUnsentBytes {
+	if q.isNearLimit() && q.sizeBytes+GetResultSize(result) > MaxUnsentBytes {
 		result = ShrinkResult(result, MaxUnsentBytes)
 	}
-	if q.accountedBytes > 0 && q.nodeBytes.Load() >= maxNodeUnsentBytes {
+	if q.isNodeFull() {
 		result = ShrinkResult(result, maxNodeUnsentBytes)
 	}
+	last := q.openResponse()
+	q.extendResponse(last, cutlinev1.AppendResult(last.frame, result))
+}
+
+// openResponse returns the response that takes the next result.
+func (q *responseQueue) openResponse() *response {
 	if len(q.queued) == 0 || q.queued[len(q.queued)-1].isFull() {
 		q.queued = append(q.queued, newResponse())
 	}
-	last := q.queued[len(q.queued)-1]
-	previousLength := len(last.frame)
-	last.frame = cutlinev1.AppendResult(last.frame, result)
+	return q.queued[len(q.queued)-1]
+}
+
+// extendResponse replaces the frame of last by extendedFrame, which has one more result.
+func (q *responseQueue) extendResponse(last *response, extendedFrame []byte) {
+	q.setSize(q.sizeBytes + len(extendedFrame) - len(last.frame))
+	last.frame = extendedFrame
 	cpucache.PrefetchSpareCapacity(last.frame, 6*cpucache.LineBytes)
 	last.resultCount++
 	q.resultCount++
-	q.setSize(q.sizeBytes + len(last.frame) - previousLength)
 }
 
 // takeResponse removes the oldest response, or returns an empty one.

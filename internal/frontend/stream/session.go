@@ -163,8 +163,38 @@ func (s *session) startOperation(operation *cutlinev1.Operation) {
 
 // FinishOperation implements gateway.Receiver.
 func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
+	s.releaseOperation(tag, result.Id)
+	if s.precedesRevocation(tag) {
+		// The session has not kept the keys of the operation, so only a retry can be checked.
+		result = access.WithholdResult(result, tag&tagWriteBit != 0)
+	}
+	s.addResult(result)
+}
+
+// FinishEncoded implements gateway.EncodedReceiver. It declines a result that FinishOperation might replace.
+func (s *session) FinishEncoded(tag, id uint64, result cutlinev1.EncodedResult) bool {
+	if s.isClosed || s.precedesRevocation(tag) || s.responses.isNearLimit() || s.responses.isNodeFull() {
+		return false
+	}
+	s.releaseOperation(tag, id)
+	last := s.responses.openResponse()
+	s.responses.extendResponse(last, result.AppendTo(last.frame, id))
+	s.loop.markChanged(s)
+	return true
+}
+
+func getRequestNumber(tag uint64) uint64 { return (tag &^ tagWriteBit) >> tagSizeBits }
+
+// precedesRevocation reports whether the caller has lost a right since the operation with tag was admitted.
+func (s *session) precedesRevocation(tag uint64) bool {
+	s.observeRevocations()
+	return getRequestNumber(tag) <= s.revokedRequestNumber
+}
+
+// releaseOperation reverses startOperation.
+func (s *session) releaseOperation(tag, id uint64) {
 	if s.runningCount == 0 {
-		panic(fmt.Sprintf("session %d has no running operation for the result with ID %d", s.number, result.Id))
+		panic(fmt.Sprintf("session %d has no running operation for the result with ID %d", s.number, id))
 	}
 	s.runningCount--
 	s.runningBytes -= int(tag % (1 << tagSizeBits))
@@ -172,14 +202,7 @@ func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	if s.runningCount == 0 {
 		s.loop.busySessionCount--
 	}
-	requestNumber := (tag &^ tagWriteBit) >> tagSizeBits
-	s.window.acknowledgeRequests(requestNumber)
-	s.observeRevocations()
-	if requestNumber <= s.revokedRequestNumber {
-		// The session has not kept the keys of the operation, so only a retry can be checked.
-		result = access.WithholdResult(result, tag&tagWriteBit != 0)
-	}
-	s.addResult(result)
+	s.window.acknowledgeRequests(getRequestNumber(tag))
 }
 
 func (s *session) observeRevocations() {
