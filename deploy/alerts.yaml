@@ -94,6 +94,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses puts and increments for lack of memory or disk space."
+      - alert: CutlineTransactionsInDoubt
+        expr: cutline_transactions_in_doubt > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} transactions in doubt, whose keys can be neither read nor written."
       - alert: CutlineRetentionShrunk
         expr: min by (job) (cutline_retention_window_seconds < cutline_retention_configured_seconds)
         labels: {severity: warning}

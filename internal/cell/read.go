@@ -53,12 +53,19 @@ func (b *ResultBuffer) setRow(index int, source *record.Record, key []byte) *cut
 // Read evaluates an operation that is no write at the current revision. The result is valid until
 // the cell changes or buffer is used again. A page of a list ends once it holds pageBytes.
 func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
+	return c.RepeatRead(operation, c.revision, pageBytes, buffer)
+}
+
+// RepeatRead is Read for an operation that has found a lock at firstRevision.
+func (c *Cell) RepeatRead(
+	operation *cutlinev1.Operation, firstRevision int64, pageBytes int, buffer *ResultBuffer,
+) *cutlinev1.Result {
 	if !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
 	}
 	result := c.evaluateRead(operation, pageBytes, buffer)
 	if c.HasIntents() {
-		return c.checkReadLocks(operation, result)
+		return c.checkReadLocks(operation, firstRevision, result)
 	}
 	return result
 }

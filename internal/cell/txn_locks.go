@@ -117,35 +117,58 @@ func (c *Cell) endDeletionBeforeLock(
 	return lock, false
 }
 
-// checkReadLocks returns result, which Read has evaluated for operation, unless a committed transaction may be missing
-// from it. A page ends before the first such key, so that a list progresses although some key is always locked.
-func (c *Cell) checkReadLocks(operation *cutlinev1.Operation, result *cutlinev1.Result) *cutlinev1.Result {
+// checkReadLocks returns result, which was evaluated for operation, unless it may lack a committed transaction.
+//
+// A key may always be locked by some transaction. If the lock is newer than firstRevision, the read was in progress at
+// its Prepare, and returns the key as of that revision.
+func (c *Cell) checkReadLocks(
+	operation *cutlinev1.Operation, firstRevision int64, result *cutlinev1.Result,
+) *cutlinev1.Result {
 	var lock twophase.Lock
-	var isLocked bool
+	var mustWait bool
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_GET:
-		lock, isLocked = c.commits.FindConflict(cutlinev1.TxnAccess{Key: operation.Key})
+		lock, mustWait = c.commits.FindConflict(cutlinev1.TxnAccess{Key: operation.Key})
+		if mustWait && lock.Holder.Revision > firstRevision {
+			result.Revision = lock.Holder.Revision
+			return result
+		}
 	case cutlinev1.OperationReadLeaseKeys:
-		for index := 0; index < len(result.Rows) && !isLocked; index++ {
-			lock, isLocked = c.commits.FindConflict(cutlinev1.TxnAccess{Key: result.Rows[index].Key})
+		for index := 0; index < len(result.Rows) && !mustWait; index++ {
+			lock, mustWait = c.commits.FindConflict(cutlinev1.TxnAccess{Key: result.Rows[index].Key})
 		}
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		covered := getCoveredKeys(keyspace.Range{Start: operation.Key, End: operation.End}, result.NextKey)
-		lock, isLocked = c.commits.FindLock(covered, func(lock twophase.Lock) bool { return lock.IsExclusive })
-		rowCount, _ := slices.BinarySearchFunc(result.Rows, lock.Key, func(row *cutlinev1.Row, key []byte) int {
-			return bytes.Compare(row.Key, key)
-		})
-		if isLocked && rowCount > 0 {
-			result.Rows = result.Rows[:rowCount:rowCount]
-			result.NextKey = lock.Key
-			return result
-		}
+		lock, mustWait = c.commits.FindLock(covered, func(lock twophase.Lock) bool { return lock.IsExclusive })
+		mustWait = mustWait && !endPageAtLock(result, covered, lock, firstRevision)
 	default:
 	}
-	if isLocked {
+	if mustWait {
 		return &cutlinev1.Result{Error: NewLockedError(lock)}
 	}
 	return result
+}
+
+// endPageAtLock shortens page, whose first lock in covered is lock. It returns false if the list must wait instead.
+func endPageAtLock(page *cutlinev1.Result, covered keyspace.Range, lock twophase.Lock, firstRevision int64) bool {
+	rowCount, hasLockedRow := slices.BinarySearchFunc(page.Rows, lock.Key, func(row *cutlinev1.Row, key []byte) int {
+		return bytes.Compare(row.Key, key)
+	})
+	isNewLock := lock.Holder.Revision > firstRevision
+	switch {
+	case rowCount > 0 || isNewLock && !bytes.Equal(lock.Key, covered.Start):
+		page.NextKey = lock.Key
+	case isNewLock && hasLockedRow:
+		rowCount = 1
+		page.Revision = lock.Holder.Revision
+		if successor := keyspace.GetSuccessor(lock.Key); covered.EndsAfter(successor) {
+			page.NextKey = successor
+		}
+	default:
+		return false
+	}
+	page.Rows = page.Rows[:rowCount:rowCount]
+	return true
 }
 
 // findDividedIntent returns an intent with keys on both sides of splitKey, or nil. Only a change of the key groups

@@ -3,12 +3,18 @@ package cell
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
 // This file applies the five commands of a transaction across key groups. Package twophase has the protocol.
+
+// maxVoteAge, in microseconds, is the time between the two surveys of a recovery. A lost interval therefore extends at
+// least that far beyond each vote of its epoch. It exceeds clock.MaxRegionOffset by more than a round trip.
+const maxVoteAge = 2_500_000
 
 // applyCommitStep executes a command for which cutlinev1.OperationType.IsCommitStep holds.
 func (c *Cell) applyCommitStep(write *command, entryTime int64, observer Observer) Outcome {
@@ -166,10 +172,10 @@ func decodeHomePart(decide *twophase.Decide) (home homePart, err error) {
 	return home, err
 }
 
-// checkHomeKeys returns the outcome of a Decide whose keys are locked or in another cell.
+// checkHomeKeys returns the outcome of a Decide whose keys are locked or in another cell, or with a stale vote.
 func (c *Cell) checkHomeKeys(write *command, home homePart) (outcome Outcome, mayExecute bool) {
 	accesses := home.request.ListAccesses()
-	if !twophase.IncludesAccesses(c.keys, accesses) {
+	if !twophase.IncludesAccesses(c.keys, accesses) || slices.ContainsFunc(home.votes, c.isVoteStale) {
 		return c.reportAbort(write.key), false
 	}
 	lock, isLocked := c.commits.FindConflict(accesses...)
@@ -177,10 +183,17 @@ func (c *Cell) checkHomeKeys(write *command, home homePart) (outcome Outcome, ma
 		return Outcome{}, true
 	}
 	priority := twophase.Priority{Deadline: write.request.Deadline, RequestID: home.RequestID}
-	if older, mustAbort := c.commits.FindOlderConflict(priority, accesses); mustAbort {
+	if older, mustAbort := c.commits.FindOlderConflict(priority, accesses); mustAbort && len(home.votes) > 0 {
 		return c.reportAbort(older.Key), false
 	}
 	return c.reportLock(lock), false
+}
+
+// isVoteStale reports whether a recovery may have lost the intent of vote, or the abort marker that has released it.
+// A transaction above the lost interval would then be acknowledged, and lack that part.
+func (c *Cell) isVoteStale(vote twophase.Vote) bool {
+	_, precedesRecovery := directory.FindNextLostInterval(c.lostIntervals, vote.Revision)
+	return precedesRecovery || c.revision > vote.Revision+maxVoteAge
 }
 
 // executeHomePart selects the branch, applies the writes of the home, and stores the response and the decision.
@@ -320,11 +333,14 @@ func (c *Cell) applyResolve(write *command, observer Observer) (Outcome, error) 
 	c.resolvedCount++
 	if branch, isCommit := resolve.Verdict.GetBranch(); isCommit && intent.Revision < resolve.Revision {
 		pending := c.newPartTransaction(intent.Principal, resolve.Revision, NoCostLimit)
-		if _, failure := pending.executeOperations(branch.ListOperations(intent.Part)); failure != nil {
+		_, failure := pending.executeOperations(branch.ListOperations(intent.Part))
+		if failure == nil {
+			pending.commitWrites(observer)
+		} else if len(c.lostIntervals) == 0 {
+			// Only a recovery can keep a Prepare whose vote was not the one that the home received.
 			panic(fmt.Sprintf("the part at key %q, prepared at revision %d and committed at %d, fails: %v",
 				intent.Key, intent.Revision, resolve.Revision, failure))
 		}
-		pending.commitWrites(observer)
 	}
 	return Outcome{revision: c.revision}, nil
 }

@@ -53,7 +53,7 @@ A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 
 		if response == nil {
 			return err
 		}
-		if err := cmp.Or(options.printRecoveries(expandIntervals(response.Groups), response.PinLoss), err); err != nil {
+		if err := cmp.Or(options.printRecoveries(response), err); err != nil {
 			return err
 		}
 		return options.summarizeRecovery(request, response, flags)
@@ -76,7 +76,8 @@ func expandIntervals(groups []*cutlinev1.GroupRecovery) (expanded []*cutlinev1.G
 	return expanded
 }
 
-func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery, pinLoss *cutlinev1.PinLoss) error {
+func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) error {
+	groups, pinLoss := expandIntervals(response.Groups), response.PinLoss
 	table := [][]string{{"GROUP", "STATE", "SOURCE", "LOST AFTER", "LOST THROUGH", "RANGE"}}
 	for index, group := range groups {
 		state := strings.ToLower(strings.TrimPrefix(group.State.String(), "RECOVERY_STATE_"))
@@ -95,6 +96,12 @@ func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery, pinLo
 				{"pins", append([]string{}, pinLoss.Pins...)}, {"schedules", append([]string{}, pinLoss.Schedules...)},
 			}...)
 		}
+		if len(response.Transactions) > 0 && index == len(groups)-1 {
+			fields = append(fields, object{
+				{"transactions", convertAll(response.Transactions, describeTransaction)},
+				{"has_more_transactions", response.HasMoreTransactions},
+			}...)
+		}
 		if err := o.printJSON(fields); err != nil {
 			return err
 		}
@@ -102,7 +109,29 @@ func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery, pinLo
 	if o.isJSON() {
 		return nil
 	}
-	return o.printResult(nil, formatTable(table)+formatPinLoss(pinLoss))
+	return o.printResult(nil, formatTable(table)+formatPinLoss(pinLoss)+formatTransactions(response))
+}
+
+func describeTransaction(part *cutlinev1.TransactionInDoubt) object {
+	return object{{"key", string(part.Key)}, {"home_key", string(part.HomeKey)}, {"prepared_at", part.PreparedAt}}
+}
+
+// formatTransactions returns the paragraph about the transactions that the recovery decides, if there are any.
+func formatTransactions(response *cutlinev1.RecoverResponse) string {
+	if len(response.Transactions) == 0 {
+		return ""
+	}
+	table := [][]string{{"KEY IN DOUBT", "HOME KEY", "PREPARED AT"}}
+	for _, part := range response.Transactions {
+		key, homeKey := formatText(string(part.Key)), formatText(string(part.HomeKey))
+		table = append(table, []string{key, homeKey, formatTime(part.PreparedAt)})
+	}
+	text := "\n\nThe recovery decides these transactions from what has survived, so each may be kept only in part:\n"
+	text += formatTable(table)
+	if response.HasMoreTransactions {
+		text += "\nLater ones are omitted."
+	}
+	return text
 }
 
 // formatPinLoss returns the paragraph that follows the recovery of the root. loss may be nil.

@@ -66,6 +66,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	collectFlowControl(metrics, running)
 	collectPeerTraffic(metrics, running)
 	collectMirrors(metrics, running)
+	collectTransactions(metrics, running)
 	collectStorage(metrics, running, &health)
 	collectReports(metrics, running.GetReportTotals())
 	if health.ClusterTime != 0 {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -11,4 +13,16 @@ func (n *Node) newTxnCleanup() replica.TxnCleanup {
 		SettleIntent:     func(intent *twophase.Intent, done func()) { n.Gateway.SettleIntent(intent, done) },
 		CompleteDecision: func(decision *twophase.Decision, done func()) { n.Gateway.CompleteDecision(decision, done) },
 	}
+}
+
+// describeTxnsInDoubt names no key, because a status is visible without a grant for it.
+func (n *Node) describeTxnsInDoubt() string {
+	summary := n.Replicas.SummarizeInDoubt()
+	if summary.IntentCount == 0 {
+		return ""
+	}
+	cluster := n.GetDirectory()
+	home := &cluster.Cells[cluster.FindCellIndex(summary.Oldest.HomeKey)]
+	return fmt.Sprintf("has %d transactions in doubt for more than %v, whose keys can be neither read nor written; "+
+		"the home of the oldest is cell %d in region %s", summary.IntentCount, replica.InDoubtAge, home.ID, home.Region)
 }

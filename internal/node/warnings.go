@@ -27,6 +27,7 @@ var warningChecks = []struct {
 	{health.KindMirrorLag, (*Node).describeMirrorLag},
 	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
 	{health.KindDamagedFiles, (*Node).describeDamagedFiles},
+	{health.KindTxnInDoubt, (*Node).describeTxnsInDoubt},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.

@@ -2,6 +2,7 @@ package twophase
 
 import (
 	"bytes"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -63,6 +64,11 @@ func NewIntent(operation *cutlinev1.Operation, revision int64) (*Intent, error) 
 
 func (i *Intent) getMemoryBytes() int64 {
 	return int64(intentOverheadBytes + len(i.Key) + len(i.encodedPrepare) + lockOverheadBytes*len(i.Locks))
+}
+
+// LocksKey reports whether i holds a lock on key.
+func (i *Intent) LocksKey(key []byte) bool {
+	return slices.ContainsFunc(i.Locks, func(access cutlinev1.TxnAccess) bool { return access.Contains(key) })
 }
 
 // IsWithin reports whether keys has the routing key and all locked keys of i.

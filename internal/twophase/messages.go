@@ -262,13 +262,14 @@ type Settle struct {
 	Deadline int64
 }
 
-// BuildOperation returns the operation that asks the cell of homeKey for the verdict.
-func (s *Settle) BuildOperation(homeKey []byte) *cutlinev1.Operation {
-	value := codec.AppendInt(bytes.Clone(s.Attempt[:]), s.Deadline)
-	return &cutlinev1.Operation{Type: cutlinev1.OperationSettle, Key: homeKey, Value: value}
+// BuildSettle returns the operation that asks the home for the verdict of i. An abort marker gets a revision above that
+// of i, so a home that may have lost the marker can tell that from the vote.
+func (i *Intent) BuildSettle() *cutlinev1.Operation {
+	value := codec.AppendInt(bytes.Clone(i.Attempt[:]), i.Priority.Deadline)
+	return &cutlinev1.Operation{Type: cutlinev1.OperationSettle, Key: i.HomeKey, Value: value, AfterRevision: i.Revision}
 }
 
-// DecodeSettle decodes the value of Settle.BuildOperation.
+// DecodeSettle decodes the value of Intent.BuildSettle.
 func DecodeSettle(encoded []byte) (Settle, error) {
 	reader := codec.NewReader(encoded)
 	decoded := Settle{Attempt: readID(reader), Deadline: reader.ReadInt()}

@@ -48,6 +48,15 @@ func SpansGroups(groups keyspace.KeyGroups, accesses []cutlinev1.TxnAccess) bool
 	})
 }
 
+// NewUndividedPlan returns the plan whose only part is request, at homeKey.
+func NewUndividedPlan(request *cutlinev1.TxnRequest, homeKey []byte) *Plan {
+	plan := &Plan{Parts: []Part{{Key: homeKey, Request: request}}}
+	for branch := range BranchCount {
+		plan.PartIndexes[branch] = make([]byte, len(branch.ListOperations(request)))
+	}
+	return plan
+}
+
 // DivideRequest returns the plan of the valid request, which it aliases. homeKey is one of its keys. The error
 // completes a sentence about a transaction that spans key groups.
 func DivideRequest(groups keyspace.KeyGroups, request *cutlinev1.TxnRequest, homeKey []byte) (*Plan, error) {

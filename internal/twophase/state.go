@@ -83,6 +83,9 @@ func (s *State) ScanIntents(firstRevision int64) iter.Seq2[int64, *Intent] {
 	return func(yield func(int64, *Intent) bool) { s.intents.Ascend(firstRevision, yield) }
 }
 
+// ListIntents returns all intents, in the order of their revisions.
+func (s *State) ListIntents() []*Intent { return s.intents.Values() }
+
 // FindDecision returns the decision of attempt, or nil.
 func (s *State) FindDecision(attempt AttemptID) *Decision { return s.decisionsByAttempt[attempt] }
 

@@ -77,6 +77,7 @@ var scenarios = map[string]scenario{
 	"access":       measureAccess,
 	"operations":   measureOperations,
 	"txn":          measureTransactions,
+	"txn-regions":  measureCrossRegionTransactions,
 	"large-values": measureLargeValues,
 	"put-overload": measurePutOverload,
 	"hot-cell":     measureHotCell,

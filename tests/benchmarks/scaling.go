@@ -78,7 +78,9 @@ func (e *environment) saturateRegion(ctx context.Context, slowDown slowdown) (fl
 	faultContext, endFault := context.WithCancel(ctx)
 	defer endFault()
 	if slowDown != nil {
-		tasks.Go(func() error { return slowDown(faultContext, e.cluster, e.cluster.ListNodes()[e.regionNodeCount-1].Name) })
+		tasks.Go(func() error {
+			return slowDown(faultContext, e.cluster, e.cluster.ListNodes()[e.regionNodeCount-1].Name)
+		})
 	}
 	var report *bench.Report
 	used, err := e.measureUsage(ctx, func() (err error) {

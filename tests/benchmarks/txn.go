@@ -28,13 +28,8 @@ func measureTransactions(ctx context.Context, e *environment) (string, error) {
 	if err := e.startCluster(ctx, provision.Plan{}); err != nil {
 		return "", err
 	}
-	if _, err := e.client.SetRule(ctx, "tenant/", client.RuleSettings{GroupDepth: new(uint32(2))}); err != nil {
+	if err := e.declareTenantGroups(ctx, "tenant/"); err != nil {
 		return "", err
-	}
-	for digit := 1; digit <= 9; digit++ {
-		if _, err := e.client.SplitCell(ctx, fmt.Sprint("tenant/", digit)); err != nil {
-			return "", err
-		}
 	}
 	endpoint := e.cluster.ListEndpoints()[0]
 	connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -46,7 +41,8 @@ func measureTransactions(ctx context.Context, e *environment) (string, error) {
 	fmt.Printf("%-40s %10s %9s %9s %14s\n", "shape/mode", "calls/s", "p50 ms", "p99 ms", "server CPU us")
 	caseCount := 0
 	timeCase := func(name string, callerCount int, execute func(ctx context.Context, prefix string) error) {
-		if caseCount++; err == nil {
+		if err == nil && strings.Contains(name, e.filter) {
+			caseCount++
 			_, err = e.timeCalls(ctx, name, callerCount, math.MaxInt, func(ctx context.Context, index int) error {
 				return execute(ctx, fmt.Sprintf("tenant/%d/", index%txnTenantCount))
 			})
@@ -76,7 +72,11 @@ func measureTransactions(ctx context.Context, e *environment) (string, error) {
 			timeCase(s.name+"/client-1024", 1024, viaClient)
 		}
 	}
-	return fmt.Sprintf("cases=%d", caseCount), err
+	if err != nil {
+		return "", err
+	}
+	crossCellCount, err := e.measureCrossCellTransactions(ctx)
+	return fmt.Sprintf("cases=%d", caseCount+crossCellCount), err
 }
 
 func (s txnShape) buildTxn(prefix string, value []byte) client.Txn {

@@ -1075,9 +1075,13 @@ type RecoverResponse struct {
 	// a request with accept_data_loss fails as CONDITION_FAILED, unless it sets replace_source.
 	SilentSources []string `protobuf:"bytes,3,rep,name=silent_sources,json=silentSources,proto3" json:"silent_sources,omitempty"`
 	// Set for a recovery of the root that is planned, starting or recovered.
-	PinLoss       *PinLoss `protobuf:"bytes,4,opt,name=pin_loss,json=pinLoss,proto3" json:"pin_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinLoss *PinLoss `protobuf:"bytes,4,opt,name=pin_loss,json=pinLoss,proto3" json:"pin_loss,omitempty"`
+	// The transactions that the planned recoveries decide, oldest first. Each may be kept only in part.
+	Transactions []*TransactionInDoubt `protobuf:"bytes,5,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Set if transactions omits some, because of its size.
+	HasMoreTransactions bool `protobuf:"varint,6,opt,name=has_more_transactions,json=hasMoreTransactions,proto3" json:"has_more_transactions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -1138,6 +1142,83 @@ func (x *RecoverResponse) GetPinLoss() *PinLoss {
 	return nil
 }
 
+func (x *RecoverResponse) GetTransactions() []*TransactionInDoubt {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetHasMoreTransactions() bool {
+	if x != nil {
+		return x.HasMoreTransactions
+	}
+	return false
+}
+
+// TransactionInDoubt is an unresolved part of a transaction across key groups, whose own cell or whose home is lost.
+type TransactionInDoubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first key of the part.
+	Key     []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	HomeKey []byte `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	// The revision at which the part has locked its keys.
+	PreparedAt    int64 `protobuf:"varint,3,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionInDoubt) Reset() {
+	*x = TransactionInDoubt{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionInDoubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionInDoubt) ProtoMessage() {}
+
+func (x *TransactionInDoubt) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionInDoubt.ProtoReflect.Descriptor instead.
+func (*TransactionInDoubt) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TransactionInDoubt) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TransactionInDoubt) GetHomeKey() []byte {
+	if x != nil {
+		return x.HomeKey
+	}
+	return nil
+}
+
+func (x *TransactionInDoubt) GetPreparedAt() int64 {
+	if x != nil {
+		return x.PreparedAt
+	}
+	return 0
+}
+
 // PinLoss describes the changes of pins and schedules that a recovery of the root may lose.
 type PinLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1154,7 +1235,7 @@ type PinLoss struct {
 
 func (x *PinLoss) Reset() {
 	*x = PinLoss{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1247,7 @@ func (x *PinLoss) String() string {
 func (*PinLoss) ProtoMessage() {}
 
 func (x *PinLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1260,7 @@ func (x *PinLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinLoss.ProtoReflect.Descriptor instead.
 func (*PinLoss) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinLoss) GetLostAfterTime() int64 {
@@ -1280,12 +1361,19 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
-	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\xbe\x01\n" +
+	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\xb6\x02\n" +
 	"\x0fRecoverResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.cutline.v1.GroupRecoveryR\x06groups\x12!\n" +
 	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\x12%\n" +
 	"\x0esilent_sources\x18\x03 \x03(\tR\rsilentSources\x12.\n" +
-	"\bpin_loss\x18\x04 \x01(\v2\x13.cutline.v1.PinLossR\apinLoss\"c\n" +
+	"\bpin_loss\x18\x04 \x01(\v2\x13.cutline.v1.PinLossR\apinLoss\x12B\n" +
+	"\ftransactions\x18\x05 \x03(\v2\x1e.cutline.v1.TransactionInDoubtR\ftransactions\x122\n" +
+	"\x15has_more_transactions\x18\x06 \x01(\bR\x13hasMoreTransactions\"b\n" +
+	"\x12TransactionInDoubt\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1f\n" +
+	"\vprepared_at\x18\x03 \x01(\x03R\n" +
+	"preparedAt\"c\n" +
 	"\aPinLoss\x12&\n" +
 	"\x0flost_after_time\x18\x01 \x01(\x03R\rlostAfterTime\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x1c\n" +
@@ -1319,7 +1407,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
 	(*Rule)(nil),                     // 1: cutline.v1.Rule
@@ -1339,7 +1427,8 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*GroupRecovery)(nil),            // 15: cutline.v1.GroupRecovery
 	(*RecoveryInterval)(nil),         // 16: cutline.v1.RecoveryInterval
 	(*RecoverResponse)(nil),          // 17: cutline.v1.RecoverResponse
-	(*PinLoss)(nil),                  // 18: cutline.v1.PinLoss
+	(*TransactionInDoubt)(nil),       // 18: cutline.v1.TransactionInDoubt
+	(*PinLoss)(nil),                  // 19: cutline.v1.PinLoss
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
@@ -1347,26 +1436,27 @@ var file_cutline_v1_placement_proto_depIdxs = []int32{
 	0,  // 2: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
 	16, // 3: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
 	15, // 4: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	18, // 5: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	3,  // 6: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 7: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 8: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 9: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 10: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	12, // 11: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	14, // 12: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 13: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 14: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 15: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 16: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 17: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	13, // 18: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	17, // 19: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	13, // [13:20] is the sub-list for method output_type
-	6,  // [6:13] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	19, // 5: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	18, // 6: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 7: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 8: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 9: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 10: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 11: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	12, // 12: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	14, // 13: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 14: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 15: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 16: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 17: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 18: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	13, // 19: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	17, // 20: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -1385,7 +1475,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // Outline describes a replica of a cell without its records.
@@ -22,6 +23,9 @@ type Outline struct {
 	// LogTime is the revision that the log would have reached by now if the cell had kept running, or 0 if the replica
 	// has applied no entry since it was loaded.
 	LogTime int64
+	// ResolvedRevision is the revision above which a recovery from this replica may lose writes.
+	ResolvedRevision int64
+	Intents          []*twophase.Intent
 }
 
 // GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded. On a restored disk,
@@ -38,9 +42,13 @@ func (m *Manager) GetOutline(id directory.GroupID) Outline {
 	// The position is read first, so the other fields are at least as recent.
 	position := hosted.position.Load()
 	descriptor := hosted.descriptor.Load()
+	hosted.cellMutex.RLock()
+	defer hosted.cellMutex.RUnlock()
 	return Outline{
 		Keys: descriptor.keys, Splits: hosted.ListSplits(), Position: position, LostIntervals: descriptor.lostIntervals,
-		LogTime: hosted.logClock.getTime(m.config.Clock.GetElapsed()),
+		LogTime:          hosted.logClock.getTime(m.config.Clock.GetElapsed()),
+		ResolvedRevision: min(position, hosted.cell.GetResolvedRevision(descriptor.keys)),
+		Intents:          hosted.cell.GetCommitState().ListIntents(),
 	}
 }
 
@@ -54,7 +62,9 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 	defer restored.Release()
 	return Outline{
 		Keys: restored.GetRange(), Splits: restored.ListSplits(), Position: restored.GetRevision(),
-		LostIntervals: restored.ListLostIntervals(),
+		LostIntervals:    restored.ListLostIntervals(),
+		ResolvedRevision: restored.GetResolvedRevision(restored.GetRange()),
+		Intents:          restored.GetCommitState().ListIntents(),
 	}, nil
 }
 

@@ -83,7 +83,9 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 			r.contended = append(r.contended, *read)
 		} else if !r.deferTxn(read) {
 			read.queue.releaseRead(&read.Read)
-			read.Done.FinishRead(r.evaluateRead(read), read.claim)
+			if result := r.evaluateRead(read); !result.Error.IsKeyLocked() || !r.waitForLock(*read) {
+				read.Done.FinishRead(result, read.claim)
+			}
 		}
 	}
 	for index := range batch {

@@ -74,6 +74,7 @@ func (r *replica) tickTxns() {
 		return
 	}
 	r.wakeLockWaiters()
+	r.txns.locks.expireWaiters(r.config.Clock.GetElapsed())
 	cleanup := r.config.TxnCleanup
 	clusterTime, isValid := r.config.Clock.GetClusterTime()
 	if !isValid || !r.group.IsLeader() || cleanup.SettleIntent == nil {

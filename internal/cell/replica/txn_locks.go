@@ -22,7 +22,7 @@ const (
 type lockQueue struct {
 	// usage is separate from that of the writeQueue, so that keys in doubt do not keep other keys from being written.
 	usage   queueUsage
-	waiters []lockWaiter
+	waiters []*lockWaiter
 	// resolvedCount is cell.Cell.CountResolvedIntents at the last wakeLockWaiters.
 	resolvedCount uint64
 }
@@ -31,8 +31,9 @@ type lockWaiter struct {
 	Attempt
 	lock      twophase.Lock
 	timeoutAt time.Duration
-	// isOnlyPrepare is twophase.Prepare.IsOnlyPrepare.
-	isOnlyPrepare bool
+	isPrepare bool
+	// mayHoldLocks is set for a step whose transaction may wait only for a younger holder, which Apply must check.
+	mayHoldLocks bool
 }
 
 // waitForLock takes over an attempt whose outcome, in the current HandleOutcome, is cell.Outcome.IsLocked.
@@ -41,16 +42,18 @@ func (r *replica) waitForLock(attempt Attempt) {
 		proposal.releaseCost()
 		attempt = proposal.attempt
 	}
-	waiter := lockWaiter{Attempt: attempt, lock: r.cell.GetBlockingLock()}
+	waiter := &lockWaiter{Attempt: attempt, lock: r.cell.GetBlockingLock()}
 	if waiter.lockWaitCount == maxLockWaitCount {
 		waiter.finishWithError(cell.NewLockedError(waiter.lock))
 		return
 	}
 	waiter.lockWaitCount++
 	waiter.timeoutAt = r.config.Clock.GetElapsed() + lockWaitTimeout
-	if attempt.Operation.Type == cutlinev1.OperationPrepare {
+	waiter.mayHoldLocks = attempt.Operation.Type == cutlinev1.OperationDecide
+	waiter.isPrepare = attempt.Operation.Type == cutlinev1.OperationPrepare
+	if waiter.isPrepare {
 		prepare, _ := twophase.DecodePrepare(attempt.Operation.Value) // Apply has decoded it.
-		waiter.isOnlyPrepare = prepare.IsOnlyPrepare
+		waiter.mayHoldLocks = !prepare.IsOnlyPrepare
 	}
 	if queue := &r.txns.locks; queue.usage.reserveAttempt(&waiter.Attempt, "writes of locked keys") {
 		queue.waiters = append(queue.waiters, waiter)
@@ -64,64 +67,78 @@ func (r *replica) observeResolvedIntents() {
 	}
 }
 
-// wakeLockWaiters proposes the attempts whose locks are released, ahead of newer writes, and ends those that have timed
-// out. Of the Prepares that may wait for any holder, it proposes one for each key. All others would only find the lock
-// of that one, so a queue of n would cost n² commands.
-func (r *replica) wakeLockWaiters() {
-	queue, commits, now := &r.txns.locks, r.cell.GetCommitState(), r.config.Clock.GetElapsed()
-	queue.resolvedCount = r.cell.CountResolvedIntents()
-	claimedKeys := make(map[string]bool)
-	mayProceed := func(waiter *lockWaiter) bool {
-		key, holder := waiter.lock.Key, waiter.lock.Holder
-		if commits.FindIntent(holder.Attempt, holder.Key) != nil {
-			return false
-		}
-		if !waiter.isOnlyPrepare {
-			return true
-		}
-		if claimedKeys[string(key)] {
-			return false
-		}
-		claimedKeys[string(key)] = true
-		_, hasNewHolder := commits.FindConflict(cutlinev1.TxnAccess{Key: key})
-		return !hasNewHolder
-	}
-	var woken, expired []lockWaiter
-	queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter lockWaiter) bool {
-		switch {
-		case mayProceed(&waiter):
-			woken = append(woken, waiter)
-		case waiter.timeoutAt <= now:
-			expired = append(expired, waiter)
-		default:
-			return false
-		}
-		return true
-	})
-	queue.failWaiters(expired)
-	if len(woken) == 0 {
+// queueWaitersBehind follows the acceptance of resolve, and proposes the attempts that wait for its keys directly after
+// it. If they waited for its apply, newer Prepares could take those keys each time.
+func (r *replica) queueWaitersBehind(resolve *cutlinev1.Operation) {
+	if len(r.txns.locks.waiters) == 0 {
 		return
 	}
-	newer := r.writes.unproposed
-	r.writes.unproposed = nil
-	for _, waiter := range woken {
-		queue.usage.releaseAttempt(&waiter.Attempt)
-		r.acceptWrite(&waiter.Attempt)
+	decoded, _ := twophase.DecodeResolve(resolve.Value) // A malformed one has no intent.
+	if intent := r.cell.GetCommitState().FindIntent(decoded.Attempt, resolve.Key); intent != nil {
+		r.proposeWaiters(func(waiter *lockWaiter) bool { return intent.LocksKey(waiter.lock.Key) })
 	}
-	r.writes.unproposed = slices.Insert(newer, 0, r.writes.unproposed...)
 }
 
-// failWaiters refuses waiters, which are no longer in q.
-func (q *lockQueue) failWaiters(waiters []lockWaiter) {
-	for _, waiter := range waiters {
-		q.usage.releaseAttempt(&waiter.Attempt)
+// wakeLockWaiters proposes the attempts whose locks are released.
+func (r *replica) wakeLockWaiters() {
+	commits := r.cell.GetCommitState()
+	r.txns.locks.resolvedCount = r.cell.CountResolvedIntents()
+	r.proposeWaiters(func(waiter *lockWaiter) bool {
+		if holder := waiter.lock.Holder; commits.FindIntent(holder.Attempt, holder.Key) != nil {
+			return false
+		}
+		next, hasNextHolder := commits.FindConflict(cutlinev1.TxnAccess{Key: waiter.lock.Key})
+		if hasNextHolder {
+			waiter.lock = next
+		}
+		return !hasNextHolder || waiter.mayHoldLocks
+	})
+}
+
+// proposeWaiters proposes the waiters that match, but only one Prepare for each key among those that may wait for any
+// holder. All others would find the lock of that one, so a queue of n would cost n² commands.
+func (r *replica) proposeWaiters(matches func(*lockWaiter) bool) {
+	queue := &r.txns.locks
+	claimedKeys := make(map[string]bool)
+	selected := queue.takeWaiters(func(waiter *lockWaiter) bool {
+		if !matches(waiter) {
+			return false
+		}
+		if waiter.mayHoldLocks || !waiter.isPrepare {
+			return true
+		}
+		if claimedKeys[string(waiter.lock.Key)] {
+			return false
+		}
+		claimedKeys[string(waiter.lock.Key)] = true
+		return true
+	})
+	// The other commands release their keys at once, so they go first.
+	for _, isPrepare := range [...]bool{false, true} {
+		for _, waiter := range selected {
+			if waiter.isPrepare == isPrepare {
+				r.acceptWrite(&waiter.Attempt)
+			}
+		}
+	}
+}
+
+// takeWaiters removes the waiters that match from q, and returns them.
+func (q *lockQueue) takeWaiters(matches func(*lockWaiter) bool) (taken []*lockWaiter) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter *lockWaiter) bool {
+		isTaken := matches(waiter)
+		if isTaken {
+			q.usage.releaseAttempt(&waiter.Attempt)
+			taken = append(taken, waiter)
+		}
+		return isTaken
+	})
+	return taken
+}
+
+// expireWaiters refuses the waiters whose timeout is at or before now.
+func (q *lockQueue) expireWaiters(now time.Duration) {
+	for _, waiter := range q.takeWaiters(func(waiter *lockWaiter) bool { return waiter.timeoutAt <= now }) {
 		waiter.finishWithError(cell.NewLockedError(waiter.lock))
 	}
-}
-
-// failAllWaiters empties q, because its replica proposes nothing more.
-func (q *lockQueue) failAllWaiters() {
-	waiters := q.waiters
-	q.waiters = nil
-	q.failWaiters(waiters)
 }

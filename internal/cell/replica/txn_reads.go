@@ -28,6 +28,8 @@ type txnReads struct {
 	// deferred is ordered by expiresAt.
 	deferred    []deferredTxn
 	isScheduled bool
+	// lockedCount is the number of reads in waitForLock.
+	lockedCount int
 }
 
 type deferredTxn struct {

@@ -218,7 +218,7 @@ func (r *replica) settleTxn(request *cell.RequestKey, outcome cell.Outcome) bool
 
 // abandonTxns releases the reservations of entries that this replica may never apply, and ends all waits for locks.
 func (r *replica) abandonTxns() {
-	r.txns.locks.failAllWaiters()
+	r.txns.locks.expireWaiters(math.MaxInt64)
 	for _, proposal := range r.txns.proposed {
 		proposal.releaseCost()
 	}

@@ -69,6 +69,9 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 		r.writes.unproposed = append(r.writes.unproposed, *attempt)
 		cpucache.PrefetchSpareCapacity(r.writes.unproposed, cpucache.LineBytes)
 		r.group.RequestFlush()
+		if attempt.Operation.Type == cutlinev1.OperationResolve {
+			r.queueWaitersBehind(attempt.Operation)
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 	KindThrottling      Kind = "throttling"
 	KindUnconfirmedCopy Kind = "unconfirmed_copy"
 	KindDamagedFiles    Kind = "damaged_files"
+	KindTxnInDoubt      Kind = "transactions_in_doubt"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

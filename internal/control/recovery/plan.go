@@ -60,6 +60,7 @@ func (s *survey) planRecovery(request *cutlinev1.RecoverRequest) (*plan, error) 
 	} else {
 		subject = fmt.Sprintf("each cell of prefix %q", request.GetPrefix())
 		err = s.planCells(planned, keyspace.NewPrefixRange(request.GetPrefix()), request.AllowEmpty)
+		s.listDecidedTransactions(planned.response)
 	}
 	if err == nil && len(planned.response.Groups) == 0 {
 		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,

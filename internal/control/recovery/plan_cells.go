@@ -178,7 +178,7 @@ func (s *survey) planCell(
 	}
 	if lost.source != nil {
 		recovery.Recovery.SourceCell = lost.source.Group
-		described.LostAfter = lost.source.Position
+		described.LostAfter = cmp.Or(lost.source.ResolvedRevision, lost.source.Position)
 	}
 	recovery.Recovery.LostThrough = s.boundLostRevisions(lost)
 	recovery.Membership = epoch.NewMembership(voter)

@@ -42,6 +42,10 @@ type replicaReport struct {
 	SplitCount int            `json:"split_count,omitempty"`
 	// Position is the last committed revision of a cell, or the number of the latest cut of the root.
 	Position int64 `json:"position,omitempty"`
+	// ResolvedRevision is that of replica.Outline, or 0 if the release of the node does not report it.
+	ResolvedRevision int64          `json:"resolved_revision,omitempty"`
+	Intents          []intentReport `json:"intents,omitempty"`
+	HasMoreIntents   bool           `json:"has_more_intents,omitempty"`
 	// LogTime is replica.Outline.LogTime.
 	LogTime       int64                    `json:"log_time,omitempty"`
 	LastLoss      directory.LostInterval   `json:"last_loss,omitzero"`
@@ -58,6 +62,8 @@ type replicaReport struct {
 func (r *replicaReport) setOutline(outline replica.Outline) {
 	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
 	r.LogTime = outline.LogTime
+	r.ResolvedRevision = outline.ResolvedRevision
+	r.setIntents(outline.Intents)
 	if last := len(outline.LostIntervals) - 1; last >= 0 {
 		r.EarlierLosses, r.LastLoss = outline.LostIntervals[:last], outline.LostIntervals[last]
 	}

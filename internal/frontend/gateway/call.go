@@ -135,7 +135,7 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		c.isOutcomeUnknown = true
 		return c.scheduleRetry()
 	case code == codeUnavailable:
-		return c.scheduleRetry()
+		return c.repeatThroughLog(result.Error) || c.scheduleRetry()
 	case result.Error == errLinkBacklogged && c.isOutcomeUnknown:
 		// Only another attempt can settle the outcome, so the call waits for a credit.
 		return c.scheduleRetry()

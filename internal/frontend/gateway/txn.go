@@ -30,7 +30,9 @@ func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
 	}
 	if c.scope == scopeOrigin {
 		if plan, floor, _ := f.routes.planTxn(request, operation.End); plan != nil {
-			f.startCoordinator(c, operation, plan, floor)
+			c.operation = operation
+			f.memory.copyOperation(c)
+			f.startCoordinator(c, plan, floor)
 			return
 		}
 	}

@@ -71,17 +71,30 @@ type coordinatedAttempt struct {
 	answer *cutlinev1.Result
 }
 
-// startCoordinator takes over c, whose borrowed operation has plan.
-func (f *FrontEnd) startCoordinator(c *call, operation *cutlinev1.Operation, plan *twophase.Plan, floor int64) {
-	c.route = f.routes.findRoute(plan.Parts[0].Key)
-	c.operation = operation
+// repeatThroughLog reports whether it has given c to a coordinator, because c is a read-only transaction of one group
+// that has waited in vain for a lock. Only the queue of the leader serves it between two consecutive holders.
+func (c *call) repeatThroughLog(refusal *cutlinev1.Error) bool {
+	isReadOnlyTxn := c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_READ_TXN
+	if !isReadOnlyTxn || !refusal.IsKeyLocked() || c.scope != scopeOrigin {
+		return false
+	}
+	c.front.deferTask(func() {
+		request, _ := c.operation.DecodeTxn() // startTxn has validated it.
+		c.front.openTurn()
+		c.front.startCoordinator(c, twophase.NewUndividedPlan(request, c.key), 0)
+	})
+	return true
+}
+
+// startCoordinator takes over c, whose copied operation has plan. It does not retain plan.
+func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
+	operation := c.operation
 	// Two commits and the distance between regions must not look like the delay of a queue.
 	c.sampledAt = 0
 	if f.txns.sizeBytes > maxCoordinatedBytes {
 		c.failCall(ErrNodeOverloaded)
 		return
 	}
-	f.memory.copyOperation(c)
 	if err := f.prepareWrite(c); err != nil {
 		c.failCall(err)
 		return
@@ -256,7 +269,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 		t.resolveIntents(twophase.NewResolve(attempt.id, answer))
 		answer.Counter = 0
 		t.finishCall(answer)
-	case !attempt.mayBeDecided:
+	case !attempt.mayBeDecided || t.decide.IsReadOnly:
 		attempt.recordFailure(answer.Error)
 		t.abortAttempt()
 	case !t.scheduleRetry(t.sendDecide):
@@ -265,7 +278,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 	}
 }
 
-// abortAttempt requires that no Decide of the attempt can execute.
+// abortAttempt requires that no Decide of the attempt can have an effect, or be reported to the client.
 func (t *coordinator) abortAttempt() {
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
 	if t.attempt.isFinal || !t.scheduleRetry(t.startAttempt) {

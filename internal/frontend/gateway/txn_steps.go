@@ -142,8 +142,7 @@ func (g *Gateway) SettleIntent(intent *twophase.Intent, done func()) {
 			caller := Caller{Receiver: resultCallback(func(*cutlinev1.Result) { done() })}
 			f.deferTask(func() { f.startStep(resolve.BuildOperation(intent.Key), stepTimeout, caller) })
 		})
-		settle := twophase.Settle{Attempt: intent.Attempt, Deadline: intent.Priority.Deadline}
-		f.startStep(settle.BuildOperation(intent.HomeKey), stepTimeout, Caller{Receiver: handleVerdict})
+		f.startStep(intent.BuildSettle(), stepTimeout, Caller{Receiver: handleVerdict})
 	})
 }
 

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// A Reader evaluates the read of a locked key again, until the lock is released. That is linearizable, because each
+// evaluation follows the confirmation. It polls, so that Apply need not know the reads of other loops.
+
+const (
+	// A read is repeated after minLockPollDelay, or after a quarter of its wait so far if that is longer.
+	minLockPollDelay = 250 * time.Microsecond
+	// After lockedReadTimeout the gateway continues the wait, with longer delays.
+	lockedReadTimeout = 50 * time.Millisecond
+	// maxLockedReadCount bounds the reads of one Reader that wait for locks.
+	maxLockedReadCount = 4096
+)
+
+// waitForLock reports whether it has taken over read, which has found a lock. The caller holds the lock of the cell.
+func (r *Reader) waitForLock(read confirmedRead) bool {
+	if r.txns.lockedCount == maxLockedReadCount {
+		return false
+	}
+	r.txns.lockedCount++
+	target, clock := read.queue.target, r.manager.config.Clock
+	firstRevision, startedAt := target.cell.GetRevision(), clock.GetElapsed()
+	operation := read.Operation
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+		operation = &cutlinev1.Operation{Type: operation.Type, Key: read.Key}
+	}
+	var repeatRead func()
+	repeatRead = func() {
+		target.cellMutex.RLock()
+		defer target.cellMutex.RUnlock()
+		var result *cutlinev1.Result
+		if target.isClosed.Load() {
+			result = &cutlinev1.Result{Error: target.newClosedError()}
+		} else {
+			result = target.cell.RepeatRead(operation, firstRevision, target.config.PageBytes, &r.results)
+		}
+		if waitTime := clock.GetElapsed() - startedAt; result.Error.IsKeyLocked() && waitTime < lockedReadTimeout {
+			r.loop.PostAfter(max(minLockPollDelay, waitTime/4), repeatRead)
+			return
+		}
+		r.txns.lockedCount--
+		read.Done.FinishRead(result, read.claim)
+	}
+	r.loop.PostAfter(minLockPollDelay, repeatRead)
+	return true
+}
