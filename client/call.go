@@ -77,8 +77,8 @@ type call struct {
 
 func (p *call) isFinished() bool { return p.result != nil || p.failure != nil }
 
-// isNearTimeout reports whether an attempt would get less time than the response margin.
-func (p *call) isNearTimeout(now time.Duration) bool { return p.sendBy-now < p.expiresAt-p.sendBy }
+// isNearTimeout reports whether an attempt would get less time than a fifth of the response margin.
+func (p *call) isNearTimeout(now time.Duration) bool { return p.sendBy-now < (p.expiresAt-p.sendBy)/5 }
 
 var (
 	callPool          = sync.Pool{New: func() any { return new(call) }}

@@ -47,9 +47,9 @@ func TestBacklogMatchesSlice(t *testing.T) {
 	}
 }
 
-// After 4.1 s without service, the calls of the first 0.1 s are about to time out. They must not make others fail.
+// After 4.5 s without service, the calls of the first 0.1 s are about to time out. They must not make others fail.
 func TestLateCallsDoNotFailRestOfBacklog(t *testing.T) {
-	const timeout, stallEnd = 5 * time.Second, 4100 * time.Millisecond
+	const timeout, stallEnd = 5 * time.Second, 4500 * time.Millisecond
 	var waiting backlog
 	expiredCount := 0
 	for now := time.Duration(0); now < 20*time.Second; now += time.Millisecond {
