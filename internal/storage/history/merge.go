@@ -106,10 +106,11 @@ func (h cursorHeap) siftDown(parent int) {
 	}
 }
 
-// advanceTo moves every cursor that is before key at revision.
+// advanceTo moves every cursor that is before key at revision. The first must be.
 func (h *cursorHeap) advanceTo(key []byte, revision int64) error {
-	for len(*h) > 0 && (*h)[0].compareVersion(key, revision) < 0 {
-		isValid, err := (*h)[0].advanceTo(key, revision)
+	for {
+		first := (*h)[0]
+		isValid, err := first.advanceTo(key, revision)
 		if err != nil {
 			return err
 		}
@@ -118,8 +119,10 @@ func (h *cursorHeap) advanceTo(key []byte, revision int64) error {
 			(*h)[0], *h = (*h)[last], (*h)[:last]
 		}
 		h.siftDown(0)
+		if len(*h) == 0 || (*h)[0] == first || (*h)[0].compareVersion(key, revision) >= 0 {
+			return nil
+		}
 	}
-	return nil
 }
 
 // selection describes the entries that mergeSources yields.

@@ -1,13 +1,16 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/timeslice"
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -17,15 +20,37 @@ const (
 	// minRadixSortItems is the size from which a radix sort beats a comparison sort.
 	minRadixSortItems  = 96
 	minPooledRunLength = 4096
+	// recentKeyCount is the number of keys whose further versions a sorter can recognize.
+	recentKeyCount = 1 << 14
 )
+
+// groupOffset locates a group in sorter.groups. A group stands for consecutive versions of one key, and holds their
+// number (4 bytes), the length of the key (4 bytes) and the key. A key has several groups if sorter.recentKeys has
+// dropped it in between.
+type groupOffset int
+
+const groupHeaderBytes = 8
 
 type sortItem struct {
 	abbreviatedKey uint64
-	location       address
+	group          groupOffset
 }
 
-// sorter holds the reusable memory for sorting the entries of a segment.
-type sorter struct{ items, scratch []sortItem }
+type groupedVersion struct {
+	location address
+	group    groupOffset
+}
+
+// sorter holds the reusable memory for sorting the entries of a segment. It sorts copies of the keys, which are much
+// denser than the segment, and sorts a hot key only once.
+type sorter struct {
+	groups         []byte
+	versions       []groupedVersion
+	items, scratch []sortItem
+	// recentKeys holds the last item for each value of the low bits of a hash. Those of earlier runs stay, and
+	// are harmless: no item has a key until that key has replaced its element.
+	recentKeys [recentKeyCount]struct{ hash, itemIndex uint32 }
+}
 
 var sorterPool = sync.Pool{New: func() any { return new(sorter) }}
 
@@ -52,36 +77,78 @@ func (i *segmentIndex) releaseRuns() {
 	i.runs = nil
 }
 
-// sortRun returns the locations of s.items, which must be ascending, ordered by key and
-// then the later one first.
-func (s *sorter) sortRun(chunks *chunkList) []address {
+func (s *sorter) getKey(group groupOffset) []byte {
+	return s.groups[group+groupHeaderBytes:][:binary.LittleEndian.Uint32(s.groups[group+4:])]
+}
+
+// addToCount adds delta to the number in group, and returns the sum.
+func (s *sorter) addToCount(group groupOffset, delta int) int {
+	count := int(binary.LittleEndian.Uint32(s.groups[group:])) + delta
+	binary.LittleEndian.PutUint32(s.groups[group:], uint32(count))
+	return count
+}
+
+// addVersion adds the entry with key at location, which exceeds all added ones.
+func (s *sorter) addVersion(key []byte, location address) {
+	hash := xxh3.Hash(key)
+	recent := &s.recentKeys[hash%recentKeyCount]
+	isCandidate := recent.hash == uint32(hash>>32) && int(recent.itemIndex) < len(s.items)
+	if !isCandidate || !bytes.Equal(s.getKey(s.items[recent.itemIndex].group), key) {
+		recent.hash = uint32(hash >> 32)
+		recent.itemIndex = uint32(len(s.items))
+		s.items = append(s.items, sortItem{group: groupOffset(len(s.groups))})
+		s.groups = append(binary.LittleEndian.AppendUint64(s.groups, uint64(len(key))<<32), key...)
+	}
+	group := s.items[recent.itemIndex].group
+	s.addToCount(group, 1)
+	s.versions = append(s.versions, groupedVersion{location: location, group: group})
+}
+
+// sortRun returns the added locations, ordered by key and then the later one first. It empties s.
+func (s *sorter) sortRun() []address {
 	slices.Reverse(s.items)
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))
-	s.sortItems(chunks, s.items, 0)
-	run := allocateRun(len(s.items))
-	for index := range run {
-		run[index] = s.items[index].location
+	s.sortItems(s.items, 0)
+	// The number in each group becomes the end of its versions in the run.
+	end := 0
+	for index, item := range s.items {
+		timeslice.YieldEvery(8*sortedEntriesPerSlice, index)
+		end = s.addToCount(item.group, end)
 	}
+	run := allocateRun(len(s.versions))
+	for index, version := range s.versions {
+		timeslice.YieldEvery(8*sortedEntriesPerSlice, index)
+		run[s.addToCount(version.group, -1)] = version.location
+	}
+	s.groups = s.groups[:0]
+	s.versions = s.versions[:0]
+	s.items = s.items[:0]
 	return run
 }
 
-// sortItems stably sorts items, whose locations descend and whose keys share their first
+// prefetchGroups prefetches the groups of the first items.
+func (s *sorter) prefetchGroups(items []sortItem) {
+	var batch cpucache.Batch
+	for _, item := range items[:min(len(items), prefetchedEntryCount)] {
+		cpucache.AddSlice(&batch, s.groups[item.group:], cpucache.LineBytes)
+	}
+	batch.PrefetchRanges()
+}
+
+// sortItems stably sorts items, whose groups descend and whose keys share their first
 // depth bytes. It sorts by the bytes that follow the common prefix, which avoids a cache
 // miss per comparison, and then sorts each group of ties likewise.
-func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
-	prefix := chunks.getKey(items[0].location)[depth:]
+func (s *sorter) sortItems(items []sortItem, depth int) {
+	prefix := s.getKey(items[0].group)[depth:]
 	for index := 0; index < len(items) && len(prefix) > 0; index++ {
 		timeslice.YieldEvery(sortedEntriesPerSlice, index)
-		if index+prefetchDistance < len(items) {
-			chunks.prefetchEntry(items[index+prefetchDistance].location, keyPrefetchBytes)
-		}
-		prefix = prefix[:keyspace.GetCommonPrefixLength(prefix, chunks.getKey(items[index].location)[depth:])]
+		prefix = prefix[:keyspace.GetCommonPrefixLength(prefix, s.getKey(items[index].group)[depth:])]
 	}
 	depth += len(prefix)
 	var varyingBits uint64
 	for index := range items {
 		timeslice.YieldEvery(sortedEntriesPerSlice, index)
-		items[index].abbreviatedKey = abbreviateKey(chunks.getKey(items[index].location)[depth:])
+		items[index].abbreviatedKey = abbreviateKey(s.getKey(items[index].group)[depth:])
 		varyingBits |= items[index].abbreviatedKey ^ items[0].abbreviatedKey
 	}
 	switch {
@@ -94,18 +161,18 @@ func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 			if a.abbreviatedKey != b.abbreviatedKey {
 				return cmp.Compare(a.abbreviatedKey, b.abbreviatedKey)
 			}
-			return cmp.Compare(b.location, a.location)
+			return cmp.Compare(b.group, a.group)
 		})
 	}
 	for start, end := 0, 0; start < len(items); start = end {
 		for ; end < len(items) && items[end].abbreviatedKey == items[start].abbreviatedKey; end++ {
 			timeslice.YieldEvery(sortedEntriesPerSlice/4, end)
-			if end+prefetchDistance < len(items) {
-				chunks.prefetchEntry(items[end+prefetchDistance].location, keyPrefetchBytes)
+			if end%prefetchedEntryCount == 0 && len(items) >= sortedEntriesPerSlice {
+				s.prefetchGroups(items[end:])
 			}
 		}
 		if end-start > 1 && byte(items[start].abbreviatedKey) > abbreviatedKeyBytes {
-			s.sortItems(chunks, items[start:end], depth+abbreviatedKeyBytes)
+			s.sortItems(items[start:end], depth+abbreviatedKeyBytes)
 		}
 	}
 }

@@ -40,6 +40,7 @@ func (h *History) writeTable(file io.Writer, content description, parts ...fileP
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
 	writer.savedBytes, writer.skipsCompression = 0, h.config.SkipsCompression
+	writer.backoff = compressionBackoff{}
 	writeEntry := func(current *entry) (bool, error) {
 		if current.revision <= content.getLowerBound() || content.isBase && record.IsTombstone(current.body) {
 			return true, nil
@@ -71,11 +72,18 @@ func (h *History) writeTable(file io.Writer, content description, parts ...fileP
 	return content, err
 }
 
+// maxSkippedBlocks bounds the compressible blocks that are stored as they are, after incompressible ones.
+const maxSkippedBlocks = 15
+
+// compressionBackoff holds the number of blocks that are skipped now, and after the next failure.
+type compressionBackoff struct{ remainingCount, nextCount int }
+
 // tableWriter encodes the blocks and the index of a file.
 type tableWriter struct {
 	block            []byte
 	compressed       compression.Buffer
 	skipsCompression bool
+	backoff          compressionBackoff
 	// savedBytes is what compression has saved in the blocks written so far.
 	savedBytes int64
 	// index is built from the three fields that follow it.
@@ -101,14 +109,31 @@ func (w *tableWriter) appendEntry(added *entry) {
 	w.lastKey, w.lastRevision = append(w.lastKey[:sharedLength], suffix...), added.revision
 }
 
+// compressBlock returns the stored form of w.block. An attempt that fails costs as much as one that succeeds, so
+// consecutive failures skip 0, 1, 3, 7 and then maxSkippedBlocks blocks.
+func (w *tableWriter) compressBlock() []byte {
+	if w.skipsCompression {
+		return w.block
+	}
+	if w.backoff.remainingCount > 0 {
+		w.backoff.remainingCount--
+		return w.block
+	}
+	stored, isCompressed := w.compressed.CompressBlock(w.block)
+	if isCompressed {
+		w.backoff = compressionBackoff{}
+	} else {
+		w.backoff.remainingCount = w.backoff.nextCount
+		w.backoff.nextCount = min(2*w.backoff.nextCount+1, maxSkippedBlocks)
+	}
+	return stored
+}
+
 func (w *tableWriter) writeBlock(file io.Writer) error {
 	if len(w.block) == 0 {
 		return nil
 	}
-	stored := w.block
-	if !w.skipsCompression {
-		stored, _ = w.compressed.CompressBlock(w.block)
-	}
+	stored := w.compressBlock()
 	savedBytes := len(w.block) - len(stored)
 	w.savedBytes += int64(savedBytes)
 	checksum := xxh3.Hash(stored)

@@ -3,10 +3,12 @@ package history
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
@@ -181,4 +183,35 @@ func getCellWriteRate(definition *workload.Workload, class *workload.Class) floa
 	}
 	cellCount := float64(definition.KeyCount) * class.KeyShare / benchmarkKeyCount
 	return definition.BaseRate * writeWeight / definition.GetWeight() / cellCount
+}
+
+// BenchmarkWorkloadFlush measures flushes and maintenance of each class, and of write-only.json with its skew.
+func BenchmarkWorkloadFlush(b *testing.B) {
+	definition := loadWorkload(b)
+	writeOnly, err := workload.Load("../../../workloads/write-only.json")
+	requireSuccess(b, err)
+	for _, class := range append(definition.Classes, writeOnly.Classes...) {
+		name, _, _ := strings.Cut(class.KeyTemplate, "/")
+		b.Run(name, func(b *testing.B) { loadWorkloadCell(b, *definition, class).measureFlushes(b, class.WriteTheta) })
+	}
+}
+
+func (c *workloadCell) measureFlushes(b *testing.B, theta float64) {
+	var flushTime, maintenanceTime time.Duration
+	versionCount := 0
+	for b.Loop() {
+		for ; c.history.GetUnflushedBytes() < flushBytes*7/8; versionCount++ {
+			// This inverts the continuous approximation of a Zipf distribution.
+			rank := math.Pow(1+c.random.Float64()*(math.Pow(benchmarkKeyCount, 1-theta)-1), 1/(1-theta))
+			c.writeValue(b, c.keys[int(rank)*7919%benchmarkKeyCount])
+		}
+		start := getCPUTime()
+		c.flushHistory(b)
+		flushEnd := getCPUTime()
+		requireSuccess(b, c.history.Maintain(newRetention(c.version.Revision)))
+		flushTime += flushEnd - start
+		maintenanceTime += getCPUTime() - flushEnd
+	}
+	b.ReportMetric(float64(flushTime)/float64(versionCount), "flush-ns/version")
+	b.ReportMetric(float64(maintenanceTime)/float64(versionCount), "merge-ns/version")
 }
