@@ -90,6 +90,9 @@ func (e *DecodedEntry) isNextEntry(cell *Cell, data []byte) bool {
 	return e.cell == cell && e.number == cell.entryCount && hasSameData
 }
 
+// CountCommands returns 0 if e is compressed.
+func (e *DecodedEntry) CountCommands() int { return e.end - e.start }
+
 // Apply is Cell.Apply for e.
 func (e *DecodedEntry) Apply(observer Observer) error {
 	err := e.cell.applyEntry(e, observer)

@@ -5,6 +5,8 @@ import (
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
+const maxPrefetchedWaiterBytes = 8 * cpucache.LineBytes
+
 // applyBatch extends a cell.EntryBatch to the memory that a replica accesses for each entry.
 type applyBatch struct {
 	entries cell.EntryBatch
@@ -26,12 +28,15 @@ func (b *applyBatch) announceEntry(target *replica, data []byte) {
 func (b *applyBatch) takeEntry(target *replica, data []byte) *cell.DecodedEntry {
 	b.memory.PrefetchRanges()
 	entry := b.entries.TakeEntry(target.cell, data)
-	if len(b.announced) == 0 {
-		return entry
-	}
 	for _, next := range b.announced {
 		cpucache.PrefetchValueForWrite(&next.cellMutex)
 		next.history.AddAppendMemory(&b.memory)
+		cpucache.AddSlice(&b.memory, next.writes.waiters[next.writes.finishedCount:], maxPrefetchedWaiterBytes)
+	}
+	// HandleOutcome reads the type of the operation that waits for each command.
+	waiters := target.writes.waiters[target.writes.finishedCount:]
+	for index := range min(len(waiters), entry.CountCommands(), maxCachedWrites) {
+		cpucache.AddPrefix(&b.memory, waiters[index].Operation, cpucache.LineBytes)
 	}
 	b.memory.PrefetchRanges()
 	clear(b.announced)

@@ -68,6 +68,11 @@ func (v *Vector[T]) RemoveLast() {
 	}
 }
 
+// AddPageNumbers adds the first page numbers that GetElement reads to batch.
+func (v *Vector[T]) AddPageNumbers(batch *cpucache.Batch) {
+	cpucache.AddSlice(batch, v.pages, 6*cpucache.LineBytes)
+}
+
 // AddLastPage adds the page number that AddEnd reads to batch.
 func (v *Vector[T]) AddLastPage(batch *cpucache.Batch) {
 	if len(v.pages) > 0 {

@@ -16,7 +16,7 @@ const (
 	// searchStride is about the square root of leafCapacity.
 	searchStride = 11
 	// scanBatchSize is the number of records that a scan prefetches together.
-	scanBatchSize = 12
+	scanBatchSize = 24
 )
 
 // nodeID is an index in orderedIndex.leaves at height 0, and in innerNodes above.

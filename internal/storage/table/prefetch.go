@@ -43,14 +43,17 @@ type pendingLookup struct {
 }
 
 // AddKey adds key of table to the batch, ahead of a Find. Neither may change until LoadBatch.
-func (p *Prefetcher) AddKey(table *Table, key []byte) { p.addLookup(table, key, accessRead, 0) }
+func (p *Prefetcher) AddKey(table *Table, key []byte) {
+	table.AddHeader(&p.memory)
+	p.addLookup(table, key, accessRead, 0)
+}
 
-// AddPut is AddKey ahead of a Put with a value of valueBytes.
+// AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader.
 func (p *Prefetcher) AddPut(table *Table, key []byte, valueBytes int) {
 	p.addLookup(table, key, accessPut, getClassIndex(keyOffset+len(key)+typicalVarintBytes+valueBytes))
 }
 
-// AddDelete is AddKey ahead of a Delete.
+// AddDelete is AddPut for a Delete.
 func (p *Prefetcher) AddDelete(table *Table, key []byte) { p.addLookup(table, key, accessDelete, 0) }
 
 // AddHeader adds what each point operation reads of t itself to batch.
@@ -63,14 +66,21 @@ func (p *Prefetcher) addLookup(table *Table, key []byte, kind accessKind, classI
 	lookup := &p.lookups[len(p.lookups)-1]
 	lookup.table = table
 	lookup.key = key
-	lookup.hash = table.hashKey(key)
 	lookup.kind = kind
 	lookup.classIndex = classIndex
-	table.hashed.AddSegment(&p.memory, lookup.hash)
 }
 
 // LoadBatch loads the records of the batch, and empties it.
 func (p *Prefetcher) LoadBatch() {
+	p.memory.PrefetchRanges()
+	for index := range p.lookups {
+		lookup := &p.lookups[index]
+		lookup.hash = lookup.table.hashKey(lookup.key)
+		lookup.table.hashed.AddSegment(&p.memory, lookup.hash)
+		if index == 0 || lookup.table != p.lookups[index-1].table {
+			lookup.table.records.locations.AddPageNumbers(&p.memory)
+		}
+	}
 	p.memory.PrefetchRanges()
 	for index := range p.lookups {
 		p.lookups[index].table.hashed.AddSlots(&p.memory, p.lookups[index].hash)
@@ -84,7 +94,9 @@ func (p *Prefetcher) LoadBatch() {
 		p.addSlots(&p.lookups[index])
 	}
 	p.memory.PrefetchRanges()
-	p.loadSearches()
+	if len(p.searches) > 0 {
+		p.loadSearches()
+	}
 	clear(p.lookups)
 	p.lookups = p.lookups[:0]
 }
