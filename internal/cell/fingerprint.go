@@ -29,10 +29,11 @@ func (f fingerprint) matchesWrite(write fingerprint) bool { return f == write ||
 
 // setFingerprints completes c.attempt and c.request.
 func (c *command) setFingerprints() {
+	computed := c.computeFingerprint()
 	c.attempt = c.request
-	c.attempt.fingerprint = c.computeFingerprint()
+	c.attempt.fingerprint = computed
 	if c.flags&hasFingerprint != 0 {
-		c.request = c.attempt
+		c.request.fingerprint = computed
 	}
 }
 

@@ -48,7 +48,8 @@ func (p *Prefetcher) AddKey(table *Table, key []byte) {
 	p.addLookup(table, key, accessRead, 0)
 }
 
-// AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader.
+// AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader,
+// and is the only goroutine that changes table.
 func (p *Prefetcher) AddPut(table *Table, key []byte, valueBytes int) {
 	p.addLookup(table, key, accessPut, getClassIndex(keyOffset+len(key)+typicalVarintBytes+valueBytes))
 }

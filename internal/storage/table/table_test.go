@@ -114,6 +114,42 @@ func TestTableMatchesModel(t *testing.T) {
 	}
 }
 
+// The writes of a batch invalidate each other's guesses, because they share few leaves.
+func TestPrefetchedWritesMatchModel(t *testing.T) {
+	const keyCount, batchSize = 30_000, 40
+	random := rand.New(rand.NewPCG(1, 0))
+	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
+	var prefetcher Prefetcher
+	for _, putPercent := range []int{90, 50, 0, 60} {
+		for range 2 * keyCount / batchSize {
+			rows := make([]record.Record, batchSize)
+			firstNumber := random.IntN(keyCount)
+			for index := range rows {
+				row := &rows[index]
+				row.Key = appendKey(nil, firstNumber+index+random.IntN(1<<random.IntN(8)))
+				row.Value = bytes.Repeat([]byte{byte(index)}, random.IntN(100))
+				row.Deleted = random.IntN(100) >= putPercent
+				if row.Deleted {
+					prefetcher.AddDelete(table, row.Key)
+				} else {
+					prefetcher.AddPut(table, row.Key, len(row.Value))
+				}
+			}
+			prefetcher.LoadBatch()
+			for _, row := range rows {
+				if row.Deleted {
+					deleteKey(table, row.Key)
+					delete(model, string(row.Key))
+				} else {
+					putRecord(table, &row)
+					model[string(row.Key)] = &row
+				}
+			}
+		}
+		checkScan(t, table, model, keyspace.Range{})
+	}
+}
+
 func TestAscendingInsertsWithSlidingWindow(t *testing.T) {
 	const windowSize = 20_000
 	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
