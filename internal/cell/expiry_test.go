@@ -49,7 +49,7 @@ func (h *expiryHarness) applyOperation(operation *cutlinev1.Operation) *cutlinev
 		operation.Deadline = distantDeadline
 	}
 	entry := encodeEntry(h.now, operation)
-	if operation.Type.IsTxn() {
+	if operation.Type.HasCostLimit() {
 		entry = AppendBoundedTxn(encodeEntry(h.now), operation, NoCostLimit)
 	}
 	h.operation = operation

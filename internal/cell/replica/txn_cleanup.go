@@ -139,3 +139,13 @@ func (m *Manager) SummarizeInDoubt() (summary InDoubtSummary) {
 	}
 	return summary
 }
+
+// GetCommitStateBytes returns the size of the intents and decisions of all replicas.
+func (m *Manager) GetCommitStateBytes() (sizeBytes int64) {
+	for _, hosted := range m.registry.Load().sorted {
+		hosted.cellMutex.RLock()
+		sizeBytes += hosted.cell.GetCommitState().GetMemoryBytes()
+		hosted.cellMutex.RUnlock()
+	}
+	return sizeBytes
+}
