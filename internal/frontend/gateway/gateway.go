@@ -55,6 +55,9 @@ type Config struct {
 	GetDiskFreeBytes func() int64
 	// BuildHealthReport is safe for concurrent use.
 	BuildHealthReport func() health.Report
+	// RefreshDirectory asks the root for a newer directory, and calls done within a second, on any goroutine. It is
+	// safe for concurrent use.
+	RefreshDirectory func(done func())
 	// Random is used only during New.
 	Random *rand.Rand
 }

@@ -13,9 +13,6 @@ import (
 var errCrossCellLevel = errors.New("transactions across key groups need all nodes to be upgraded")
 
 // startTxn is startCall for a TXN or a READ_TXN.
-//
-// One that cannot be committed across key groups goes to the cell of its key, even if it spans the groups that this
-// node knows. That cell may have applied a newer declaration, or may hold the result of an earlier attempt.
 func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
 	request, err := operation.ValidateTxn()
 	if err == nil && !f.routes.directory.IsRestoring() {
@@ -29,14 +26,47 @@ func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
 		return
 	}
 	if c.scope == scopeOrigin {
-		if plan, floor, _ := f.routes.planTxn(request, operation.End); plan != nil {
-			c.operation = operation
-			f.memory.copyOperation(c)
-			f.startCoordinator(c, plan, floor)
-			return
-		}
+		f.routeTxn(c, operation, request, true)
+	} else {
+		f.admitCall(c, operation)
 	}
-	f.admitCall(c, operation)
+}
+
+// routeTxn passes operation, which holds request, to a coordinator or to the cell of its key.
+//
+// The directory of this node may lack a declaration that the root has just acknowledged, so it is refreshed before a
+// refusal. Even then only the cell refuses. It may have applied newer key groups, or hold an earlier attempt's result.
+func (f *FrontEnd) routeTxn(c *call, operation *cutlinev1.Operation, request *cutlinev1.TxnRequest, mayRefresh bool) {
+	plan, floor, err := f.routes.planTxn(request, operation.End)
+	c.operation = operation
+	switch {
+	case plan != nil:
+		f.memory.copyOperation(c)
+		f.startCoordinator(c, plan, floor)
+	case err != nil && mayRefresh:
+		f.routeAfterRefresh(c)
+	default:
+		f.admitCall(c, operation)
+	}
+}
+
+func (f *FrontEnd) routeAfterRefresh(c *call) {
+	if f.txns.sizeBytes > maxCoordinatedBytes {
+		c.failCall(ErrNodeOverloaded)
+		return
+	}
+	c.operation = c.operation.CloneVT()
+	c.sampledAt = 0
+	f.txns.sizeBytes += c.getSizeBytes()
+	f.config.RefreshDirectory(func() {
+		f.port.GetLoop().Post(func() {
+			f.txns.sizeBytes -= c.getSizeBytes()
+			f.openTurn()
+			f.routes = f.gateway.routes.Load()
+			request, _ := c.operation.DecodeTxn() // startTxn has validated it.
+			f.routeTxn(c, c.operation, request, false)
+		})
+	})
 }
 
 // planTxn returns the parts of request, and a revision that its own must exceed. The plan is nil if request is within

@@ -155,6 +155,10 @@ func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int,
 }
 
 func (t *coordinator) prepareParts() {
+	if len(t.parts) == 1 {
+		t.sendDecide()
+		return
+	}
 	t.startPhase(phasePreparing, len(t.parts)-1)
 	for index := 1; index < len(t.parts); index++ {
 		t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
