@@ -1,7 +1,9 @@
 package cell
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -39,6 +41,14 @@ func (c *Cell) applyKeyGroups(write *command) Outcome {
 // checkKeyGroup fails unless the group of key holds all accesses. The result does not depend
 // on the boundaries of the cell, except during a declaration that is going to fail.
 func (c *Cell) checkKeyGroup(key []byte, accesses []cutlinev1.TxnAccess) *cutlinev1.Error {
+	prefix := c.keyGroups.FindGroupPrefix(key)
+	needsRanges := slices.ContainsFunc(accesses, func(access cutlinev1.TxnAccess) bool {
+		isInGroup := bytes.Equal(access.Key, key) || prefix != nil && bytes.HasPrefix(access.Key, prefix)
+		return len(access.End) > 0 || !isInGroup || !c.keys.Contains(access.Key)
+	})
+	if !needsRanges {
+		return nil
+	}
 	group := c.keyGroups.FindGroup(key)
 	for _, access := range accesses {
 		keys := keyspace.Range{Start: access.Key, End: access.End}

@@ -9,10 +9,9 @@ import (
 
 // restoreOrigin gives the key that put has created its version and its writer from a backup.
 func (t *transaction) restoreOrigin(put *cutlinev1.TxnPut) {
-	created := t.writes[string(put.Key)]
+	created := t.writes.findVersion(put.Key)
 	created.Version = max(created.Version, put.SourceVersion)
 	created.Principal = cmp.Or(put.SourcePrincipal, created.Principal)
-	t.writes[string(put.Key)] = created
 }
 
 // needsRestoredClusters reports whether c needs directory.FeatureLevelRestoredClusters.

@@ -3,7 +3,6 @@ package cell
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -25,9 +24,8 @@ type transaction struct {
 	// revision is that of the new versions.
 	revision int64
 	// blockingLock is set with errLocked.
-	blockingLock twophase.Lock
-	// writes holds the new version, or the tombstone, of each key.
-	writes           map[string]record.Record
+	blockingLock     twophase.Lock
+	writes           writeSet
 	visitedRowCount  int
 	cost, costLimit  int64
 	seesReservedRows bool
@@ -86,7 +84,7 @@ func (t *transaction) finishCommand(
 		return Outcome{revision: entryTime, detail: t.cost, code: codeOverCostLimit}
 	}
 	if failure == nil {
-		if rejection := t.leases.AdmitWrites(t.writes); rejection.Kind != 0 {
+		if rejection := t.leases.AdmitWrites(t.writes.versions); rejection.Kind != 0 {
 			return c.rejectCommand(rejection)
 		}
 	}
@@ -219,8 +217,8 @@ func (t *transaction) commitWrites(observer Observer) {
 	if t.startsTTL {
 		c.timing.ttlRevision = c.revision
 	}
-	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
-		c.version = t.writes[key]
+	for _, version := range t.writes.sortVersions() {
+		c.version = version
 		var current record.Record
 		entry := c.table.Find(c.version.Key, &current)
 		if c.version.Expiry.IsSet() {
@@ -340,16 +338,16 @@ func (t *transaction) visitStoredRows(key, end []byte, visit func(*record.Record
 // listRows returns the first limit rows of key, or of [key, end), after the writes so far, and the
 // number of all rows.
 func (t *transaction) listRows(key, end []byte, limit uint64) ([]record.Record, uint64, *cutlinev1.Error) {
-	if version, isWritten := t.writes[string(key)]; isWritten && len(end) == 0 {
+	if version := t.writes.findVersion(key); version != nil && len(end) == 0 {
 		if version.Deleted {
 			return nil, 0, nil
 		}
-		return []record.Record{version}[:min(limit, 1)], 1, nil
+		return []record.Record{*version}[:min(limit, 1)], 1, nil
 	}
 	var rows []record.Record
 	var rowCount uint64
 	failure := t.visitStoredRows(key, end, func(row *record.Record) {
-		if _, isWritten := t.writes[string(row.Key)]; isWritten {
+		if t.writes.findVersion(row.Key) != nil {
 			return
 		}
 		rowCount++
@@ -360,11 +358,11 @@ func (t *transaction) listRows(key, end []byte, limit uint64) ([]record.Record, 
 	if len(end) == 0 {
 		return rows, rowCount, failure
 	}
-	if failure := cmp.Or(failure, t.addCost(pendingWriteCost*len(t.writes))); failure != nil {
+	if failure := cmp.Or(failure, t.addCost(pendingWriteCost*len(t.writes.versions))); failure != nil {
 		return nil, 0, failure
 	}
 	storedCount := len(rows)
-	for _, version := range t.writes {
+	for _, version := range t.writes.versions {
 		if !version.Deleted && (cutlinev1.TxnAccess{Key: key, End: end}).Contains(version.Key) {
 			rows = append(rows, version)
 			rowCount++
@@ -405,14 +403,11 @@ func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.Txn
 // addVersion records version as the successor of current, which is zero if the key is absent. The
 // key and the value of version must not alias the table.
 func (t *transaction) addVersion(current *record.Record, version record.Record) {
-	if t.writes == nil {
-		t.writes = make(map[string]record.Record)
-	}
 	version.Revision = t.revision
 	version.CreateRevision = cmp.Or(current.CreateRevision, version.Revision)
 	version.Version = current.Version + 1
 	version.Principal = t.principal
-	t.writes[string(version.Key)] = version
+	t.writes.setVersion(&version)
 }
 
 // executePut reads the table directly, because no other operation writes its key.
@@ -443,9 +438,7 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 		t.restoreOrigin(put)
 	}
 	if t.recordsRestoredBy && (put.SourceRevision != 0 || put.HasRestoreFields()) {
-		restored := t.writes[string(put.Key)]
-		attributeRestoredVersion(&restored, t.principal, put.SourcePrincipal)
-		t.writes[string(put.Key)] = restored
+		attributeRestoredVersion(t.writes.findVersion(put.Key), t.principal, put.SourcePrincipal)
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func (c *Cell) computeVote(intent *twophase.Intent, costLimit, entryTime int64) 
 		}
 		conditions.cost = pending.cost
 		voted := &vote.Branches[branch]
-		voted.HasWrites = len(pending.writes) > 0
+		voted.HasWrites = len(pending.writes.versions) > 0
 		voted.Response, _ = response.MarshalVT() // It has no failing path.
 		voted.Failure, _ = failure.MarshalVT()
 	}

@@ -369,3 +369,62 @@ func TestStepsWithMalformedValuesHaveNoEffect(t *testing.T) {
 		h.require(result.Error.GetCode() == invalid && h.part.cell.commits.IsEmpty(), "type %d has the result %v", stepType, result)
 	}
 }
+
+// BenchmarkTwoPhaseApply applies the three commands of a transaction with an increment and a put, among 200 intents.
+func BenchmarkTwoPhaseApply(b *testing.B) {
+	const batchSize = 200
+	subject, observer := newExpiryHarness(b).cell, historyDiscarder{}
+	var prepares, decides, resolves []*cutlinev1.Operation
+	var attempts twophase.Forget
+	applyEntry := func(entryTime int64, steps []*cutlinev1.Operation) {
+		b.StopTimer()
+		entry := encodeEntry(entryTime)
+		for _, step := range steps {
+			step.Deadline = entryTime + second
+			if step.Type.HasCostLimit() {
+				entry = AppendBoundedTxn(entry, step, NoCostLimit)
+			} else {
+				entry = AppendCommand(entry, step)
+			}
+		}
+		b.StartTimer()
+		if err := subject.Apply(entry, observer); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportAllocs()
+	for count, now := 0, int64(second); count < b.N; count += batchSize {
+		b.StopTimer()
+		prepares, decides, resolves, attempts = nil, nil, nil, nil
+		for index := range batchSize {
+			id := twophase.AttemptID(fmt.Appendf(nil, "%016d", count+index))
+			home, _ := client.Txn{Then: []client.Op{client.OpIncrement(fmt.Sprint("a/", index), 1)}}.BuildOperation()
+			part, _ := client.Txn{Then: []client.Op{client.OpPut(fmt.Sprint("x/", index), make([]byte, 100))}}.BuildOperation()
+			vote := twophase.Vote{Key: part.Key, Revision: now, AreConditionsMet: true}
+			vote.Branches[0].HasWrites = true
+			vote.Branches[0].Response, _ = (&cutlinev1.TxnResponse{Results: []*cutlinev1.TxnResult{{}}}).MarshalVT()
+			prepare := twophase.Prepare{HomeKey: home.Key, Part: part.Value}
+			decide := twophase.Decide{RequestID: id, Part: home.Value, Votes: [][]byte{vote.Encode()}}
+			decide.RequestID[0] = 'r'
+			decide.PartIndexes[0] = []byte{0, 1}
+			resolve := twophase.Resolve{Attempt: id, Verdict: twophase.CommitSuccess, Revision: now + second}
+			prepares = append(prepares, &cutlinev1.Operation{Type: cutlinev1.OperationPrepare, Key: part.Key, Value: prepare.Encode(), RequestId: id[:]})
+			decides = append(decides, &cutlinev1.Operation{Type: cutlinev1.OperationDecide, Key: home.Key, Value: decide.Encode(), RequestId: id[:]})
+			resolves = append(resolves, resolve.BuildOperation(part.Key))
+			attempts = append(attempts, id)
+		}
+		applyEntry(now, prepares)
+		applyEntry(now+second, decides)
+		applyEntry(now+2*second, append(resolves, attempts.BuildOperation([]byte("a"))))
+		now += 3 * second
+	}
+	if row := subject.Read(&cutlinev1.Operation{Type: get, Key: []byte("x/0")}, 1, new(ResultBuffer)).Row; row == nil {
+		b.Fatal("no transaction has committed")
+	}
+}
+
+type historyDiscarder struct{}
+
+func (historyDiscarder) HandleVersion(*record.Record) {}
+
+func (historyDiscarder) HandleOutcome(*RequestKey, Outcome) {}

@@ -81,11 +81,18 @@ func (t *Txn) ComputeExpiry(put *cutlinev1.TxnPut, current *record.Record) (reco
 }
 
 // AdmitWrites follows a successful evaluation, because a transaction that fails must fence no holder. Unless it
-// rejects writes, the cell must commit them and call FinishCommit.
-func (t *Txn) AdmitWrites(writes map[string]record.Record) (rejection Rejection) {
+// rejects versions, the cell must commit them and call FinishCommit.
+func (t *Txn) AdmitWrites(versions []record.Record) (rejection Rejection) {
+	if len(t.checks) == 0 {
+		return Rejection{}
+	}
+	writes := make(map[string]record.Record, len(versions))
+	for _, version := range versions {
+		writes[string(version.Key)] = version
+	}
 	if t.legacy != nil {
 		rejection = t.legacy.admitWrites(writes)
-	} else if len(t.checks) > 0 && hasLeasedVersion(writes) {
+	} else if hasLeasedVersion(writes) {
 		t.state.migrateLocks(t.cell)
 		for key := range writes {
 			t.state.migrateKey(t.cell, key) // The keys do not affect each other.

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// refreshDelay lets requests share one call, and lets the nearest root replica apply what its leader has acknowledged.
-	refreshDelay = 100 * time.Millisecond
-	// refreshTimeout is short, because requests must be answered without the root (I8).
-	refreshTimeout = 300 * time.Millisecond
+	// directoryRefreshDelay lets requests share one call, and lets the nearest root replica catch up.
+	directoryRefreshDelay = 100 * time.Millisecond
+	// directoryRefreshTimeout is short, because requests must be answered without the root (I8).
+	directoryRefreshTimeout = 300 * time.Millisecond
 )
 
 // newDirectoryRefresh returns gateway.Config.RefreshDirectory.
@@ -21,7 +21,8 @@ func (n *Node) newDirectoryRefresh() func(done func()) {
 	callRoot := func() {
 		served := waiters
 		waiters = nil
-		n.Root.Sync(n.GetDirectory().Version, refreshTimeout, func(current *directory.Directory, _ *cut.Retention, _ error) {
+		version := n.GetDirectory().Version
+		n.Root.Sync(version, directoryRefreshTimeout, func(current *directory.Directory, _ *cut.Retention, _ error) {
 			n.controlLoop.Post(func() {
 				if current != nil {
 					n.setDirectory(current)
@@ -36,7 +37,7 @@ func (n *Node) newDirectoryRefresh() func(done func()) {
 		n.controlLoop.Post(func() {
 			waiters = append(waiters, done)
 			if len(waiters) == 1 {
-				n.controlLoop.PostAfter(refreshDelay, callRoot)
+				n.controlLoop.PostAfter(directoryRefreshDelay, callRoot)
 			}
 		})
 	}

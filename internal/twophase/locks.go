@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -31,23 +32,34 @@ type rangeLock struct {
 	end []byte
 }
 
+const keyCountSlots = 2048
+
 // lockIndex finds the locks of a set of intents by key. The order of its results depends only on that set.
 type lockIndex struct {
 	keys *btree.BTreeG[Lock]
+	// keyCounts counts the elements of keys by hash, so that most lookups of an unlocked key search no tree.
+	keyCounts *[keyCountSlots]uint32
 	// ranges is ordered by the revisions of the holders.
 	ranges []rangeLock
+}
+
+func (x *lockIndex) getKeyCount(key []byte) *uint32 {
+	return &x.keyCounts[xxh3.Hash(key)%keyCountSlots]
 }
 
 // addLocks requires that no holder has a higher revision than intent.
 func (x *lockIndex) addLocks(intent *Intent) {
 	if x.keys == nil {
 		x.keys = btree.NewBTreeGOptions(Lock.isBefore, btree.Options{NoLocks: true})
+		x.keyCounts = new([keyCountSlots]uint32)
 	}
 	for _, access := range intent.Locks {
 		lock := Lock{Key: access.Key, Holder: intent, IsExclusive: access.IsWrite}
 		if len(access.End) > 0 {
 			x.ranges = append(x.ranges, rangeLock{Lock: lock, end: access.End})
-		} else if replaced, _ := x.keys.Set(lock); replaced.IsExclusive {
+		} else if replaced, isRepeated := x.keys.Set(lock); !isRepeated {
+			*x.getKeyCount(lock.Key)++
+		} else if replaced.IsExclusive {
 			x.keys.Set(replaced)
 		}
 	}
@@ -58,8 +70,8 @@ func (x *lockIndex) removeLocks(intent *Intent) {
 	for _, access := range intent.Locks {
 		if len(access.End) > 0 {
 			hasRanges = true
-		} else {
-			x.keys.Delete(Lock{Key: access.Key, Holder: intent})
+		} else if _, isFound := x.keys.Delete(Lock{Key: access.Key, Holder: intent}); isFound {
+			*x.getKeyCount(access.Key)--
 		}
 	}
 	if hasRanges {
@@ -69,6 +81,9 @@ func (x *lockIndex) removeLocks(intent *Intent) {
 
 // findKeyLock returns a lock on key that matches. Its Holder is nil if there is none.
 func (x *lockIndex) findKeyLock(key []byte, matches func(Lock) bool) (found Lock) {
+	if *x.getKeyCount(key) == 0 && len(x.ranges) == 0 {
+		return Lock{}
+	}
 	x.keys.Ascend(Lock{Key: key}, func(lock Lock) bool {
 		if !bytes.Equal(lock.Key, key) {
 			return false

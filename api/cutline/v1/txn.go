@@ -57,14 +57,18 @@ func (a TxnAccess) Contains(key []byte) bool {
 }
 
 // ListAccesses returns the accesses of the conditions and of all branches.
-func (t *TxnRequest) ListAccesses() (accesses []TxnAccess) {
+func (t *TxnRequest) ListAccesses() []TxnAccess {
+	return t.appendAccesses(make([]TxnAccess, 0, len(t.GetConditions())+len(t.GetSuccess())+len(t.GetFailure())))
+}
+
+func (t *TxnRequest) appendAccesses(accesses []TxnAccess) []TxnAccess {
 	for _, condition := range t.GetConditions() {
 		accesses = append(accesses, TxnAccess{Key: condition.Key, End: condition.End, IsRead: true})
 	}
 	for _, branch := range [...][]*TxnOperation{t.GetSuccess(), t.GetFailure()} {
 		for _, operation := range branch {
 			if nested := operation.GetTxn(); nested != nil {
-				accesses = append(accesses, nested.ListAccesses()...)
+				accesses = nested.appendAccesses(accesses)
 			} else {
 				accesses = append(accesses, operation.GetAccess())
 			}
@@ -294,7 +298,7 @@ func (c *txnCounts) addRequest(message []byte, outerCount *int) error {
 
 // validateAccesses returns the accesses of t, of which there is at least one.
 func (t *TxnRequest) validateAccesses() ([]TxnAccess, *Error) {
-	if _, err := t.validateBranches(); err != nil {
+	if _, err := t.validateBranches(make([]*TxnOperation, 0, len(t.Success)+len(t.Failure))); err != nil {
 		return nil, err
 	}
 	accesses := t.ListAccesses()
@@ -313,8 +317,8 @@ func (t *TxnRequest) validateAccesses() ([]TxnAccess, *Error) {
 	return accesses, nil
 }
 
-// validateBranches returns the writes of both branches.
-func (t *TxnRequest) validateBranches() (writes []*TxnOperation, err *Error) {
+// validateBranches appends the writes of both branches to writes.
+func (t *TxnRequest) validateBranches(writes []*TxnOperation) (_ []*TxnOperation, err *Error) {
 	for index, condition := range t.Conditions {
 		if _, isKnown := Comparison_name[int32(condition.GetComparison())]; !isKnown || condition.GetTarget() == nil {
 			return nil, newInvalid("condition %d has no target, or its comparison %d is not supported", index, condition.GetComparison())
@@ -323,33 +327,33 @@ func (t *TxnRequest) validateBranches() (writes []*TxnOperation, err *Error) {
 	for _, branch := range [...][]*TxnOperation{t.Success, t.Failure} {
 		branchStart := len(writes)
 		for index, operation := range branch {
-			added, err := operation.validateWrites(index)
+			addedStart := len(writes)
+			writes, err = operation.validateWrites(writes, index)
 			if err != nil {
 				return nil, err
 			}
-			for _, write := range added {
-				for _, earlier := range writes[branchStart:] {
+			for _, write := range writes[addedStart:] {
+				for _, earlier := range writes[branchStart:addedStart] {
 					if err := checkDistinctKeys(earlier, write); err != nil {
 						return nil, err
 					}
 				}
 			}
-			writes = append(writes, added...)
 		}
 	}
 	return writes, nil
 }
 
-// validateWrites returns the writes of o, which has index in its branch.
-func (o *TxnOperation) validateWrites(index int) ([]*TxnOperation, *Error) {
+// validateWrites appends the writes of o, which has index in its branch, to writes.
+func (o *TxnOperation) validateWrites(writes []*TxnOperation, index int) ([]*TxnOperation, *Error) {
 	put, increment := o.GetPut(), o.GetIncrement()
 	switch {
 	case o.GetRead() != nil:
-		return nil, nil
+		return writes, nil
 	case o.GetTxn().GetOptions() != nil:
 		return nil, newInvalid("the nested transaction at index %d must have no options", index)
 	case o.GetTxn() != nil:
-		return o.GetTxn().validateBranches()
+		return o.GetTxn().validateBranches(writes)
 	case put == nil && increment == nil && o.GetDelete() == nil:
 		return nil, newInvalid("operation %d of the transaction is empty", index)
 	case len(put.GetValue()) > MaxValueBytes:
@@ -359,7 +363,7 @@ func (o *TxnOperation) validateWrites(index int) ([]*TxnOperation, *Error) {
 	case increment != nil && increment.Min != nil && increment.Max != nil && *increment.Min > *increment.Max:
 		return nil, newInvalid("min %d exceeds max %d", *increment.Min, *increment.Max)
 	}
-	return []*TxnOperation{o}, nil
+	return append(writes, o), nil
 }
 
 // duplicateKeyMessage starts the error of a transaction that may write a key twice.

@@ -213,7 +213,12 @@ func (t *leasedTxn) handleRejection(rejection *cutlinev1.Error) {
 		t.failTxn(convertCheckError(rejection))
 		return
 	}
-	steps, hasOpenFence := planClosing(rejection, t.operation.Key)
+	rejectedKey := t.operation.Key
+	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE {
+		// Across key groups, only the cell of the home key has that fence.
+		rejectedKey = t.request.SelectHomeKey(t.operation.End)
+	}
+	steps, hasOpenFence := planClosing(rejection, rejectedKey)
 	if !hasOpenFence {
 		t.checkLeases(rejection.Revision)
 		return

@@ -233,3 +233,25 @@ func TestTwoPhaseRefusesStepsOfClients(t *testing.T) {
 		s.require(result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID, "a Forget ended with %v", result)
 	})
 }
+
+func TestTwoPhaseCommitsAboveRevisionOfEachPart(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		early := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, s.partKey)
+		early.AfterRevision = s.GetTrueTime() + (800 * time.Millisecond).Microseconds()
+		previous := s.executeUnrecorded(s.partNodes[0], early, time.Second)
+		committed := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), time.Second)
+		s.require(previous.Error == nil && committed.Revision > previous.Revision, "%v follows %v", committed, previous)
+		s.requireCounters("1", time.Second)
+	})
+}
+
+func TestTwoPhaseWorksOnEachNodeDirectlyAfterDeclaration(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		for index, gateway := range s.Nodes {
+			prefix := fmt.Sprintf("r01/new-%d/", index)
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes[0]).DeclareCrossCell(prefix, done) }))
+			result := s.executeUnrecorded(gateway, buildIncrements(s.homeKey, prefix), failoverTimeout)
+			s.require(result.Error == nil, "the transaction on node %s ended with %v", gateway.Identity.Name, result.Error)
+		}
+	})
+}

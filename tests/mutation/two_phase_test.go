@@ -1,0 +1,128 @@
+package mutation
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// twoPhaseMutations break one rule of package twophase each. Most need several delayed messages in one order, so
+// scenario is a scripted test, in package cell or in the simulation.
+var twoPhaseMutations = []mutation{
+	{
+		name: "get_ignores_intent", path: "internal/cell/txn_locks.go", scenario: "TestLocksDelayEachKindOfOperation",
+		original:    "if mustWait && lock.Holder.Revision > firstRevision {",
+		replacement: "if mustWait {",
+	},
+	{
+		name: "page_passes_intent", path: "internal/cell/txn_locks.go", scenario: "TestLocksEndPagesAndDeletions",
+		original:    "page.NextKey = lock.Key",
+		replacement: "return true",
+	},
+	{
+		name: "no_read_locks", path: "internal/twophase/locks.go", scenario: "TestStepsOfReadOnlyTxnShareLocks",
+		original:    "(access.IsWrite || lock.IsExclusive) &&",
+		replacement: "lock.IsExclusive &&",
+	},
+	{
+		name: "always_wait", path: "internal/twophase/locks.go", scenario: "TestStepsWaitOnlyForYoungerHolders",
+		original:    "return !priority.IsOlderThan(holder.Priority)",
+		replacement: "return false",
+	},
+	{
+		name: "settle_without_marker", path: "internal/cell/txn_steps.go", scenario: "TestStepsAbortStaysFinal",
+		original:    "!exists && c.revision <= settle.Deadline {",
+		replacement: "!exists && c.revision > settle.Deadline {",
+	},
+	{
+		name: "conflict_without_marker", path: "internal/cell/txn_steps.go", scenario: "TestStepsAbortStaysFinal",
+		original:    "if outcome.code == codeAborted || outcome.code == codeLeaseRejection {",
+		replacement: "if outcome.code == codeLeaseRejection {",
+	},
+	{
+		name: "split_drops_markers", path: "internal/cell/split.go", scenario: "TestStepsAbortStaysFinal",
+		original:    "childState.Splits = nil",
+		replacement: "childState.Splits = nil; childState.Release()",
+	},
+	{
+		name: "split_drops_intents", path: "internal/cell/divider.go", scenario: "TestStepsKeepDecisionUntilForget",
+		original:    "d.child.commits = d.state.commits.BuildState()",
+		replacement: "",
+	},
+	{
+		name: "decide_after_lost_marker", path: "internal/cell/txn_steps.go", scenario: "TestStepsAbortStaysFinal",
+		original:    "return precedesRecovery ||",
+		replacement: "return precedesRecovery &&",
+	},
+	{
+		name: "no_stored_result", path: "internal/cell/txn_steps.go", scenario: "TestStepsTakeEffectAtMostOnce",
+		original:    "isRetry && !decide.IsReadOnly {",
+		replacement: "isRetry && decide.IsReadOnly {",
+	},
+	{
+		name: "forget_at_deadline", path: "internal/cell/txn_steps.go", scenario: "TestStepsKeepDecisionUntilForget",
+		original:    "FindDecision(settle.Attempt); decision != nil {",
+		replacement: "FindDecision(settle.Attempt); decision != nil && c.revision <= settle.Deadline {",
+	},
+	{
+		name: "commit_duplicate_prepare", path: "internal/cell/txn_steps.go", scenario: "TestStepsTakeEffectAtMostOnce",
+		original:    "isCommit && intent.Revision < resolve.Revision {",
+		replacement: "isCommit {",
+	},
+	{
+		name: "resolve_below_commit", path: "internal/twophase/messages.go", scenario: "TestStepsCommitAtOneRevision",
+		original:    ", AfterRevision: r.Revision}",
+		replacement: "}",
+	},
+	{
+		name: "local_revisions", path: "internal/cell/txn_steps.go", scenario: "TestStepsCommitAtOneRevision",
+		original:    "intent.Principal, resolve.Revision, NoCostLimit)",
+		replacement: "intent.Principal, c.revision, NoCostLimit)",
+	},
+	{
+		name: "decide_below_prepare", path: "internal/frontend/gateway/txn_coordinator.go",
+		scenario:    "TestTwoPhaseCommitsAboveRevisionOfEachPart",
+		original:    "max(t.floor, t.attempt.highestVote)",
+		replacement: "t.floor",
+	},
+	{
+		name: "unilateral_abort", path: "internal/frontend/gateway/txn_coordinator.go",
+		scenario:    "TestTwoPhaseCommitsAfterPartition",
+		original:    "attempt.mayBeDecided = attempt.mayBeDecided || isUnknown",
+		replacement: "attempt.mayBeDecided = isUnknown",
+	},
+	{
+		name: "forget_before_resolve", path: "internal/frontend/gateway/txn_steps.go",
+		scenario:    "TestTwoPhaseCommitsAfterPartition",
+		original:    "mayForget = mayForget && result.Error == nil",
+		replacement: "",
+	},
+	{
+		name: "abort_without_verdict", path: "internal/frontend/gateway/txn_steps.go",
+		scenario:    "TestTwoPhaseCommitsAfterPartition",
+		original:    "if answer.Error != nil {",
+		replacement: "if answer == nil {",
+	},
+}
+
+func TestTwoPhaseMutations(t *testing.T) {
+	for _, applied := range twoPhaseMutations {
+		t.Run(applied.name, func(t *testing.T) {
+			overlayPath := writeOverlay(t, applied)
+			if !*isEnabled {
+				t.Skip("the mutation applies; running it needs -mutations")
+			}
+			packagePath := "./internal/cell"
+			if strings.HasPrefix(applied.scenario, "TestTwoPhase") {
+				packagePath = simulationPackage
+			}
+			pattern := formatRunPattern(applied.scenario)
+			runCommand(t, "go", "test", "-vet=off", "-run", pattern, packagePath)
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", pattern, packagePath)
+			command.Dir = repositoryRoot
+			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+applied.scenario) {
+				t.Fatalf("%s did not fail:\n%s", applied.scenario, output)
+			}
+		})
+	}
+}
