@@ -13,16 +13,16 @@ import (
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
-// PrefetchHeader prefetches what every Read accesses. It is safe for concurrent use.
-func (c *Cell) PrefetchHeader() {
-	cpucache.PrefetchPrefix(c, unsafe.Offsetof(c.commits)+cpucache.LineBytes/2)
+// PrefetchHeader adds to batch what every Read accesses. It is safe for concurrent use.
+func (c *Cell) PrefetchHeader(batch *cpucache.Batch) {
+	cpucache.AddPrefix(batch, c, unsafe.Offsetof(c.commits)+cpucache.LineBytes/2)
 }
 
-// PrefetchIndexes prefetches what the header references: the bounds of the range, and the roots of the table.
-func (c *Cell) PrefetchIndexes() {
-	cpucache.PrefetchPrefix(c.table, 3*cpucache.LineBytes)
-	cpucache.PrefetchSlice(c.keys.Start, 1)
-	cpucache.PrefetchSlice(c.keys.End, 1)
+// PrefetchIndexes adds to batch what the header references: the bounds of the range, and the roots of the table.
+func (c *Cell) PrefetchIndexes(batch *cpucache.Batch) {
+	c.table.AddHeader(batch)
+	cpucache.AddSlice(batch, c.keys.Start, 1)
+	cpucache.AddSlice(batch, c.keys.End, 1)
 }
 
 // PrefetchKey adds key to the batch of prefetcher, ahead of a Read.

@@ -52,7 +52,6 @@ var mutations = []mutation{
 	},
 	{
 		name: "answer_probe_with_cached_term", path: "internal/consensus/multiraft/read_probes.go",
-		scenario:    "TestHistoryOfReadsOnResumedLeader",
 		original:    "known.refreshView(statusVersion)",
 		replacement: "known.refreshView(0)",
 	},

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
@@ -183,7 +184,7 @@ type call struct {
 	result *cutlinev1.Result
 }
 
-func (*call) Prefetch() {}
+func (*call) Prefetch(*cpucache.Batch) {}
 
 func (c *call) FinishRead(result *cutlinev1.Result, _ multiraft.LeaderClaim) { c.FinishAttempt(result) }
 

@@ -61,17 +61,21 @@ func (r *Reader) evaluateReads() {
 func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	for index := range batch {
 		read := &batch[index]
-		read.Done.Prefetch()
-		cpucache.PrefetchSlice(read.Key, cpucache.LineBytes)
-		if index == 0 || read.queue != batch[index-1].queue {
-			cpucache.PrefetchValueForWrite(read.queue.cellMutex)
-			cpucache.PrefetchPrefix(read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
-			read.queue.cell.PrefetchHeader()
-		}
+		read.Done.Prefetch(&r.memory)
+		cpucache.AddSlice(&r.memory, read.Key, cpucache.LineBytes)
+		cpucache.AddPrefix(&r.memory, read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
+		read.queue.cell.PrefetchHeader(&r.memory)
+	}
+	r.memory.PrefetchRanges()
+	for index := range batch {
+		cpucache.PrefetchValueForWrite(batch[index].queue.cellMutex)
 	}
 	for index := range batch {
-		batch[index].queue.lockCell(mayWait)
+		if queue := batch[index].queue; !queue.isLocked && queue.lockCell(mayWait) {
+			queue.cell.PrefetchIndexes(&r.memory)
+		}
 	}
+	r.memory.PrefetchRanges()
 	for index := range batch {
 		if read := &batch[index]; read.queue.isLocked {
 			read.queue.cell.PrefetchKey(&r.prefetcher, read.Key)
@@ -96,18 +100,13 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	}
 }
 
-// lockCell sets isLocked, unless the cell is applying an entry and mayWait is not set.
-func (q *readQueue) lockCell(mayWait bool) {
-	switch {
-	case q.isLocked:
-		return
-	case mayWait:
+// lockCell sets and returns isLocked. That stays false if the cell is applying an entry, and mayWait is not set.
+func (q *readQueue) lockCell(mayWait bool) bool {
+	if mayWait {
 		q.cellMutex.RLock()
-	case !q.cellMutex.TryRLock():
-		return
 	}
-	q.isLocked = true
-	q.cell.PrefetchIndexes()
+	q.isLocked = mayWait || q.cellMutex.TryRLock()
+	return q.isLocked
 }
 
 func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {

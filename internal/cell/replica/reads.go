@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/idmap"
+	"github.com/muralto/cutline/internal/platform/indexpool"
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
@@ -41,8 +42,8 @@ type ReadHandler interface {
 	// A list covers the part of [key, end) that the cell owns. NextKey is where to continue, and is empty if
 	// [key, end) is exhausted.
 	FinishRead(result *cutlinev1.Result, claim multiraft.LeaderClaim)
-	// Prefetch may precede FinishRead, and loads what that needs into the CPU cache.
-	Prefetch()
+	// Prefetch may precede FinishRead, and adds what that needs to batch.
+	Prefetch(batch *cpucache.Batch)
 }
 
 func (r *Read) getRequestBytes() int {
@@ -57,7 +58,7 @@ type Reader struct {
 	confirmer *multiraft.Confirmer
 	// slots holds the reads without a result. The index of its slot is the tag of a read in the confirmer.
 	slots     []readSlot
-	freeSlots []uint32
+	usedSlots indexpool.Pool
 	// claims has an element for each slot, which is valid if the read there has AcceptsClaim.
 	claims []multiraft.LeaderClaim
 	// confirmed holds indexes of slots. While it is not empty, evaluateTask is deferred.
@@ -77,6 +78,7 @@ type Reader struct {
 	getOperation   cutlinev1.Operation
 	results        cell.ResultBuffer
 	prefetcher     table.Prefetcher
+	memory         cpucache.Batch
 
 	// queues has only replicas of registry.
 	registry *registry
@@ -115,11 +117,11 @@ func (m *Manager) NewReader(loop executor.Loop, confirmer *multiraft.Confirmer) 
 	return r
 }
 
-// PrefetchCell prefetches what IsCurrent and AddRead access of a cell.
-func (r *Reader) PrefetchCell(cellID directory.GroupID) {
+// PrefetchCell adds to batch what IsCurrent and AddRead access of a cell.
+func (r *Reader) PrefetchCell(batch *cpucache.Batch, cellID directory.GroupID) {
 	if queue := r.queues.GetValue(cellID); queue != nil {
-		cpucache.PrefetchValue(queue)
-		r.confirmer.PrefetchGroup(cellID)
+		cpucache.AddValue(batch, queue)
+		r.confirmer.PrefetchGroup(batch, cellID)
 	}
 }
 
@@ -174,14 +176,11 @@ func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 }
 
 func (r *Reader) allocateSlot() uint32 {
-	last := len(r.freeSlots) - 1
-	if last < 0 {
+	slotIndex := r.usedSlots.TakeIndex()
+	if int(slotIndex) == len(r.slots) {
 		r.slots = append(r.slots, readSlot{})
 		r.claims = append(r.claims, multiraft.LeaderClaim{})
-		return uint32(len(r.slots) - 1)
 	}
-	slotIndex := r.freeSlots[last]
-	r.freeSlots = r.freeSlots[:last]
 	return slotIndex
 }
 
@@ -194,10 +193,9 @@ func (r *Reader) takeRead(slotIndex uint32, taken *confirmedRead) {
 		taken.claim = r.claims[slotIndex]
 	}
 	*slot = readSlot{}
-	r.freeSlots = append(r.freeSlots, slotIndex)
-	if len(r.freeSlots) > maxRetainedSlots && len(r.freeSlots) == len(r.slots) {
+	r.usedSlots.ReleaseIndex(slotIndex)
+	if len(r.slots) > maxRetainedSlots && r.usedSlots.GetUsedCount() == 0 {
 		r.slots = nil
-		r.freeSlots = nil
 		r.claims = nil
 	}
 }

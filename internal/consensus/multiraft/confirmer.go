@@ -41,6 +41,7 @@ type Confirmer struct {
 	claims []pendingClaim
 	polls  termPolls
 
+	memory    cpucache.Batch
 	prober    prober
 	responder probeResponder
 	// rerouteBudget limits the reads that fail early or bypass their replica.
@@ -69,10 +70,10 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	return c
 }
 
-// PrefetchGroup prefetches what ConfirmReadWith accesses for the group with id.
-func (c *Confirmer) PrefetchGroup(id directory.GroupID) {
+// PrefetchGroup adds to batch what ConfirmReadWith accesses for the group with id.
+func (c *Confirmer) PrefetchGroup(batch *cpucache.Batch, id directory.GroupID) {
 	if tracker := c.trackers.GetValue(id); tracker != nil {
-		cpucache.PrefetchPrefix(tracker, unsafe.Offsetof(tracker.lateness))
+		cpucache.AddPrefix(batch, tracker, unsafe.Offsetof(tracker.lateness))
 	}
 }
 
@@ -143,6 +144,7 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 		return
 	}
 	c.scheduleAdvance()
+	defer c.memory.PrefetchRanges()
 	for reader.HasMore() {
 		reply := decodeReadReply(reader, from.Node)
 		if reader.Err() != nil {
@@ -150,6 +152,7 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 		}
 		if tracker := c.trackers.GetValue(reply.group); tracker != nil {
 			tracker.handleReply(&reply, round)
+			tracker.prefetchIndexes(&c.memory)
 		}
 		if poll := c.polls.byGroup[reply.group]; poll != nil {
 			poll.handleReply(reply, round)

@@ -63,6 +63,7 @@ func decodeReadReply(reader *codec.Reader, probed directory.NodeID) readReply {
 type probeResponder struct {
 	probes  []receivedProbe
 	message []byte
+	memory  cpucache.Batch
 	// groups has only replicas of hostGroups, a value of Host.groups.
 	hostGroups *map[directory.GroupID]*Group
 	groups     idmap.Map[directory.GroupID, probedGroup]
@@ -105,6 +106,7 @@ func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
 	if reader.Err() != nil {
 		return nil
 	}
+	r.memory.PrefetchRanges()
 	r.message = codec.AppendUint(r.message[:0], round)
 	for index := range r.probes {
 		probe := &r.probes[index]
@@ -140,7 +142,7 @@ func (r *probeResponder) addProbe(probe readProbe, statusVersion uint64) {
 		return
 	}
 	if status := known.answer.leaderStatus; status != nil {
-		cpucache.PrefetchValue(status)
+		cpucache.AddValue(&r.memory, status)
 	}
 	r.probes = append(r.probes, known.answer)
 }

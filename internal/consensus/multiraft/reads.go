@@ -143,10 +143,13 @@ func (t *readTracker) recordAnswer(reply *readReply, round uint64) {
 		t.leaderRound = round
 		t.leaderCommit = reply.readIndex
 	}
-	// The pass at the end of this turn loads both, and the consensus loop has probably written them.
-	cpucache.PrefetchValue(t.publishedApplied)
+}
+
+// prefetchIndexes adds to batch what the pass after a reply loads of the group. Its loop has probably written that.
+func (t *readTracker) prefetchIndexes(batch *cpucache.Batch) {
+	cpucache.AddValue(batch, t.publishedApplied)
 	if t.isLeader {
-		cpucache.PrefetchValue(t.status)
+		cpucache.AddValue(batch, t.status)
 	}
 }
 

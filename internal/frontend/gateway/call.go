@@ -102,7 +102,11 @@ func (c *call) isReroutable() bool {
 }
 
 // Prefetch implements replica.ReadHandler.
-func (c *call) Prefetch() { cpucache.PrefetchPrefix(c, unsafe.Sizeof(callState{})) }
+func (c *call) Prefetch(batch *cpucache.Batch) {
+	cpucache.AddPrefix(batch, c, unsafe.Sizeof(callState{}))
+}
+
+func (c *call) prefetchState() { cpucache.PrefetchPrefix(c, unsafe.Sizeof(callState{})) }
 
 // FinishRead implements replica.ReadHandler.
 func (c *call) FinishRead(result *cutlinev1.Result, claim multiraft.LeaderClaim) {

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"slices"
+	"unsafe"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/cpucache"
+	"github.com/muralto/cutline/internal/platform/indexpool"
 )
 
 const (
@@ -13,31 +15,46 @@ const (
 	// maxRetainedBytes bounds the buffer that a spare value keeps.
 	maxRetainedBytes      = 2 << 10
 	sparePrefetchDistance = 4
+	// A block exceeds 32 KiB, so the runtime aligns it to a page.
+	blockLength = 256
+	// A value and an end of up to shortContentBytes are stored in their copiedOperation.
+	shortContentBytes = 256
 )
 
-// freeList holds values for reuse. The one that was released last is taken first, because it is most likely
-// to be in the CPU cache.
+// freeList holds up to maxSpareCount values for reuse, in blocks of consecutive memory.
 type freeList[T any] struct {
-	spare []*T
+	indexes indexpool.Pool
+	blocks  [][]indexedValue[T]
 }
 
-// takeValue returns a new value, or one in the state in which it was released.
+// indexedValue starts with value, so both have the same address.
+type indexedValue[T any] struct {
+	value T
+	index uint32
+}
+
+// takeValue returns a new value, or one in the state in which it was released. The caller must release it once.
 func (l *freeList[T]) takeValue() *T {
-	last := len(l.spare) - 1
-	if last < 0 {
-		return new(T)
+	if l.indexes.GetUsedCount() == maxSpareCount {
+		return &(&indexedValue[T]{index: maxSpareCount}).value
 	}
-	if last >= sparePrefetchDistance {
-		cpucache.PrefetchValueForWrite(l.spare[last-sparePrefetchDistance])
+	index := l.indexes.TakeIndex()
+	if int(index/blockLength) == len(l.blocks) {
+		block := make([]indexedValue[T], blockLength)
+		for offset := range block {
+			block[offset].index = index + uint32(offset)
+		}
+		l.blocks = append(l.blocks, block)
 	}
-	value := l.spare[last]
-	l.spare = l.spare[:last]
-	return value
+	if later := index + sparePrefetchDistance; int(later/blockLength) < len(l.blocks) {
+		cpucache.PrefetchValueForWrite(&l.blocks[later/blockLength][later%blockLength])
+	}
+	return &l.blocks[index/blockLength][index%blockLength].value
 }
 
 func (l *freeList[T]) releaseValue(value *T) {
-	if len(l.spare) < maxSpareCount {
-		l.spare = append(l.spare, value)
+	if index := (*indexedValue[T])(unsafe.Pointer(value)).index; index < maxSpareCount {
+		l.indexes.ReleaseIndex(index)
 	}
 }
 
@@ -57,14 +74,18 @@ var sharedGet = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYP
 type copiedOperation struct {
 	cutlinev1.OperationBuffer
 	requestID [cutlinev1.RequestIDBytes]byte
-	// buffer holds the value and the end, unless they exceed maxRetainedBytes.
+	// buffer holds the value and the end, unless they fit into shortContent or exceed maxRetainedBytes.
 	buffer []byte
 	// listed holds the rows of the cells that a list has passed.
-	listed *cutlinev1.Result
+	listed       *cutlinev1.Result
+	shortContent [shortContentBytes]byte
 }
 
 // getBuffer returns an empty slice with room for sizeBytes.
 func (o *copiedOperation) getBuffer(sizeBytes int) []byte {
+	if sizeBytes <= shortContentBytes {
+		return o.shortContent[:0]
+	}
 	if sizeBytes > maxRetainedBytes {
 		return make([]byte, 0, sizeBytes)
 	}
@@ -92,7 +113,6 @@ func (m *callMemory) copyOperation(c *call) {
 		return
 	}
 	copied := m.operations.takeValue()
-	m.prefetchSpareBuffer()
 	copied.CopyFrom(borrowed)
 	content := copied.getBuffer(len(borrowed.Value) + len(borrowed.End))
 	content = append(content, borrowed.Value...)
@@ -103,13 +123,6 @@ func (m *callMemory) copyOperation(c *call) {
 	c.operation.Value = slices.Clip(content[:len(borrowed.Value)])
 	c.operation.End = slices.Clip(content[len(borrowed.Value):])
 	c.operation.RequestId = append(copied.requestID[:0], borrowed.RequestId...)
-}
-
-// prefetchSpareBuffer prefetches the buffer of a spare operation that takeValue has prefetched earlier.
-func (m *callMemory) prefetchSpareBuffer() {
-	if index := len(m.operations.spare) - sparePrefetchDistance/2; index >= 0 {
-		cpucache.PrefetchSpareCapacity(m.operations.spare[index].buffer, 4*cpucache.LineBytes)
-	}
 }
 
 // releaseCall makes the memory of a finished call available for the next one.

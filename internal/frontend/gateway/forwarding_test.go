@@ -53,8 +53,10 @@ func TestForwardedGetTakesOnlyItsOwnResult(t *testing.T) {
 	deliverResult(leader, testStartID, secondID, 7)
 	f.scheduler.RunFor(deliveryTime)
 	f.checkRevisions(t, 1, 7)
-	if callCount := len(f.front.memory.calls.spare); callCount != 1 {
-		t.Errorf("two sequential gets used %d calls", callCount)
+	calls := &f.front.memory.calls
+	isSecondCallUsed := calls.blocks[0][1].value.shortKey != [shortKeyBytes]byte{}
+	if usedCount := calls.indexes.GetUsedCount(); usedCount != 0 || isSecondCallUsed {
+		t.Errorf("two sequential gets have left %d calls in use, with isSecondCallUsed %t", usedCount, isSecondCallUsed)
 	}
 }
 

@@ -62,7 +62,7 @@ func (l *link) prefetchCalls(replies []receivedReply) {
 	for replyIndex := range replies {
 		index := replies[replyIndex].requestID - l.firstID
 		if index < uint64(len(l.attempts)) && l.attempts[index].call != nil {
-			l.attempts[index].call.Prefetch()
+			l.attempts[index].call.prefetchState()
 			calls = append(calls, l.attempts[index].call)
 		}
 	}

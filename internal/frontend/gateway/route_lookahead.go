@@ -3,6 +3,7 @@ package gateway
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // routeLookahead routes several operations of a request at once, and prefetches the state of their cells, so that the
@@ -13,6 +14,7 @@ type routeLookahead struct {
 	// routes belongs to the first of upcoming, and is a part of routeStorage.
 	routes       []*route
 	routeStorage [keyspace.SearchBatchSize]*route
+	memory       cpucache.Batch
 }
 
 // takeRoute returns the route of operation, which is about to start.
@@ -44,7 +46,8 @@ func (f *FrontEnd) routeUpcomingOperations() {
 		found := &f.routes.routes[routeIndexes[index]]
 		lookahead.routes[index] = found
 		if found.hasLocalMember {
-			f.reader.PrefetchCell(found.cellID)
+			f.reader.PrefetchCell(&lookahead.memory, found.cellID)
 		}
 	}
+	lookahead.memory.PrefetchRanges()
 }
