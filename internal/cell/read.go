@@ -25,12 +25,17 @@ func (c *Cell) PrefetchIndexes(batch *cpucache.Batch) {
 	cpucache.AddSlice(batch, c.keys.End, 1)
 }
 
-// PrefetchKey adds key to the batch of prefetcher, ahead of a Read.
-func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetcher.AddKey(c.table, key) }
+// PrefetchKey adds key to the batch of prefetcher, ahead of a Read. Loading the batch sets hint.
+func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte, hint *table.Hint) {
+	prefetcher.AddHintedKey(c.table, key, hint)
+}
 
 // ResultBuffer holds one result at a time, so that building it allocates nothing.
 // The zero ResultBuffer is ready for use.
 type ResultBuffer struct {
+	// KeyHint speeds up the next get if it is from PrefetchKey for its key.
+	KeyHint table.Hint
+
 	result cutlinev1.Result
 	// rows[i] is reused as the i-th row of each result.
 	rows    []*cutlinev1.Row
@@ -87,7 +92,7 @@ func (c *Cell) evaluateRead(operation *cutlinev1.Operation, pageBytes int, buffe
 	}
 	result := buffer.startResult(c.revision)
 	var found record.Record
-	if c.findRow(operation.Key, &found) {
+	if c.findHintedRow(operation.Key, buffer.KeyHint, &found) {
 		result.Row = buffer.setRow(0, &found, nil)
 		result.Row.ExpiresAt = c.getCurrentDeadline(&found.Expiry)
 	}
@@ -96,7 +101,11 @@ func (c *Cell) evaluateRead(operation *cutlinev1.Operation, pageBytes int, buffe
 
 // findRow reports whether key has a record that is not that of a lease.
 func (c *Cell) findRow(key []byte, found *record.Record) bool {
-	return c.table.Find(key, found).Exists() && !found.Expiry.IsLeaseRecord()
+	return c.findHintedRow(key, table.Hint{}, found)
+}
+
+func (c *Cell) findHintedRow(key []byte, hint table.Hint, found *record.Record) bool {
+	return c.table.FindHinted(key, hint, found) && !found.Expiry.IsLeaseRecord()
 }
 
 // scanRows yields the records of keys, except those of leases. It seeks past them, because a cell

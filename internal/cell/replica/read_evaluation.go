@@ -16,7 +16,8 @@ const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 
 type confirmedRead struct {
 	readSlot
-	claim multiraft.LeaderClaim
+	claim   multiraft.LeaderClaim
+	keyHint table.Hint
 }
 
 // evaluateReads waits for a cell that is applying an entry only after it has read the
@@ -78,7 +79,7 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	r.memory.PrefetchRanges()
 	for index := range batch {
 		if read := &batch[index]; read.queue.isLocked {
-			read.queue.cell.PrefetchKey(&r.prefetcher, read.Key)
+			read.queue.cell.PrefetchKey(&r.prefetcher, read.Key, &read.keyHint)
 		}
 	}
 	r.prefetcher.LoadBatch()
@@ -126,6 +127,7 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET:
 		operation = &r.getOperation
 		operation.Key = read.Key
+		r.results.KeyHint = read.keyHint
 	}
 	result := queue.cell.Read(operation, r.manager.config.PageBytes, &r.results)
 	if isPaced(operation) {

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 // maxQueuedWrites bounds the writes of one Writer that wait for one consensus loop.
@@ -21,6 +22,7 @@ type Writer struct {
 	owner    executor.Executor
 	channels []*writeChannel
 	result   cutlinev1.Result
+	memory   cpucache.Batch
 }
 
 // routedWrite is an Attempt and the replica that serves it.
@@ -39,11 +41,11 @@ type writeResult struct {
 	revision, counter int64
 }
 
-// prefetchAttempt loads what FinishAttempt needs into the CPU cache.
-func (r *writeResult) prefetchAttempt() {
-	cpucache.PrefetchValue(r.operation)
-	if handler, canPrefetch := r.done.(interface{ Prefetch() }); canPrefetch {
-		handler.Prefetch()
+// prefetchAttempt adds to batch what FinishAttempt needs.
+func (r *writeResult) prefetchAttempt(batch *cpucache.Batch) {
+	cpucache.AddValue(batch, r.operation)
+	if handler, canPrefetch := r.done.(ReadHandler); canPrefetch {
+		handler.Prefetch(batch)
 	}
 }
 
@@ -108,8 +110,11 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 
 func (w *Writer) deliverResults(results []writeResult) {
 	for index, returned := range results {
-		for _, following := range selectAhead(results, index, prefetchDistance) {
-			following.prefetchAttempt()
+		if index%table.PrefetchBatchSize == 0 {
+			for following := index; following < min(len(results), index+table.PrefetchBatchSize); following++ {
+				results[following].prefetchAttempt(&w.memory)
+			}
+			w.memory.PrefetchRanges()
 		}
 		if returned.copied != nil {
 			returned.done.FinishAttempt(returned.copied)

@@ -105,6 +105,7 @@ func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, tag uint32, 
 	tracker.addProbes()
 	if c.prober.nextRound <= tracker.quorumRound {
 		// A single voter gets no reply.
+		c.decidableRound = c.prober.nextRound
 		c.mayAdvance = true
 	}
 }
@@ -144,6 +145,7 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 		return
 	}
 	c.scheduleAdvance()
+	c.decidableRound = max(c.decidableRound, round)
 	defer c.memory.PrefetchRanges()
 	for reader.HasMore() {
 		reply := decodeReadReply(reader, from.Node)

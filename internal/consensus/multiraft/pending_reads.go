@@ -39,6 +39,11 @@ type finishedRead struct {
 type pendingReads struct {
 	reads      []pendingRead
 	passNumber uint64
+	// A pass ends before the first read with a round above decidableRound, because nothing has happened that could finish
+	// it. A reply raises decidableRound to its round, and any other such event to the round of the newest read.
+	decidableRound uint64
+	// statusVersion is that of the Host at the last pass.
+	statusVersion uint64
 	// The callbacks of the first calledCount of finished have started.
 	finished    []finishedRead
 	calledCount int
@@ -49,9 +54,17 @@ type pendingReads struct {
 func (c *Confirmer) advanceReads() {
 	c.passNumber++
 	statusVersion := c.host.statusVersion.Load()
+	if statusVersion != c.statusVersion {
+		c.statusVersion = statusVersion
+		c.decidableRound = c.prober.nextRound
+	}
 	reads, keptCount := c.reads, 0
 	for index := range reads {
 		read := &reads[index]
+		if read.round > c.decidableRound {
+			keptCount += copy(reads[keptCount:], reads[index:])
+			break
+		}
 		tracker := read.tracker
 		if tracker.passNumber != c.passNumber {
 			tracker.startPass(c.passNumber, statusVersion, &c.prober)
@@ -114,6 +127,7 @@ func (p *pendingReads) failReads(g *Group) {
 
 // tickReads fails the reads that are late or have timed out, and repeats the probes of the others.
 func (c *Confirmer) tickReads() {
+	c.decidableRound = c.prober.nextRound
 	c.passNumber++
 	for index := range c.reads {
 		read := &c.reads[index]

@@ -106,8 +106,6 @@ func (c *call) Prefetch(batch *cpucache.Batch) {
 	cpucache.AddPrefix(batch, c, unsafe.Sizeof(callState{}))
 }
 
-func (c *call) prefetchState() { cpucache.PrefetchPrefix(c, unsafe.Sizeof(callState{})) }
-
 // FinishRead implements replica.ReadHandler.
 func (c *call) FinishRead(result *cutlinev1.Result, claim multiraft.LeaderClaim) {
 	if c.scope == scopeReplica {

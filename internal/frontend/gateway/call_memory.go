@@ -27,10 +27,10 @@ type freeList[T any] struct {
 	blocks  [][]indexedValue[T]
 }
 
-// indexedValue starts with value, so both have the same address.
+// indexedValue keeps index in the first cache line of value, which every user loads.
 type indexedValue[T any] struct {
-	value T
 	index uint32
+	value T
 }
 
 // takeValue returns a new value, or one in the state in which it was released. The caller must release it once.
@@ -53,7 +53,9 @@ func (l *freeList[T]) takeValue() *T {
 }
 
 func (l *freeList[T]) releaseValue(value *T) {
-	if index := (*indexedValue[T])(unsafe.Pointer(value)).index; index < maxSpareCount {
+	var container *indexedValue[T]
+	container = (*indexedValue[T])(unsafe.Add(unsafe.Pointer(value), -int(unsafe.Offsetof(container.value))))
+	if index := container.index; index < maxSpareCount {
 		l.indexes.ReleaseIndex(index)
 	}
 }

@@ -58,17 +58,20 @@ func (l *link) addAttempt(attempt forwardedAttempt) {
 
 // prefetchCalls loads the calls of replies and their operations into the CPU cache. It affects no result.
 func (l *link) prefetchCalls(replies []receivedReply) {
+	var batch cpucache.Batch
 	calls := make([]*call, 0, replyBatchSize)
 	for replyIndex := range replies {
 		index := replies[replyIndex].requestID - l.firstID
 		if index < uint64(len(l.attempts)) && l.attempts[index].call != nil {
-			l.attempts[index].call.prefetchState()
+			l.attempts[index].call.Prefetch(&batch)
 			calls = append(calls, l.attempts[index].call)
 		}
 	}
+	batch.PrefetchRanges()
 	for _, c := range calls {
-		cpucache.PrefetchValue(c.operation)
+		cpucache.AddValue(&batch, c.operation)
 	}
+	batch.PrefetchRanges()
 }
 
 // takeAnswered ends the attempt with id. Its call is nil unless it was waiting for a reply.

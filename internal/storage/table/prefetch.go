@@ -36,7 +36,9 @@ type pendingLookup struct {
 	table   *Table
 	key     []byte
 	address *location
-	hash    uint32
+	// hint, if set, receives the first candidate.
+	hint *Hint
+	hash uint32
 	// classIndex estimates the size class of the record that an accessPut writes.
 	classIndex uint16
 	kind       accessKind
@@ -46,6 +48,12 @@ type pendingLookup struct {
 func (p *Prefetcher) AddKey(table *Table, key []byte) {
 	table.AddHeader(&p.memory)
 	p.addLookup(table, key, accessRead, 0)
+}
+
+// AddHintedKey is AddKey ahead of a FindHinted. LoadBatch sets hint. The caller has used Table.AddHeader.
+func (p *Prefetcher) AddHintedKey(table *Table, key []byte, hint *Hint) {
+	p.addLookup(table, key, accessRead, 0)
+	p.lookups[len(p.lookups)-1].hint = hint
 }
 
 // AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader,
@@ -112,6 +120,9 @@ func (l *pendingLookup) getWrittenClass() *sizeClass {
 
 func (p *Prefetcher) addLocation(lookup *pendingLookup) {
 	id := lookup.table.hashed.FindFirstCandidate(lookup.hash)
+	if lookup.hint != nil {
+		lookup.hint.id = id
+	}
 	if id != 0 {
 		lookup.address = lookup.table.records.getLocation(id)
 		cpucache.AddValue(&p.memory, lookup.address)

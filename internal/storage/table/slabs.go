@@ -58,7 +58,7 @@ type recordStore struct {
 	classes []sizeClass
 	// The location of an ID is at index ID-1.
 	locations arena.Vector[location]
-	// unusedIDs have no record. They spare most deletions the renumbering of another record.
+	// unusedIDs have no record, and the zero location. They spare most deletions the renumbering of another record.
 	unusedIDs []recordID
 	// heapSlabs is nil at unusedHeapIndexes.
 	heapSlabs         [][]byte
@@ -95,6 +95,17 @@ func (s *recordStore) getLocation(id recordID) *location { return s.locations.Ge
 
 func (s *recordStore) getSlot(id recordID) []byte { return s.getSlotAt(*s.getLocation(id)) }
 
+// findSlot is getSlot for any id. It returns nil if id has no record. No record fits the class of the zero location.
+func (s *recordStore) findSlot(id recordID) []byte {
+	if id == 0 || id > s.getLastID() {
+		return nil
+	}
+	if address := *s.getLocation(id); address.classIndex != 0 {
+		return s.getSlotAt(address)
+	}
+	return nil
+}
+
 func (s *recordStore) getKey(id recordID) []byte { return decodeKey(s.getSlot(id)) }
 
 func (s *recordStore) addRecord(row *record.Record) recordID {
@@ -128,6 +139,7 @@ func (s *recordStore) allocateID() recordID {
 
 func (s *recordStore) removeRecord(id recordID) {
 	s.freeSlot(*s.getLocation(id))
+	*s.getLocation(id) = location{}
 	s.unusedIDs = append(s.unusedIDs, id)
 }
 

@@ -67,6 +67,19 @@ func (t *Table) Find(key []byte, found *record.Record) Entry {
 	return Entry{hash: hash}
 }
 
+// Hint names the record that probably has a key. It affects no result, even if it is outdated or of another table.
+type Hint struct{ id recordID }
+
+// FindHinted reports whether key exists, and then stores its record in found. With the right hint it neither hashes
+// key nor searches the index.
+func (t *Table) FindHinted(key []byte, hint Hint, found *record.Record) bool {
+	if slot := t.records.findSlot(hint.id); slot != nil && bytes.Equal(decodeKey(slot), key) {
+		decodeSlot(slot, found)
+		return true
+	}
+	return t.Find(key, found).Exists()
+}
+
 // Put copies row into the table. entry is the result of Find for row.Key. Keys
 // that arrive in ascending order skip the search of the ordered index.
 func (t *Table) Put(entry Entry, row *record.Record) { t.putBefore(unknownSuccessor, entry, row) }

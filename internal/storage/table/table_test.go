@@ -84,6 +84,12 @@ func TestTableMatchesModel(t *testing.T) {
 					if entry.Exists() != exists || (exists && !areEqual(&found, expected)) {
 						t.Fatalf("record of key %q differs from the model", key)
 					}
+					var hinted record.Record
+					for _, hint := range []Hint{{id: entry.id}, {id: entry.hash % uint32(2*keyCount)}} {
+						if table.FindHinted(key, hint, &hinted) != exists || exists && !areEqual(&hinted, expected) {
+							t.Fatalf("record of key %q with hint %d differs from the model", key, hint.id)
+						}
+					}
 					if random.IntN(100) < putPercent {
 						size := random.IntN(1 << random.IntN(10))
 						if random.IntN(keyCount+50) < 5 {
