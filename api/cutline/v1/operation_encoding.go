@@ -10,7 +10,7 @@ import (
 // encoded once, while the CPU cache holds them. Of the caller's memory it references only Value.
 type PreparedOperation struct {
 	// Id is that of the current attempt.
-	Id   uint64 //nolint:revive,staticcheck // It has the name of the field of Operation.
+	Id   uint64 //nolint:revive // It has the name of the field of Operation.
 	Type OperationType
 	// HasRequestID is set if the operation has a request ID and a deadline.
 	HasRequestID bool
