@@ -14,9 +14,6 @@ const (
 	roundGrowthBytes = 2 << 10
 	// After an outage, a SendWindow starts at initialSendWindowBytes, and grows by each served request until the first refusal.
 	initialSendWindowBytes = 64 << 10
-	// While the backlog of an outage drains, a window that serves less than is submitted grows by 1/laggingGrowthDivisor.
-	// With equal growth, windows keep the random sizes of their start, and the smallest ones shed their backlogs.
-	laggingGrowthDivisor = 4
 	// maxSendPause bounds the pause of a window that is smaller than one request.
 	maxSendPause = 250 * time.Millisecond
 	// Overload is sustained once the backlog has grown for sustainedPeriodCount periods of sendPeriod, and would take
@@ -37,8 +34,6 @@ type SendWindow struct {
 	isShedding                  bool
 	// isStarting is set from an outage until the next overload.
 	isStarting bool
-	// isRecovering is set from an outage until the limit ends or shedding starts.
-	isRecovering bool
 
 	// These describe the period that ends at periodEndAt.
 	submittedCount, servedCount int
@@ -74,8 +69,6 @@ func (w *SendWindow) RecordService(sizeBytes int) {
 	case w.limitBytes == 0 || w.usedBytes < w.limitBytes/2:
 	case w.isStarting:
 		w.limitBytes += sizeBytes
-	case w.isRecovering && w.servedCount < w.submittedCount:
-		w.limitBytes += sizeBytes / laggingGrowthDivisor
 	default:
 		w.limitBytes += sizeBytes/sendGrowthDivisor + min(sizeBytes, w.limitBytes)*roundGrowthBytes/w.limitBytes
 	}
@@ -86,7 +79,6 @@ func (w *SendWindow) RecordService(sizeBytes int) {
 func (w *SendWindow) RecordOutage() {
 	w.limitBytes = initialSendWindowBytes
 	w.isStarting = true
-	w.isRecovering = true
 	w.isShedding = false
 	w.wasFull = true
 }
@@ -145,7 +137,6 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 	isSustained := w.growingPeriodCount >= sustainedPeriodCount &&
 		w.excessCount*w.growingPeriodCount > sustainedPeriodCount*w.totalServedCount
 	w.isShedding = isLimited && (w.isShedding || isSustained)
-	w.isRecovering = w.isRecovering && isLimited && !w.isShedding
 	if !isLimited {
 		w.limitBytes = 0
 	} else if !w.hasOverload {
