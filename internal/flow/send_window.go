@@ -20,6 +20,11 @@ const (
 	// as many to serve. Neither a finite burst nor a closed loop makes it grow for that long.
 	sendPeriod           = 500 * time.Millisecond
 	sustainedPeriodCount = 4
+	// Each period in which waiting requests get no service postpones shedding by drainFactor periods, up to
+	// maxDrainPeriodCount. Nodes at 75% of their capacity need that long for the backlogs of all clients. Meanwhile the
+	// backlogs of the clients with the smallest windows grow, although the nodes can serve them afterwards.
+	drainFactor         = 3
+	maxDrainPeriodCount = 20
 )
 
 // SendWindow bounds the bytes that a client has in progress while its node is overloaded, because a node pays for
@@ -34,6 +39,8 @@ type SendWindow struct {
 	isShedding                  bool
 	// isStarting is set from an outage until the next overload.
 	isStarting bool
+	// No shedding starts in the next drainPeriodCount periods.
+	drainPeriodCount int
 
 	// These describe the period that ends at periodEndAt.
 	submittedCount, servedCount int
@@ -136,6 +143,15 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 	}
 	isSustained := w.growingPeriodCount >= sustainedPeriodCount &&
 		w.excessCount*w.growingPeriodCount > sustainedPeriodCount*w.totalServedCount
+	switch {
+	case !isLimited:
+		w.drainPeriodCount = 0
+	case w.servedCount == 0:
+		w.drainPeriodCount = min(w.drainPeriodCount+drainFactor, maxDrainPeriodCount)
+	case w.drainPeriodCount > 0:
+		w.drainPeriodCount--
+		isSustained = false
+	}
 	w.isShedding = isLimited && (w.isShedding || isSustained)
 	if !isLimited {
 		w.limitBytes = 0
