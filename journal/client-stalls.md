@@ -47,7 +47,26 @@ paused, which stalled the cells of 60% of the puts. Of the other puts, 19,600, 9
 - Garbage collection was suspected of the dips at five times the peak. A trace showed no collection during the traffic. One of 1.1 s does follow a pause, since a waiting request holds about 1 KB.
 - Shedding compared the backlog with the service of the last 500 ms alone, and counted the time of an outage. One slow period then failed a backlog that could have succeeded.
 
+## A review
+
+While the backlog of a pause drained, up to several percent of the requests still failed. A review found two causes.
+
+**The switch to the newest call sustained itself.** While the newest calls were served, the second oldest became late too. In a model of a 4.1 s stall, 200 late calls made 5,199 expire.
+Late calls now go last, and all others keep their order. A call is late once less than 100 ms remain for its attempt, instead of 500 ms.
+
+**Clients with small windows shed backlogs that the nodes could have served** seconds later. An outage now postpones shedding by three times its length.
+
+Three one-core nodes were paused for 3 s, in runs of 11-12 s with 7M requests.
+
+| Variant | Failed requests, thousands: shared machine, 600,000/s | Quiet machine, 640,000/s |
+| --- | --- | --- |
+| dceeeacf | 837 | |
+| Late calls go last, and the [cheaper generator](generator-loops.md) | 503, 23 | 1, 83, 253 |
+| That, and lagging windows grow four times as fast | 96, 90 | 32, 83, 130 |
+| The second row, and shedding postponed | | |
+
+The faster growth gained nothing. The commit "Let the send window of a lagging client grow faster after an outage" has it.
+
 ## What remains
 
-While the backlog of a pause drains, the nodes are saturated, and up to several percent of the new requests fail on the clients with the smallest windows.
-A node that shared its queue equally among connections would end that.
+The windows of equal clients still differ. A node that shared its queue equally among connections would end that.

@@ -1,0 +1,71 @@
+# A cheaper generator, blocking call and idle client
+
+All figures are from virtual machines with 32 AMD EPYC vCPUs. *Shared* means that other work ran on the same CPUs.
+
+## The generator
+
+At 1.84M requests/s of the main job, on 320 connections, `cutline bench` used 13.7 cores, or 7.4 µs for a request. The top of its profile was cache misses:
+one of 38 workers built a request, and one of 20 loops of the client sent and finished it.
+
+The workers still draw the same arrivals. Three now share a *pacer*, whose event loop also owns their connections. A busy pacer sleeps until its next turn,
+250 µs after the last, and does not wake for each response. That wait counts as latency.
+
+Three nodes of four cores had 192 cells and 1.5M keys on tmpfs. The generator had 20 CPUs, and a run lasted 3 s. Each row includes those above it.
+
+| Step | Cores, shared | Cores, quiet | Send delay p99, quiet, ms |
+| --- | --- | --- | --- |
+| dceeeacf | 12.8, 13.7 | 13.7, 13.9, 13.7 | 50, 3.0, 27 |
+| Pacers of four workers, turns of 200 µs | 7.7, 7.7 | | |
+| Encoded calls, smaller requests, one response buffer for each processor | 7.7, 7.2 | 7.8, 8.2, 8.1 | 8.1, 10.3, 10.7 |
+| Three workers, 250 µs | 8.0 (200 µs) | 8.9, 8.7, 8.6 | 6.3, 5.5, 4.8 |
+| A heap of huge pages, mapped before the run | 7.2, 6.7 | 8.0-8.1 in six runs | 1.7-2.5 |
+
+The last row also had faster nodes. The target was half the CPU time, and the quiet machine reached 59%. Fewer pacers use less, but their send delay alone would take the p99 of 10 ms.
+
+| Variant of the third row | Cores, quiet | Send delay p99, ms | Decision |
+| --- | --- | --- | --- |
+| Five workers, 300 µs | 7.8, 7.4, 7.4 | 66, 56, 33 | Too close to saturation |
+| Turns of 500 µs | 8.6, 7.8, 7.8 | 60, 16, 12 | No clear gain |
+| A sleep that bypasses the Go scheduler | 9.0, 8.0, 8.1 | 49, 8.0, 10.8 | No gain |
+| That, with pinned threads | 8.5, 8.4, 8.3 | 6.1, 2.6, 2.8 | Dropped: on a busy shared machine it fell 1.8 s behind |
+
+On the shared machine, waking for each response cost 8.6 cores instead of 7.7. A first limit of 256 arrivals for each worker and turn failed after a pause of the nodes: turns were long,
+and 387,000 arrivals were dropped as late. The limit is 8,192.
+
+**What remains.** System calls take a quarter. Drawing, decoding and checking take roughly 30%, so about 4.5 cores is the estimated floor of this design. Most of the rest is cache misses on the
+requests in flight, whose number grows with the latency. No garbage collection occurred in a run. At load averages near 40, the send delay had a p99 of 38-175 ms: a pacer that loses its CPU delays all its connections.
+
+**Frames.** With a send interval of 1 ms instead of the window, one run had 2.6 times the TCP segments, and the saturated nodes used the same CPU time. That says nothing about nodes with spare capacity.
+
+## Blocking calls
+
+A call allocated its state, a channel, a closure, its key and a copy of its result, and every caller took the mutex of the client. The state now comes from a pool, and the first of several
+concurrent callers admits the calls of all. A canceled call never returns to the pool, because a queue may still hold it. The two changes were not measured separately.
+
+One run of 0.7 s each, on 8 shared CPUs and with a profiler:
+
+| Clients, callers | µs for a get, before; after | µs for a put, before; after |
+| --- | --- | --- |
+| 1, 64 | 10.7; 7.8 | 10.0; 8.1 |
+| 1, 512 | 6.9; 3.7 | 8.2; 2.5 |
+| 1, 4,096 | 9.3; 4.5 | 9.4; 4.6 |
+| 6, 4,096 | 7.1; 4.3 | 9.0; 3.9 |
+| 1, 4,096 with one cancelable context | 10.6; 7.7 | |
+
+A get makes one allocation, for its value, and a put without options none. They made eight and seven. Few callers probably pay for small frames, and a shared context for the lock of its channel.
+
+## Idle clients
+
+An open watch made its connection count as busy, so its client ran a timer 20 times and sent a ping up to 10 times a second. A node already sends each watch a progress event at least every 1.25 s.
+The client now pings only once that is overdue, or while a watch gets more than one change a second. An idle watch thus leaves a silent node after up to 1.8 s instead of 0.35 s. Unused connections
+of an idle client are pinged every 12 s instead of 3 s.
+
+4,000 clients each had a session and a watch, on three nodes of two shared cores. One run each; the nodes use 0.1 cores without clients.
+
+| Requests/s of a client | Cores of the nodes, before; after | Cores of the clients, before; after |
+| --- | --- | --- |
+| 0 | 1.67; 0.77 | 2.14; 0.38 |
+| 1 | 2.69; 1.92 | 2.39; 0.94 |
+
+The target was a quarter. In the second row, over 40% of the nodes' time is now the sleeping and waking of threads, since at these rates each renewal and request has its own round between the replicas.
+Client sockets take about a sixth. A client still has three connections.
