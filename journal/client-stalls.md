@@ -63,7 +63,7 @@ Three one-core nodes were paused for 3 s, in runs of 11-12 s with 7M requests.
 | dceeeacf | 837 | |
 | Late calls go last, and the [cheaper generator](generator-loops.md) | 503, 23 | 1, 83, 253 |
 | That, and lagging windows grow four times as fast | 96, 90 | 32, 83, 130 |
-| The second row, and shedding postponed | | |
+| The second row, and shedding postponed | 386, 13, in alternation with 582, 424 for the second row, at load averages near 30 | Not run |
 
 The faster growth gained nothing. The commit "Let the send window of a lagging client grow faster after an outage" has it.
 
