@@ -19,6 +19,10 @@ type Rule struct {
 	Mirrors []string
 	// CrossCell is set if the keys may take part in transactions across cells.
 	CrossCell bool
+	// QuotaBytes limits the live data of the prefix, unless it is 0. It is never inherited.
+	QuotaBytes int64
+	// UsedBytes counts against QuotaBytes. Only ListRules sets it, and leaves it nil while it is unknown.
+	UsedBytes *int64
 	// Inherited names the settings that come from a shorter prefix or from the cluster:
 	// "region", "replica_count", "retention_ms", "group_depth" or, if they are set, "mirrors" and "cross_cell".
 	Inherited []string
@@ -33,6 +37,8 @@ type RuleSettings struct {
 	Mirrors    *[]string
 	// CrossCell declares the prefix for transactions across cells. That cannot be withdrawn, so false changes nothing.
 	CrossCell bool
+	// QuotaBytes is 0 for no quota. A change needs the admin grant on all keys.
+	QuotaBytes *int64
 }
 
 func convertRule(message *cutlinev1.Rule) Rule {
@@ -40,6 +46,7 @@ func convertRule(message *cutlinev1.Rule) Rule {
 		Prefix: string(message.Prefix), Region: message.Region, ReplicaCount: int(message.ReplicaCount),
 		Retention: time.Duration(message.RetentionMs) * time.Millisecond, GroupDepth: int(message.GroupDepth), Inherited: message.Inherited,
 		Mirrors: message.Mirrors, CrossCell: message.CrossCell,
+		QuotaBytes: message.QuotaBytes, UsedBytes: message.UsedBytes,
 	}
 }
 
@@ -48,6 +55,7 @@ func convertRule(message *cutlinev1.Rule) Rule {
 func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettings) (Rule, error) {
 	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: settings.Region, GroupDepth: settings.GroupDepth}
 	request.CrossCell = settings.CrossCell
+	request.QuotaBytes = settings.QuotaBytes
 	if retention := settings.Retention; retention != nil {
 		if *retention != 0 && *retention < time.Millisecond {
 			return Rule{}, newInvalidError("retention is %v; it must be at least 1ms, or 0 to inherit", *retention)

@@ -23,6 +23,7 @@ type Rule struct {
 	GroupDepth  uint32   `json:"group_depth,omitempty"`
 	Mirrors     []string `json:"mirrors,omitempty"`
 	CrossCell   bool     `json:"cross_cell,omitempty"`
+	QuotaBytes  int64    `json:"quota_bytes,omitempty"`
 }
 
 // selectRules returns the rules of listed that apply to a part of keys, shorter prefixes first.
@@ -31,7 +32,7 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 		if client.Prefix(rule.Prefix).Intersect(keys).IsEmpty() {
 			continue
 		}
-		own := Rule{Prefix: []byte(rule.Prefix)}
+		own := Rule{Prefix: []byte(rule.Prefix), QuotaBytes: rule.QuotaBytes}
 		if !slices.Contains(rule.Inherited, "region") {
 			own.Region = rule.Region
 		}
@@ -87,6 +88,10 @@ func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 	if len(other.Mirrors) > 0 {
 		hasConflict, r.Mirrors = hasConflict || len(r.Mirrors) > 0 && !slices.Equal(r.Mirrors, other.Mirrors), nil
 	}
+	if other.QuotaBytes != 0 && bytes.Equal(other.Prefix, r.Prefix) {
+		hasConflict = hasConflict || r.QuotaBytes != 0 && r.QuotaBytes != other.QuotaBytes
+		r.QuotaBytes = 0
+	}
 	r.CrossCell = r.CrossCell && !other.CrossCell
 	return hasConflict
 }
@@ -96,6 +101,10 @@ func (r *Rule) addInnerRule(inner Rule) {
 	r.Region = cmp.Or(inner.Region, r.Region)
 	r.RetentionMs = cmp.Or(inner.RetentionMs, r.RetentionMs)
 	r.CrossCell = r.CrossCell || inner.CrossCell
+	// The quota of an enclosing prefix is shared with other keys.
+	if bytes.Equal(inner.Prefix, r.Prefix) {
+		r.QuotaBytes = inner.QuotaBytes
+	}
 	// Of nested key groups the outermost one counts.
 	if inner.GroupDepth != 0 && (r.GroupDepth == 0 || inner.GroupDepth < r.GroupDepth) {
 		r.GroupDepth = inner.GroupDepth
@@ -117,6 +126,9 @@ func (r *Rule) buildSettings() (settings client.RuleSettings) {
 	}
 	if len(r.Mirrors) > 0 {
 		settings.Mirrors = &r.Mirrors
+	}
+	if r.QuotaBytes != 0 {
+		settings.QuotaBytes = &r.QuotaBytes
 	}
 	settings.CrossCell = r.CrossCell
 	return settings
@@ -289,7 +301,7 @@ func (r *settingsRestorer) setRuleWithFallback(ctx context.Context, rule Rule, l
 	return r.setRule(ctx, rule)
 }
 
-// setRule omits a rule that applies to a key outside r.keys, and a retention or a placement that the caller may not set.
+// setRule omits a rule that applies to a key outside r.keys, and a retention, quota or placement that the caller may not set.
 func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 	prefix, settings := string(rule.Prefix), rule.buildSettings()
 	switch {
@@ -306,6 +318,11 @@ func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 	if cutlinev1.FindError(err).GetReason() == cutlinev1.ErrorReason_ERROR_REASON_RETENTION_BOUND {
 		r.deviations.addDeviation("rules lack their retention, which is below that of a wider administrator", prefix)
 		rule.RetentionMs = 0
+		return r.setRule(ctx, rule)
+	}
+	if rule.QuotaBytes != 0 && errors.Is(err, client.ErrPermissionDenied) && r.canAdminister(ctx, prefix) {
+		r.deviations.addDeviation("rules lack their quota, which needs an administrator of all keys", prefix)
+		rule.QuotaBytes = 0
 		return r.setRule(ctx, rule)
 	}
 	hasPlacement := rule.Region != "" || len(rule.Mirrors) > 0

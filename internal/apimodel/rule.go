@@ -26,7 +26,7 @@ func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *
 	message := &cutlinev1.Rule{
 		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
-		Mirrors: resolved.Mirrors, CrossCell: resolved.CrossCell != nil,
+		Mirrors: resolved.Mirrors, CrossCell: resolved.CrossCell != nil, QuotaBytes: rule.QuotaBytes,
 	}
 	addInherited := func(name string, isInherited bool) {
 		if isInherited {

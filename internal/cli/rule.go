@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -14,14 +15,14 @@ import (
 )
 
 func newRuleCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "rule", Short: "Set the region, mirrors, retention and key groups of a prefix"}
+	command := &cobra.Command{Use: "rule", Short: "Set the region, mirrors, retention, key groups and quota of a prefix"}
 	command.AddCommand(newRuleSetCommand(options), newRuleListCommand(options), newRuleDeleteCommand(options))
 	return command
 }
 
 func newRuleSetCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N] [--cross-cell]",
+		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N] [--cross-cell] [--quota SIZE]",
 		Short: "Create or change the rule of a prefix",
 		Long: `Create or change the rule of a prefix.
 
@@ -36,8 +37,10 @@ inherits from the rule with the next shorter prefix.`,
 	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
 	mirrors := flags.StringSlice("mirror", nil, "`REGIONS` that hold a copy for snapshot reads and for recovery")
 	isCrossCell := flags.Bool("cross-cell", false, "permit transactions across cells; this cannot be withdrawn")
+	var quotaBytes int64
+	flags.Var((*byteSize)(&quotaBytes), "quota", "limit of the live data of the prefix; 0 removes it")
 	isWaiting := flags.Bool("wait", false, "return only once the keys and their mirrors are in their regions")
-	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth", "cross-cell")
+	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth", "cross-cell", "quota")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if flags.Changed("cross-cell") && !*isCrossCell {
 			return newUsageError("--cross-cell cannot be withdrawn")
@@ -54,6 +57,9 @@ inherits from the rule with the next shorter prefix.`,
 		}
 		if flags.Changed("mirror") {
 			settings.Mirrors = mirrors
+		}
+		if flags.Changed("quota") {
+			settings.QuotaBytes = &quotaBytes
 		}
 		rule, err := store.SetRule(ctx, arguments[0], settings)
 		if err == nil && *isWaiting {
@@ -127,12 +133,23 @@ func newRuleDeleteCommand(options *globalOptions) *cobra.Command {
 	}
 }
 
+func formatQuota(rule client.Rule) string {
+	switch {
+	case rule.QuotaBytes == 0:
+		return "-"
+	case rule.UsedBytes == nil:
+		return fmt.Sprint(rule.QuotaBytes)
+	default:
+		return fmt.Sprintf("%d of %d", *rule.UsedBytes, rule.QuotaBytes)
+	}
+}
+
 func (o *globalOptions) printRules(rules ...client.Rule) error {
-	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS", "CROSS-CELL"}}
+	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS", "CROSS-CELL", "QUOTA BYTES"}}
 	for _, rule := range rules {
 		table = append(table, []string{
 			cmp.Or(rule.Prefix, "(all keys)"), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
-			formatNames(rule.Mirrors...), strconv.FormatBool(rule.CrossCell),
+			formatNames(rule.Mirrors...), strconv.FormatBool(rule.CrossCell), formatQuota(rule),
 		})
 		if !o.isJSON() {
 			continue
@@ -141,6 +158,7 @@ func (o *globalOptions) printRules(rules ...client.Rule) error {
 			{"prefix", rule.Prefix}, {"region", rule.Region}, {"replica_count", rule.ReplicaCount}, {"retention_ms", rule.Retention.Milliseconds()},
 			{"group_depth", rule.GroupDepth}, {"inherited", append([]string{}, rule.Inherited...)},
 			{"mirrors", append([]string{}, rule.Mirrors...)}, {"cross_cell", rule.CrossCell},
+			{"quota_bytes", rule.QuotaBytes}, {"used_bytes", rule.UsedBytes},
 		})
 		if err != nil {
 			return err

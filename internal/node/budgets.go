@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 )
 
 // Budgets bound the growth of a node. Beyond either, the cells that it leads, and those that have no
-// majority without it, refuse puts and increments; reads, deletes and collection go on.
+// majority without it, refuse puts and increments. Reads, deletes and collection go on, and beyond MemoryBytes alone
+// also the writes that add no data.
 type Budgets struct {
 	// MemoryBytes bounds the live tables, unflushed history and retry results; 0 is no bound.
 	MemoryBytes int64
@@ -95,6 +97,15 @@ func (n *Node) hasSpace(voter directory.ReplicaID) bool {
 	return !n.endpoint.IsPeerFull(voter.GetNode()) && n.endpoint.IsLive(voter.GetNode())
 }
 
+// hasDiskSpace is replica.Config.HasDiskSpace.
+func (n *Node) hasDiskSpace(membership directory.Membership) bool {
+	hasSpace := func(node directory.NodeID) bool {
+		return n.endpoint.GetShortage(node) != peer.ShortageDisk && n.endpoint.IsLive(node)
+	}
+	return hasSpace(n.endpoint.GetNodeID()) &&
+		membership.HasQuorum(func(voter directory.ReplicaID) bool { return hasSpace(voter.GetNode()) })
+}
+
 // shouldPauseAppends is the counterpart of checkQuorumGrowth: a cell that accepts puts without this node would fill
 // its disk. The log of the root does not grow with puts, and carries the floors that free space.
 func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
@@ -156,14 +167,17 @@ func (n *Node) checkBudgets() {
 	n.updateShrinkingCells()
 
 	var refusal *cutlinev1.Error
+	shortage := peer.ShortageNone
 	if usage.DiskFreeBytes < budgets.DiskReserveBytes || n.log.IsDiskFull() {
+		shortage = peer.ShortageDisk
 		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the disk of node %q is full: %d bytes are free, and the reserve is %d",
 			name, usage.DiskFreeBytes, budgets.DiskReserveBytes)
 	} else if budgets.MemoryBytes > 0 && usage.MemoryBytes > budgets.MemoryBytes {
+		shortage = peer.ShortageMemory
 		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "node %q holds %d bytes in memory, above its budget of %d",
 			name, usage.MemoryBytes, budgets.MemoryBytes)
 	}
-	n.endpoint.SetFull(refusal != nil)
+	n.endpoint.SetShortage(shortage)
 	if wasRefusing := n.growthError.Swap(refusal) != nil; refusal != nil && !wasRefusing {
 		n.config.Logger.Error("refusing puts and increments", "reason", refusal.Message)
 	} else if refusal == nil && wasRefusing {

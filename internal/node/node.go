@@ -16,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
+	"github.com/muralto/cutline/internal/control/quota"
 	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/feed"
@@ -135,6 +136,7 @@ type Node struct {
 	endpoint    *peer.Endpoint
 	rootService *root.Service
 	aggregator  *aggregator.Aggregator
+	quotas      *quota.Service
 	directory   atomic.Pointer[directory.Directory]
 	// initial is the directory that created the cluster; nil on a node that joined later.
 	initial   *directory.Directory
@@ -250,7 +252,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
-		MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
+		HasDiskSpace: n.hasDiskSpace, MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
@@ -321,6 +323,10 @@ func (n *Node) startComponents() {
 	})
 	n.Balancer = n.newBalancer()
 	n.startRecoveryService()
+	n.quotas = quota.Start(quota.Config{
+		Endpoint: n.endpoint, Replicas: n.Replicas, Loop: n.controlLoop,
+		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory,
+	})
 	n.startCatchUp()
 	n.endpoint.Start()
 	n.Host.Start()

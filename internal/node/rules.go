@@ -26,6 +26,13 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 		}
 		update.DeclaresCrossCell = true
 	}
+	if request.QuotaBytes != nil {
+		if err := n.requireFeatureLevel(directory.FeatureLevelPrefixQuotas, "quotas"); err != nil {
+			done(nil, err)
+			return
+		}
+		update.QuotaBytes = request.QuotaBytes
+	}
 	if request.Mirrors != nil {
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
@@ -47,7 +54,9 @@ func (n *Node) DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duratio
 
 // ListRules returns all rules. done runs once, on any goroutine.
 func (n *Node) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error)) {
-	n.Root.ListRules(timeout, done)
+	n.Root.ListRules(timeout, func(response *cutlinev1.ListRulesResponse, err error) {
+		n.quotas.AddUsage(response.GetRules(), func() { done(response, err) })
+	})
 }
 
 // GetSettings returns the settings of the root or, if no root replica answers, the rules of this node's

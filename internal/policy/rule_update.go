@@ -30,6 +30,8 @@ type RuleUpdate struct {
 	Mirrors *[]string `json:"mirrors,omitempty"`
 	// DeclaresCrossCell needs directory.FeatureLevelCrossCellTransactions.
 	DeclaresCrossCell bool `json:"declares_cross_cell,omitempty"`
+	// QuotaBytes needs directory.FeatureLevelPrefixQuotas.
+	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
 	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs
 	// directory.FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
@@ -93,6 +95,12 @@ func (u RuleUpdate) applyTo(rule *directory.Rule, level directory.FeatureLevel) 
 		}
 		rule.Retention = time.Duration(*u.RetentionMs) * time.Millisecond
 	}
+	if u.QuotaBytes != nil {
+		if *u.QuotaBytes < 0 {
+			return newInvalid("quota_bytes is %d; it must be positive, or 0 for no quota", *u.QuotaBytes)
+		}
+		rule.QuotaBytes = *u.QuotaBytes
+	}
 	if u.GroupDepth != nil {
 		if *u.GroupDepth > maxGroupDepth {
 			return newInvalid("group_depth is %d; the maximum is %d", *u.GroupDepth, maxGroupDepth)
@@ -113,4 +121,18 @@ func (u RuleUpdate) applyMirrorsTo(rule *directory.Rule, cluster *directory.Dire
 	}
 	rule.Mirrors = slices.Compact(slices.Sorted(slices.Values(*u.Mirrors)))
 	return nil
+}
+
+// CheckQuotaAuthor lets only an administrator of all keys change the quota of a rule, or delete a rule that has one.
+func CheckQuotaAuthor(cluster *directory.Directory, update RuleUpdate, authorID uint32) *cutlinev1.Error {
+	var quotaBytes int64
+	if index := cluster.FindRuleIndex(update.Prefix); index >= 0 {
+		quotaBytes = cluster.Rules[index].QuotaBytes
+	}
+	isChanged := update.IsDelete && quotaBytes != 0 || update.QuotaBytes != nil && *update.QuotaBytes != quotaBytes
+	if !isChanged || !HasQuota(&cluster.Access, authorID) {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"only an administrator of all keys can change the quota of prefix %q", update.Prefix)
 }

@@ -40,15 +40,21 @@ func getTarget(resolved directory.Rule) Target { return Target{resolved.Region, 
 // satisfy rules. The first is the empty key.
 func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 	candidates := [][]byte{nil}
+	// A quota counts whole cells.
+	var quotaBounds [][]byte
 	for _, rule := range rules {
 		keys := keyspace.NewPrefixRange(bytes.Clone(rule.Prefix))
 		candidates = append(candidates, keys.Start, keys.End)
+		if rule.QuotaBytes > 0 {
+			quotaBounds = append(quotaBounds, keys.Start, keys.End)
+		}
 	}
 	index := directory.NewRuleIndex(rules)
-	return slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
+	boundaries := slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
 		leftRule, rightRule := index.ResolveRule(left), index.ResolveRule(right)
 		return getTarget(leftRule) == getTarget(rightRule) && slices.Equal(leftRule.Mirrors, rightRule.Mirrors)
 	})
+	return SortKeys(append(boundaries, quotaBounds...))
 }
 
 // FindBoundary returns the first of boundaries, from ListRuleBoundaries, that lies within keys

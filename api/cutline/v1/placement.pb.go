@@ -97,7 +97,11 @@ type Rule struct {
 	// Set only in the response of SetRule. See GetStatusRequest.
 	DirectoryVersion uint64 `protobuf:"varint,8,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The keys may take part in transactions across cells. inherited names this field only if it is set.
-	CrossCell     bool `protobuf:"varint,9,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
+	CrossCell bool `protobuf:"varint,9,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
+	// The limit of the live data of the prefix, or 0. It is never inherited.
+	QuotaBytes int64 `protobuf:"varint,10,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// What counts against quota_bytes. Only ListRules sets it, if a node of the first cell of the prefix answers.
+	UsedBytes     *int64 `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3,oneof" json:"used_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +199,20 @@ func (x *Rule) GetCrossCell() bool {
 	return false
 }
 
+func (x *Rule) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *Rule) GetUsedBytes() int64 {
+	if x != nil && x.UsedBytes != nil {
+		return *x.UsedBytes
+	}
+	return 0
+}
+
 type RegionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -249,7 +267,9 @@ type SetRuleRequest struct {
 	GroupDepth  *uint32                `protobuf:"varint,4,opt,name=group_depth,json=groupDepth,proto3,oneof" json:"group_depth,omitempty"`
 	Mirrors     *RegionList            `protobuf:"bytes,5,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// Declares the prefix, of at most 128 bytes, for transactions across cells. That cannot be withdrawn.
-	CrossCell     bool `protobuf:"varint,6,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
+	CrossCell bool `protobuf:"varint,6,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
+	// 0 removes the quota. A change needs the admin grant on all keys.
+	QuotaBytes    *int64 `protobuf:"varint,7,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +344,13 @@ func (x *SetRuleRequest) GetCrossCell() bool {
 		return x.CrossCell
 	}
 	return false
+}
+
+func (x *SetRuleRequest) GetQuotaBytes() int64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
+	}
+	return 0
 }
 
 type ListRulesRequest struct {
@@ -1289,7 +1316,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\xa3\x02\n" +
+	"cutline.v1\"\xf7\x02\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -1301,10 +1328,16 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\amirrors\x18\a \x03(\tR\amirrors\x12+\n" +
 	"\x11directory_version\x18\b \x01(\x04R\x10directoryVersion\x12\x1d\n" +
 	"\n" +
-	"cross_cell\x18\t \x01(\bR\tcrossCell\"&\n" +
+	"cross_cell\x18\t \x01(\bR\tcrossCell\x12\x1f\n" +
+	"\vquota_bytes\x18\n" +
+	" \x01(\x03R\n" +
+	"quotaBytes\x12\"\n" +
+	"\n" +
+	"used_bytes\x18\v \x01(\x03H\x00R\tusedBytes\x88\x01\x01B\r\n" +
+	"\v_used_bytes\"&\n" +
 	"\n" +
 	"RegionList\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\x90\x02\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xc6\x02\n" +
 	"\x0eSetRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12&\n" +
@@ -1313,10 +1346,13 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"groupDepth\x88\x01\x01\x120\n" +
 	"\amirrors\x18\x05 \x01(\v2\x16.cutline.v1.RegionListR\amirrors\x12\x1d\n" +
 	"\n" +
-	"cross_cell\x18\x06 \x01(\bR\tcrossCellB\t\n" +
+	"cross_cell\x18\x06 \x01(\bR\tcrossCell\x12$\n" +
+	"\vquota_bytes\x18\a \x01(\x03H\x03R\n" +
+	"quotaBytes\x88\x01\x01B\t\n" +
 	"\a_regionB\x0f\n" +
 	"\r_retention_msB\x0e\n" +
-	"\f_group_depth\"\x12\n" +
+	"\f_group_depthB\x0e\n" +
+	"\f_quota_bytes\"\x12\n" +
 	"\x10ListRulesRequest\";\n" +
 	"\x11ListRulesResponse\x12&\n" +
 	"\x05rules\x18\x01 \x03(\v2\x10.cutline.v1.RuleR\x05rules\"+\n" +
@@ -1464,6 +1500,7 @@ func file_cutline_v1_placement_proto_init() {
 	if File_cutline_v1_placement_proto != nil {
 		return
 	}
+	file_cutline_v1_placement_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cutline_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
 	file_cutline_v1_placement_proto_msgTypes[13].OneofWrappers = []any{
 		(*RecoverRequest_Prefix)(nil),

@@ -31,6 +31,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.GroupDepth = m.GroupDepth
 	r.DirectoryVersion = m.DirectoryVersion
 	r.CrossCell = m.CrossCell
+	r.QuotaBytes = m.QuotaBytes
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -45,6 +46,10 @@ func (m *Rule) CloneVT() *Rule {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Mirrors = tmpContainer
+	}
+	if rhs := m.UsedBytes; rhs != nil {
+		tmpVal := *rhs
+		r.UsedBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -101,6 +106,10 @@ func (m *SetRuleRequest) CloneVT() *SetRuleRequest {
 	if rhs := m.GroupDepth; rhs != nil {
 		tmpVal := *rhs
 		r.GroupDepth = &tmpVal
+	}
+	if rhs := m.QuotaBytes; rhs != nil {
+		tmpVal := *rhs
+		r.QuotaBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -540,6 +549,16 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UsedBytes))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.QuotaBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CrossCell {
 		i--
 		if m.CrossCell {
@@ -676,6 +695,11 @@ func (m *SetRuleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuotaBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.CrossCell {
 		i--
@@ -1635,6 +1659,12 @@ func (m *Rule) SizeVT() (n int) {
 	if m.CrossCell {
 		n += 2
 	}
+	if m.QuotaBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
+	}
+	if m.UsedBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UsedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1681,6 +1711,9 @@ func (m *SetRuleRequest) SizeVT() (n int) {
 	}
 	if m.CrossCell {
 		n += 2
+	}
+	if m.QuotaBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2279,6 +2312,45 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CrossCell = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			m.QuotaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2576,6 +2648,26 @@ func (m *SetRuleRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CrossCell = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4745,6 +4837,45 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CrossCell = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			m.QuotaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5047,6 +5178,26 @@ func (m *SetRuleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CrossCell = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

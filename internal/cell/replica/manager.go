@@ -51,7 +51,9 @@ type Config struct {
 	// CheckQuorumGrowth is CheckGrowth for the followers of one cell. It runs only while HasFullPeer,
 	// which may be nil, returns true.
 	CheckQuorumGrowth func(directory.Membership) *cutlinev1.Error
-	HasFullPeer       func() bool
+	// HasDiskSpace reports whether this node and a majority of the voters have space on their disks.
+	HasDiskSpace func(directory.Membership) bool
+	HasFullPeer  func() bool
 	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
 	MemoryBudget int64
 	// UsesTLS disables the compression of entries and history files, whose size would confirm a guess of a value in them.

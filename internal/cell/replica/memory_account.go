@@ -21,6 +21,7 @@ type memoryAccount struct {
 func (r *replica) publishMemoryBytes() {
 	unflushedBytes, totalBytes := 0, int64(0)
 	if !r.isClosed.Load() {
+		r.quota.recordBytes.Store(r.cell.GetRecordBytes())
 		unflushedBytes = r.history.GetUnflushedBytes()
 		totalBytes = r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(unflushedBytes)
 	}

@@ -87,6 +87,7 @@ type replica struct {
 	random      *rand.Rand
 	split       splitState
 	load        loadState
+	quota       quotaState
 	idle        idleState
 	expiry      expiryState
 

@@ -120,7 +120,7 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	switch {
 	case err == nil:
 		return nil
-	case operation.CanGrow():
+	case operation.CanGrow() && !r.fitsWithoutGrowth(operation):
 		return cloneError(err)
 	case operation.Type.HasLeaseArguments() && operation.Type != cutlinev1.OperationEndLease:
 		return nil

@@ -77,8 +77,11 @@ const (
 	// FeatureLevelChangedAddresses adds the root change and the field with which a node gets new addresses.
 	FeatureLevelChangedAddresses
 
+	// FeatureLevelPrefixQuotas adds the quota of a rule.
+	FeatureLevelPrefixQuotas
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelChangedAddresses
+	SupportedFeatureLevel = FeatureLevelPrefixQuotas
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake

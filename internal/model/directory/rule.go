@@ -33,6 +33,9 @@ type Rule struct {
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
 	// CrossCell needs FeatureLevelCrossCellTransactions.
 	CrossCell *CrossCellDeclaration `json:"cross_cell,omitempty"`
+	// QuotaBytes, unless 0, limits the live data of the keys. Each enclosing quota applies too, so it is not inherited.
+	// It needs FeatureLevelPrefixQuotas.
+	QuotaBytes int64 `json:"quota_bytes,omitempty"`
 	// AuthorID is the principal against whose quota this counts, or 0.
 	AuthorID uint32 `json:"author_id,omitempty"`
 }

@@ -33,6 +33,7 @@ const (
 	MethodRelay
 	// MethodSurveyClock is called only by 14cca3b.
 	MethodSurveyClock
+	MethodReportSizes
 	methodCount
 )
 

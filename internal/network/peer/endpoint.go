@@ -76,8 +76,9 @@ type Endpoint struct {
 	calls      callTable
 	linkLoad   flow.LinkLoad
 	// isStalled is the result of Config.IsStalled at the last tick.
-	isStalled           atomic.Bool
-	isFull, hasFullPeer atomic.Bool
+	isStalled   atomic.Bool
+	shortage    atomic.Uint64
+	hasFullPeer atomic.Bool
 	// isParticipating is set by StartParticipation.
 	isParticipating atomic.Bool
 	verification    verificationState
@@ -108,8 +109,8 @@ type peerState struct {
 	channelState
 	directoryState
 	recoveryQueryState
-	speed  peerSpeed
-	isFull atomic.Bool
+	speed    peerSpeed
+	shortage atomic.Uint64
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.

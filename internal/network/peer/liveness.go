@@ -166,21 +166,21 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 
 func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
-	isFull := reader.ReadBool()
+	shortage := reader.ReadUint()
 	observedRoundTrip := time.Duration(reader.ReadInt())
 	sentAt := reader.ReadRest()
 	if reader.Err() != nil || e.config.IsStalled() {
 		return
 	}
 	sender := e.getPeer(from)
-	sender.isFull.Store(isFull)
+	sender.shortage.Store(shortage)
 	sender.speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
 	pong = codec.AppendUint(pong, uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
 	pong = codec.AppendInt(pong, reading.AcceptedTime)
-	pong = codec.AppendBool(pong, e.isFull.Load())
+	pong = codec.AppendUint(pong, e.shortage.Load())
 	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
 }
 
@@ -189,7 +189,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	report := readNodeReport(reader, from)
 	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
 	reading.AcceptedTime = reader.ReadInt()
-	isFull := reader.ReadBool()
+	shortage := reader.ReadUint()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
 	roundTrip := now - time.Duration(reader.ReadInt())
 	if reader.Finish() != nil || roundTrip < 0 {
@@ -199,7 +199,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	if e.IsRegional(from) {
 		e.recordRegionalRoundTrip(roundTrip, now)
 	}
-	sender.isFull.Store(isFull)
+	sender.shortage.Store(shortage)
 	sender.speed.recordPong(report, roundTrip, now)
 	sender.roundTrip.Store(int64(roundTrip))
 	sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))

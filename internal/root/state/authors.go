@@ -78,6 +78,9 @@ func (s *State) updateRules(change *PlacementChange) ([]directory.Rule, error) {
 	if denial := s.checkAuthor(change.AuthorID, directory.AccessAdmin, keyspace.NewPrefixRange(prefix)); denial != nil {
 		return nil, denial
 	}
+	if denial := policy.CheckQuotaAuthor(s.Directory, *change.UpdateRule, change.AuthorID); denial != nil {
+		return nil, denial
+	}
 	rules, err := policy.UpdateRules(s.Directory, *change.UpdateRule)
 	if err != nil {
 		return nil, err

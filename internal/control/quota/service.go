@@ -1,0 +1,187 @@
+// Package quota measures the live data of each prefix whose rule has a quota, and stops the growth of a full one.
+//
+// The cells of a prefix have leaders on many nodes. In each round, every node with a replica of such a cell reports
+// the sizes of those that it leads to the accountants of the prefix, which are the voters of its first cell. They answer
+// with the total. Nothing is stored or replicated, and the root takes no part (I8). An accountant that has just started
+// knows too little, so the highest answer counts. journal/prefix-quotas.md has the alternatives.
+package quota
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
+)
+
+const (
+	roundInterval = 100 * time.Millisecond
+	// idleRoundInterval applies while no rule has a quota.
+	idleRoundInterval = time.Second
+	callTimeout       = time.Second
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Endpoint     *peer.Endpoint
+	Replicas     *replica.Manager
+	Loop         executor.Executor
+	GetElapsed   func() time.Duration
+	GetDirectory func() *directory.Directory
+}
+
+// Service enforces the quotas on the replicas of one node, and is an accountant for any node.
+type Service struct {
+	config Config
+	// The remaining fields belong to Config.Loop.
+	ledger ledger
+	// usedBytes holds the last known total of each prefix with local replicas.
+	usedBytes map[string]int64
+}
+
+// Start precedes the start of the endpoint.
+func Start(config Config) *Service {
+	s := &Service{config: config, ledger: ledger{sizes: make(map[string]map[directory.GroupID]reportedSize)}}
+	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
+		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetElapsed())) })
+	})
+	config.Loop.Post(s.runRound)
+	return s
+}
+
+// limits holds the quotas of a directory.
+type limits struct {
+	bytesByPrefix map[string]int64
+	prefixLengths []int
+}
+
+func collectLimits(rules []directory.Rule) limits {
+	collected := limits{bytesByPrefix: make(map[string]int64)}
+	for index := range rules {
+		if rule := &rules[index]; rule.QuotaBytes > 0 {
+			collected.bytesByPrefix[string(rule.Prefix)] = rule.QuotaBytes
+			collected.prefixLengths = append(collected.prefixLengths, len(rule.Prefix))
+		}
+	}
+	slices.Sort(collected.prefixLengths)
+	collected.prefixLengths = slices.Compact(collected.prefixLengths)
+	return collected
+}
+
+// listPrefixes returns the prefixes with a quota that hold all of keys.
+func (l limits) listPrefixes(keys keyspace.Range) (prefixes []string) {
+	for _, length := range l.prefixLengths {
+		if length > len(keys.Start) {
+			break
+		}
+		prefix := keys.Start[:length]
+		if l.bytesByPrefix[string(prefix)] > 0 && keyspace.NewPrefixRange(prefix).Intersect(keys).Equal(keys) {
+			prefixes = append(prefixes, string(prefix))
+		}
+	}
+	return prefixes
+}
+
+func (s *Service) runRound() {
+	s.ledger.expireSizes(s.config.GetElapsed())
+	current := collectLimits(s.config.GetDirectory().Rules)
+	// A backup can hold more than its quota, and must still be restored whole.
+	if len(current.bytesByPrefix) == 0 && len(s.usedBytes) == 0 || s.config.GetDirectory().IsRestoring() {
+		s.config.Loop.PostAfter(idleRoundInterval, s.runRound)
+		return
+	}
+	ledCells := make(map[string][]replica.CellSize)
+	for _, cell := range s.config.Replicas.ListSizes() {
+		for _, prefix := range current.listPrefixes(cell.Range) {
+			// A follower asks for the total too, so that it knows a full prefix before it is elected.
+			cells := ledCells[prefix]
+			if cell.IsLeader {
+				cells = append(cells, cell)
+			}
+			ledCells[prefix] = cells
+		}
+	}
+	s.reportSizes(ledCells, func(usedBytes map[string]int64) {
+		for prefix := range ledCells {
+			if _, isAnswered := usedBytes[prefix]; !isAnswered {
+				usedBytes[prefix] = s.usedBytes[prefix]
+			}
+		}
+		s.usedBytes = usedBytes
+		s.config.Replicas.SetQuotaErrors(func(keys keyspace.Range) *cutlinev1.Error { return s.checkQuotas(current, keys) })
+		s.config.Loop.PostAfter(roundInterval, s.runRound)
+	})
+}
+
+func (s *Service) checkQuotas(current limits, keys keyspace.Range) *cutlinev1.Error {
+	for _, prefix := range current.listPrefixes(keys) {
+		if usedBytes, quotaBytes := s.usedBytes[prefix], current.bytesByPrefix[prefix]; usedBytes >= quotaBytes {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+				"the prefix %q has reached its quota of %d bytes; delete keys, or raise it with `cutline rule set --quota`",
+				prefix, quotaBytes)
+		}
+	}
+	return nil
+}
+
+// AddUsage sets UsedBytes in those of rules that have a quota and a reachable accountant. done runs on Config.Loop.
+func (s *Service) AddUsage(rules []*cutlinev1.Rule, done func()) {
+	queries := make(map[string][]replica.CellSize)
+	for _, rule := range rules {
+		if rule.QuotaBytes > 0 {
+			queries[string(rule.Prefix)] = nil
+		}
+	}
+	s.config.Loop.Post(func() {
+		s.reportSizes(queries, func(usedBytes map[string]int64) {
+			for _, rule := range rules {
+				if byteCount, isAnswered := usedBytes[string(rule.Prefix)]; isAnswered {
+					rule.UsedBytes = &byteCount
+				}
+			}
+			done()
+		})
+	})
+}
+
+// reportSizes makes one call to each accountant of the prefixes of ledCells. done gets the totals that any has answered.
+func (s *Service) reportSizes(ledCells map[string][]replica.CellSize, done func(usedBytes map[string]int64)) {
+	current := s.config.GetDirectory()
+	reports := make(map[directory.NodeID][]report)
+	for _, prefix := range slices.Sorted(maps.Keys(ledCells)) {
+		for _, voter := range current.Cells[current.FindCellIndex([]byte(prefix))].Membership.Voters {
+			reports[voter.GetNode()] = append(reports[voter.GetNode()], report{prefix: prefix, cells: ledCells[prefix]})
+		}
+	}
+	usedBytes, pendingCount := make(map[string]int64), len(reports)
+	if pendingCount == 0 {
+		done(usedBytes)
+	}
+	for _, accountant := range slices.Sorted(maps.Keys(reports)) {
+		var request []byte
+		for _, sent := range reports[accountant] {
+			request = sent.appendTo(request)
+		}
+		s.config.Endpoint.Call(accountant, peer.MethodReportSizes, request, callTimeout, func(response []byte, _ error) {
+			s.config.Loop.Post(func() {
+				// A failed call has no response.
+				reader := codec.NewReader(response)
+				for _, sent := range reports[accountant] {
+					if reader.HasMore() {
+						usedBytes[sent.prefix] = max(usedBytes[sent.prefix], reader.ReadInt())
+					}
+				}
+				pendingCount--
+				if pendingCount == 0 {
+					done(usedBytes)
+				}
+			})
+		})
+	}
+}

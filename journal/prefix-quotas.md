@@ -1,0 +1,24 @@
+# A quota for the data of a prefix
+
+## Problem
+
+One prefix could fill the memory budget of its nodes. They then refused every put and increment of every tenant, even the increment of an existing counter.
+
+## Who adds up the cells
+
+| Option | Result |
+| --- | --- |
+| An equal share of the quota for each cell | Rejected. Cells differ in size by orders of magnitude, and each split changes all shares. |
+| The root, with a flag in the directory | Rejected. A region that is cut off could neither reach a quota nor get below it again (I8). |
+| The balancer's reports | Rejected. They cover one region, and are up to 3 s old. |
+| Each leader asks all others | Rejected. A large prefix on 165 nodes would cost 27,000 calls in each round. |
+| Each node reports to the voters of the first cell of the prefix | Chosen. It costs three calls per node and round, needs no election, and stores nothing. |
+
+None of the rejected options was built. An exact quota would need a transaction across cells for each put, so the limit lags by about a round.
+
+The size is that of the table's slots. The memory of a table also depends on its history of allocations, so a delete would not always have lowered it.
+
+## Writes that add no data
+
+A leader looks up the row before it refuses a write. Such a write still adds history, so it needs disk space on a majority. The flag in pings
+therefore tells a full disk from full memory. 14cca3b reads both values as full, and its own flag counts as a full disk.
