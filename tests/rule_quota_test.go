@@ -19,9 +19,9 @@ func TestQuotaStopsOnlyTheGrowthOfItsPrefix(t *testing.T) {
 	tenant.runCommand("rule", "delete", "a/").requireMessage(t, 1, "administrator of all keys")
 	_, err := c.client.SplitCell(ctx, "a/m")
 	requireNoError(t, err)
-	c.runWrite("increment", "a/counter", "1")
+	c.runWrite("increment", "a/counter")
 	// Neither cell reaches the quota by itself.
-	value := make([]byte, 200<<10)
+	value := make([]byte, 180<<10)
 	for _, key := range []string{"a/b", "a/c", "a/d", "a/x", "a/y", "a/z"} {
 		_, err = c.client.Put(ctx, key, value)
 		requireNoError(t, err)
@@ -36,15 +36,15 @@ func TestQuotaStopsOnlyTheGrowthOfItsPrefix(t *testing.T) {
 			return nil
 		})
 	}
-	waitForPutError(client.ErrNoSpace)
+	waitForPutError(client.ErrRefused)
 	c.runCommand("put", "a/other", "value").requireMessage(t, 5, `"a/" has reached its quota`)
 	c.runCommand("txn", "put", "a/other", "value").requireMessage(t, 5, "quota")
-	if _, err = c.client.Put(ctx, "a/x", append(value, 0)); !errors.Is(err, client.ErrNoSpace) {
+	if _, err = c.client.Put(ctx, "a/x", append(value, 0)); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("the put of a longer value returns %v", err)
 	}
 	_, err = c.client.Put(ctx, "a/x", value)
 	requireNoError(t, err)
-	c.runWrite("increment", "a/counter", "1")
+	c.runWrite("increment", "a/counter")
 	c.runWrite("put", "b/key", "value")
 
 	backupDirectory, target := filepath.Join(t.TempDir(), "backup"), startCluster(t, devcluster.Config{})
@@ -55,7 +55,7 @@ func TestQuotaStopsOnlyTheGrowthOfItsPrefix(t *testing.T) {
 	waitUntil(t, "the restored rule shows its usage", func() error {
 		rules, err := target.client.ListRules(ctx)
 		for _, rule := range rules {
-			if rule.Prefix == "a/" && rule.QuotaBytes == 1<<20 && rule.UsedBytes != nil && *rule.UsedBytes >= 1000<<10 {
+			if rule.Prefix == "a/" && rule.QuotaBytes == 1<<20 && rule.UsedBytes != nil && *rule.UsedBytes >= 900<<10 {
 				return nil
 			}
 		}

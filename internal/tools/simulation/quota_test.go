@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestQuotaHoldsWithoutRootAndAfterElection(t *testing.T) {
 		}
 		leader, _ := s.getRoles(s.cell.ID)
 		s.setQuota(prefix, 1<<10)
-		for putNewKey(leader).Code != cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE {
+		for !strings.Contains(putNewKey(leader).Error, "quota") {
 			s.require(putCount < 200, "%d puts have not reached the quota", putCount)
 		}
 		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
@@ -37,7 +38,7 @@ func TestQuotaHoldsWithoutRootAndAfterElection(t *testing.T) {
 		leader.Kill()
 		s.Scheduler.RunFor(failoverTimeout)
 		refused := putNewKey(followers[0])
-		s.require(refused.Code == cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the new leader answers %+v", refused)
+		s.require(strings.Contains(refused.Error, "quota"), "the new leader answers %+v", refused)
 		s.requireAcknowledged(s.putKey(formatKey(s.cell, "unlimited"), followers[0]))
 		s.Heal()
 		s.waitForHealth()

@@ -93,6 +93,9 @@ func TestMemoryBudget(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: config, meanDelay: 150 * time.Millisecond}, func(s *scenario) {
 		writes := s.fillCell()
 		s.Scheduler.RunFor(500 * time.Millisecond)
+		s.requireGrowthRefused()
+		writes[0] = s.putRandomValue(string(writes[0].Key), 31<<10, s.Nodes...)
+		s.requireAcknowledged(writes[0])
 		s.checkRecoveryByDeletion(writes, failoverTimeout)
 	})
 }
