@@ -118,12 +118,13 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.StartLeaseLoad()
 	c.StartNamespaceLoad()
 	c.StartRetentionLoad()
+	c.StartTransferLoad()
 	i := newInjector(c)
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)
 	initialCounts := checker.CountRequests(&c.History)
 	stopSplits, stopPlacementEvents := i.startSplits(), i.startPlacementEvents()
-	for faultCount := 0; faultCount < MinFaultCount || len(c.History.Operations) < MinOperationCount; {
+	for faultCount := 0; faultCount < MinFaultCount || c.countOperationsWithoutTransfers() < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
 			c.Scheduler.RunFor(chooseDuration(c.random, 0, 2500*time.Millisecond))

@@ -34,7 +34,7 @@ func TestRandomFaults(t *testing.T) {
 		// A single run may lack a rare request until its faults have ended. On average, each must have one.
 		if runCount := totals["runs"]; runCount >= 10 {
 			minimumCounts := checker.AddRowsMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(1), 1), 1)
-			for name := range minimumCounts {
+			for name := range checker.AddTransferMinimumCounts(minimumCounts, 1) {
 				t.Logf("%-20s %d during faults", name, totalsDuringFaults[name])
 				if totalsDuringFaults[name] < runCount {
 					t.Errorf("the count of %s during the faults of %d runs is %d", name, runCount, totalsDuringFaults[name])
@@ -57,6 +57,7 @@ func TestRandomFaults(t *testing.T) {
 			for name, count := range result.CountsDuringFaults {
 				totalsDuringFaults[name] += count
 			}
+			totals["constant_sum"] += result.Report.Promises[checker.PromiseConstantSum].CheckCount
 			totals["operations"] += result.OperationCount
 			for _, name := range []string{"expiry/ok", "lock/ok", "fenced_put/ok", "fenced_put/condition_failed"} {
 				totals[name] += result.Report.RequestCounts[name]

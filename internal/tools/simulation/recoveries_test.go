@@ -28,6 +28,7 @@ func (s *scenario) startAllLoads() {
 	s.StartRowsLoad()
 	s.StartLeaseLoad()
 	s.StartNamespaceLoad()
+	s.StartTransferLoad()
 }
 
 // replaceDisks restarts nodes at once, with empty disks.

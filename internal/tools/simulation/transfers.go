@@ -12,13 +12,11 @@ import (
 )
 
 const (
-	// Transfers use at most maxTransferCellCount of the initial cells, so that a larger cluster has undeclared ones.
-	maxTransferCellCount = 3
-	accountCount         = 4
-	transferClientCount  = 3
+	accountCount       = 4
+	transferClientName = "transfer"
 )
 
-// transferLoad is the state that the clients of StartTransferLoad share.
+// transferLoad is the state that the clients of one series of ledgers share.
 type transferLoad struct {
 	cluster *Cluster
 	// prefixes are declared one by one, while transfers already use the earlier ones.
@@ -31,17 +29,45 @@ type transferLoad struct {
 // StartTransferLoad adds clients of transactions across cells to the load of StartLoad, and one that reads their
 // accounts in snapshots and feeds. The declared prefixes also hold the keys of the other clients.
 func (c *Cluster) StartTransferLoad() {
-	load := &transferLoad{cluster: c}
 	auditor := c.NewClient("auditor", c.Nodes...)
-	cells := c.Initial.Cells
-	for _, index := range auditor.random.Perm(len(cells))[:min(maxTransferCellCount, len(cells))] {
-		load.prefixes = append(load.prefixes, GetKeyPrefix(cells[index]))
+	regionIndex := auditor.random.IntN(c.config.RegionCount)
+	var regional, remote []string
+	for _, cell := range c.Initial.Cells {
+		if cell.Region == formatRegion(regionIndex) {
+			regional = append(regional, GetKeyPrefix(cell))
+		} else {
+			remote = append(remote, GetKeyPrefix(cell))
+		}
 	}
-	for index := range transferClientCount {
-		client := c.NewClient(fmt.Sprintf("transfer-%d", index), c.ListRegionNodes(index%c.config.RegionCount)...)
+	// Transfers within a region are frequent, and those between regions hold their locks for long. A larger cluster
+	// keeps undeclared cells.
+	regional = slices.Clip(regional[:min(2, len(regional))])
+	loads := []*transferLoad{c.startTransferClients(regional, regionIndex, regionIndex)}
+	if len(remote) > 0 {
+		prefixes := append(regional, chooseElement(auditor.random, remote))
+		loads = append(loads, c.startTransferClients(prefixes, regionIndex, (regionIndex+1)%c.config.RegionCount))
+	}
+	c.workload.runClient(auditor, func(done func()) { chooseElement(auditor.random, loads).readLedger(auditor, done) })
+}
+
+// startTransferClients starts one client in each of regionIndexes.
+func (c *Cluster) startTransferClients(prefixes []string, regionIndexes ...int) *transferLoad {
+	load := &transferLoad{cluster: c, prefixes: prefixes}
+	for _, regionIndex := range regionIndexes {
+		client := c.NewClient(transferClientName, c.ListRegionNodes(regionIndex)...)
 		c.workload.runClient(client, func(done func()) { load.sendRequest(client, done) })
 	}
-	c.workload.runClient(auditor, func(done func()) { load.readLedger(auditor, done) })
+	return load
+}
+
+// countOperationsWithoutTransfers omits the many parts of transfers, which would shorten a run of a given length.
+func (c *Cluster) countOperationsWithoutTransfers() (count int) {
+	for _, operation := range c.History.Operations {
+		if operation.Client != transferClientName {
+			count++
+		}
+	}
+	return count
 }
 
 // DeclareCrossCell declares prefix for transactions across cells.
