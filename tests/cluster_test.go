@@ -35,6 +35,8 @@ type testCluster struct {
 	splitCount int
 	// moveCount is the number of moves to another region that it requests at most.
 	moveCount int
+	// accountCount is recorder.Config.AccountCount.
+	accountCount int
 	*devcluster.Cluster
 	t         *testing.T
 	directory string
@@ -79,7 +81,7 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 		}
 		requireNoError(t, cluster.Stop())
 	})
-	c := &testCluster{Cluster: cluster, t: t, directory: directory, retention: config.Plan.Retention}
+	c := &testCluster{Cluster: cluster, t: t, directory: directory, retention: config.Plan.Retention, accountCount: 3}
 	c.client = c.newClient()
 	c.initialStatus = c.getStatus()
 	return c
@@ -263,7 +265,7 @@ func (c *testCluster) corruptFiles(name string, chooseOffsets func(content []byt
 func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker.History {
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
-		Endpoints: c.ListEndpoints(), ClientCount: 48, Seed: seed,
+		Endpoints: c.ListEndpoints(), ClientCount: 48, Seed: seed, AccountCount: c.accountCount,
 		Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
 		SplitCount: c.splitCount, SplitInterval: splitInterval, MoveCount: c.moveCount, MoveInterval: 3 * splitInterval,
 	})
@@ -271,6 +273,9 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 	c.recorder = run
 	var history *checker.History
 	minimumCounts := recorder.NewMinimumCounts(10)
+	if c.accountCount > 0 {
+		checker.AddTransferMinimumCounts(minimumCounts, 10)
+	}
 	func() {
 		// Deferred, so that the history is also verified if injectFaults fails the test.
 		defer func() {

@@ -66,6 +66,7 @@ func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
 		c.waitUntilReplicated()
 	}
 	names := c.listNames()
+	c.accountCount = 0 // Transactions across cells need the end of the upgrade.
 	c.recordAndVerify(1, func() {
 		// The first node goes back once, as an operator may until all nodes are upgraded.
 		replaceBinary(names[0], binaryPath)

@@ -13,7 +13,11 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker/recorder"
 )
 
-const checkProgressInterval = 10 * time.Second
+const (
+	checkProgressInterval = 10 * time.Second
+	// maxAccountCount lets one transaction read all accounts.
+	maxAccountCount = 16
+)
 
 type checkOptions struct {
 	*globalOptions
@@ -36,7 +40,8 @@ the history. A violation or an inconclusive result makes it exit 1.
 
 It writes new keys that contain "check-" to every cell, and leaves them there. The cells
 that its splits and moves add remain too; --splits 0 --moves 0 adds none of those. The first
-lease of each region may add one rule and two cells.`,
+lease of each region may add one rule and two cells. For its transfers it declares a prefix that
+ends with "check-" as --cross-cell in up to --accounts cells. Those rules cannot be deleted.`,
 		Example: "  cutline check --duration 10m --history-file history.jsonl\n  cutline check --verify history.jsonl",
 		Args:    cobra.ExactArgs(0),
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runCheck(command.Context()) },
@@ -50,10 +55,11 @@ lease of each region may add one rule and two cells.`,
 	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (750 bytes of memory each)")
 	flags.IntVar(&options.config.SplitCount, "splits", 8, "cells to split during the run, among the keys in use")
 	flags.IntVar(&options.config.MoveCount, "moves", 2, "times that keys of the run move to another region, if there is one")
+	flags.IntVar(&options.config.AccountCount, "accounts", 3, "accounts, in as many cells, of each series of transfers; 0 disables them")
 	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")
 	flags.StringVar(&options.historyFile, "history-file", "", "save the history in `FILE`")
 	flags.StringVar(&options.verifyFile, "verify", "", "verify the history in `FILE` instead of recording one")
-	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "splits", "moves", "history-file"} {
+	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "splits", "moves", "accounts", "history-file"} {
 		command.MarkFlagsMutuallyExclusive("verify", name)
 	}
 	return command
@@ -68,6 +74,8 @@ func (o *checkOptions) validateFlags() error {
 			o.config.ClientCount, o.maxRecordCount, o.minimumCount)
 	case o.config.SplitCount < 0 || o.config.MoveCount < 0:
 		return newUsageError("--splits is %d and --moves is %d; they must not be negative", o.config.SplitCount, o.config.MoveCount)
+	case o.config.AccountCount < 0 || o.config.AccountCount == 1 || o.config.AccountCount > maxAccountCount:
+		return newUsageError("--accounts is %d; it must be 0, or 2 to %d", o.config.AccountCount, maxAccountCount)
 	case o.config.Retention < 0:
 		return newUsageError("--retention is %v; it must not be negative", o.config.Retention)
 	}
@@ -88,7 +96,7 @@ func (o *checkOptions) runCheck(ctx context.Context) error {
 	}
 	fmt.Fprintf(o.stderr, "Verifying %d operations, %d snapshot reads and %d cuts.\n",
 		len(history.Operations), len(history.SnapshotReads), len(history.Cuts))
-	report := checker.Verify(history, checker.Options{MinimumCounts: recorder.NewMinimumCounts(o.minimumCount)})
+	report := checker.Verify(history, checker.Options{MinimumCounts: o.buildMinimumCounts(history.HasTransfers)})
 	err = errors.Join(err, o.printResult(struct {
 		IsPassed bool `json:"passed"`
 		*checker.Report
@@ -97,6 +105,14 @@ func (o *checkOptions) runCheck(ctx context.Context) error {
 		err = errors.Join(err, errors.New("the check failed"))
 	}
 	return err
+}
+
+func (o *checkOptions) buildMinimumCounts(hasTransfers bool) map[string]int {
+	minimumCounts := recorder.NewMinimumCounts(o.minimumCount)
+	if hasTransfers {
+		checker.AddTransferMinimumCounts(minimumCounts, o.minimumCount)
+	}
+	return minimumCounts
 }
 
 func (o *checkOptions) readHistory(context.Context) (*checker.History, error) {
@@ -157,7 +173,7 @@ func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error
 			fmt.Fprintf(o.stderr, "%v: %d records\n", time.Since(startTime).Round(time.Second), run.GetRecordCount())
 		}
 	}
-	run.WaitForCoverage(ctx, recorder.NewMinimumCounts(o.minimumCount))
+	run.WaitForCoverage(ctx, o.buildMinimumCounts(o.config.AccountCount > 0))
 	fmt.Fprintf(o.stderr, "%d splits were confirmed. Waiting up to %v for recovery and the final reads.\n", run.GetSplitCount(), o.config.RecoveryTimeout)
 	history := run.Finish(context.WithoutCancel(ctx))
 	fmt.Fprintf(o.stderr, "%d moves to another region were confirmed.\n", run.GetMoveCount())

@@ -25,9 +25,10 @@ type historyLine struct {
 
 // historyTrailer is the last line, so that a truncated file is detected.
 type historyTrailer struct {
-	Retention  time.Duration `json:"retention_ns"`
-	Failures   []string      `json:"failures,omitempty"`
-	Recoveries []*Recovery   `json:"recoveries,omitempty"`
+	Retention    time.Duration `json:"retention_ns"`
+	Failures     []string      `json:"failures,omitempty"`
+	Recoveries   []*Recovery   `json:"recoveries,omitempty"`
+	HasTransfers bool          `json:"has_transfers,omitempty"`
 }
 
 // Encode writes the history as JSON, one event per line.
@@ -63,7 +64,7 @@ func (h *History) Encode(writer io.Writer) error {
 	}
 	encodeLine(historyLine{Leases: &h.Leases})
 	encodeLine(historyLine{Trailer: &historyTrailer{
-		Retention: h.Retention, Failures: h.Failures, Recoveries: h.Recoveries,
+		Retention: h.Retention, Failures: h.Failures, Recoveries: h.Recoveries, HasTransfers: h.HasTransfers,
 	}})
 	if err != nil {
 		return err
@@ -109,6 +110,7 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 		default:
 			history.Retention, history.Failures = line.Trailer.Retention, line.Trailer.Failures
 			history.Recoveries = line.Trailer.Recoveries
+			history.HasTransfers = line.Trailer.HasTransfers
 			return history, nil
 		}
 	}

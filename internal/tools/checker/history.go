@@ -86,6 +86,8 @@ type History struct {
 	Feeds         []*Feed
 	Ledgers       []*Ledger
 	Leases        LeaseHistory
+	// HasTransfers is set if the run had clients of transfers, even if they could not create a ledger.
+	HasTransfers bool
 	// NamespaceCalls are recorded only by the simulation, and are not encoded.
 	NamespaceCalls []*NamespaceCall
 	// Recoveries are in the order of their calls.

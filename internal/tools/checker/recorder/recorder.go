@@ -135,6 +135,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 
 	r.txnCells = selectTxnCells(r.cells)
+	r.history.HasTransfers = config.AccountCount > 0
 	r.transfers.cells = selectTransferCells(r.cells, config.AccountCount)
 	ctx, r.stopWorkload = context.WithCancel(ctx)
 	r.startTime = time.Now()
