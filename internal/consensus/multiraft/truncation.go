@@ -211,13 +211,16 @@ func (t *truncation) getReplicatedIndex() uint64 {
 }
 
 // limitRetainedLog drops the oldest of the entries that only a lagging replica needs, down to the
-// group's allowance.
+// group's allowance. During a copy it also keeps those of the last compactionInterval. Even an empty copy takes several
+// round trips, so a remote replica would otherwise copy without end if the allowance held less than those.
 func (t *truncation) limitRetainedLog() {
 	g := t.group
 	allowance := t.getRetainedLogAllowance()
+	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load()
 	retainedBytes := 0
 	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
-		if retainedBytes+entry.Size() > allowance {
+		isRecent := isCopied && entry.Index > t.compactableIndex
+		if !isRecent && retainedBytes+entry.Size() > allowance {
 			t.compactLog(entry.Index)
 			break
 		}
