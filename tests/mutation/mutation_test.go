@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,7 @@ func TestMutationsApply(t *testing.T) {
 		requireSuccess(t, err)
 		scenarios.Write(source)
 	}
-	for _, applied := range mutations {
+	for _, applied := range slices.Concat(mutations, snapshotMutations) {
 		t.Run(applied.name, func(t *testing.T) {
 			mutated := mutateSource(t, applied)
 			_, err := parser.ParseFile(token.NewFileSet(), applied.path, mutated, parser.SkipObjectResolution)
@@ -84,7 +85,7 @@ func TestSimulationCatchesMutations(t *testing.T) {
 		t.Skip("needs -mutations; see `make test-mutations`")
 	}
 	unmodifiedBinary := buildSimulation(t)
-	for _, applied := range mutations {
+	for _, applied := range slices.Concat(mutations, snapshotMutations) {
 		t.Run(applied.name, func(t *testing.T) {
 			t.Parallel()
 			binary := buildSimulation(t, "-overlay", writeOverlay(t, applied))
