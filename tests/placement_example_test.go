@@ -98,8 +98,8 @@ func TestPlacementExampleBillsWholeTransfers(t *testing.T) {
 
 	backupDirectory := c.createBackup()
 	isStopped.Store(true)
-	restored := startCluster(t, devcluster.Config{})
-	restored.runCommand("restore", backupDirectory, "--prefix", "").requireExitCode(t, 0)
+	restored := startRestoreTarget(t, devcluster.Config{})
+	restored.runCommand("restore", backupDirectory).requireExitCode(t, 0)
 	restored.waitForCompleteCut()
 	example.requireBill(restored, coreCount)
 	requireEqual(t, "the restored declaration", restored.getEffectiveRule("vm/").CrossCell, true)

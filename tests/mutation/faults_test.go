@@ -220,7 +220,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "scan_keys_of_child_from_parent", path: "internal/cell/replica/pages.go",
-		original:    "request.Range.End, nextCellKey = owned.End, owned.End",
+		original:    "request.Range.End, nextKey = owned.End, owned.End",
 		replacement: "",
 	},
 	{

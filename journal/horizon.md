@@ -1,0 +1,52 @@
+# Whole transactions in every snapshot
+
+## Problem
+
+A transaction across cells has one revision R, but its cells report independently, and all but its home learn R after they have passed it. So a cut can have
+one cell above R and another below, and a position can be reported before a write below it is applied. Cuts must still never wait for a cell, never lower
+a position, and never change.
+
+## The view of a cut
+
+| Option | Result |
+| --- | --- |
+| Hold each position below the open intents of its cell | A lost home makes healthy cells lag. The model fails `cut progress` at seed 23. |
+| Read declared keys at the lowest declared position | One silent cell freezes all. `cut progress`, seed 0. |
+| Lower the positions of declared ranges to a horizon, and refuse a straggler at those cuts | Atomic, but holds reported writes back, and some cuts can never be read for some range. Not built. |
+| A horizon, but a straggler is read at its report | `atomicity`, seed 2. |
+| **Keep the positions, and add a horizon as a second view** | Chosen. A read at the horizon is a read as of a time, so it needed no new mechanism in a cell. |
+
+The randomized model has four keys in three or four cells, with lost, duplicated and reordered messages, crashes of coordinators, isolation, clock jumps, flushes,
+splits and declarations during the run. With this design, 20,000 seeds had no violation: 77,448 decisions, and 652,407 snapshots, of which 129,810 were cuts with a straggler.
+It showed that a declaration needs two rules:
+
+- The horizon must rise to the positions that the new prefix had. Otherwise a write leaves the next cut, and a change feed repeats it (seed 10).
+- A transaction must be above the horizon at the declaration of each of its prefixes. Otherwise lagging cells can commit it inside an earlier cut, for the keys
+  that were declared first and not for the others (seed 475). The plan was the highest position of all cells. That is not needed, because each part is above
+  the reports of its own cell anyway, and one region with a fast clock would have had every `after_revision` refused.
+
+Of 24 broken variants, 23 failed within 5,000 seeds. The last, a horizon that may fall, was equivalent to the design in that model, whose first rule applied at every cut.
+
+A cut stores the declared ranges with its horizon. The alternative, a first cut number in each rule, is smaller. But a node with an older directory would
+then read a new cut as reported, without an error, and so would every node after a recovery of the root that lost the rule.
+
+## Late versions
+
+Files divide versions by the revision at which they were applied, and record how far they are resolved. Three things were wrong or slow in the prototype:
+
+- It sorted a whole delta or segment for each page of changes. Searching from `After - maxDelay` instead would pass over a second of entries for each page after one
+  dead coordinator, until the next flush. A segment now lists its late entries, in 24 bytes each. The applied revision of any entry is then known, so the search and
+  the hint work as before. A page makes one more pass over a file only if it overlaps an unresolved span.
+- The writer of a delta omits versions at or below its start, which trims copied files. That would drop late versions, so a delta records how far below its start they reach.
+- A replica that keeps its own files and copies only later ones can end with an unresolved head, followed by a gap that the peer has collected. A pin in that span
+  would expire on this replica alone. It copies the whole checkpoint in that case.
+
+## Watches beside a key in doubt
+
+The watches of a cell share one read of the hull of their ranges, which one key in doubt would stop for all. One read for each watch would multiply the polls by
+their number. The shared read is instead divided in three at that key, and tries to reunite every 2 s.
+
+## What the transfer load found
+
+No divided or repeated transaction. It did raise the log rate of one simulated cell above what a move between regions could follow: with an allowance of 1 KiB of
+retained log, each copy was obsolete before its last round trip, and three learners copied for 30 s. The log of the last second now stays during a copy.
