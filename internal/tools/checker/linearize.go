@@ -245,7 +245,9 @@ func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64, firstLo
 	for index, current := range steps {
 		write := current.write
 		effect := Operation{Kind: write.Kind, IfRevision: write.IfRevision, Delta: write.Delta, Min: write.Min, Max: write.Max}
-		if isCounter || write.isExpiry || isObserved[write.Value] {
+		// An expiry observes the value of its put, so puts that may expire are not interchangeable.
+		mayExpire := write.isExpiry || write.ExpiresFrom != 0
+		if isCounter || mayExpire || isObserved[write.Value] {
 			effect.Value = write.Value
 		}
 		signature := fmt.Sprint(isObserved[write.Value], write.effectInterval, formatEvent(effect))
