@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -66,10 +67,18 @@ func (c *Cell) checkKeyGroup(key []byte, accesses []cutlinev1.TxnAccess) *cutlin
 	return nil
 }
 
+// keyGroupMessage starts each result of newKeyGroupError. Released checkpoints store those, so they have no reason.
+const keyGroupMessage = "transaction spans key groups: "
+
+// IsKeyGroupError reports whether a cell has refused a transaction with failure because of its key groups.
+func IsKeyGroupError(failure *cutlinev1.Error) bool {
+	return failure.Code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && strings.HasPrefix(failure.Message, keyGroupMessage)
+}
+
 func (c *Cell) newKeyGroupError(key []byte, outside cutlinev1.TxnAccess) *cutlinev1.Error {
-	failure := newInvalidError("transaction spans key groups: key %q", outside.Key)
+	failure := newInvalidError(keyGroupMessage+"key %q", outside.Key)
 	if len(outside.End) > 0 {
-		failure = newInvalidError("transaction spans key groups: range [%q, %q)", outside.Key, outside.End)
+		failure = newInvalidError(keyGroupMessage+"range [%q, %q)", outside.Key, outside.End)
 	}
 	if prefix := c.keyGroups.FindGroupPrefix(key); prefix != nil {
 		return newInvalidError("%s is not within the group %q", failure.Message, prefix)

@@ -155,6 +155,9 @@ func (c *call) failCall(err *cutlinev1.Error) {
 
 func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim) {
 	f := c.front
+	if result.Error != nil && c.scope == scopeOrigin {
+		c.explainRefusal(result)
+	}
 	// Only the cell can settle an earlier attempt, and its errors carry a revision.
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != codeUnknown {
 		result = newFailure(codeUnknown, "an attempt may have taken effect; the last one failed: %s", err.Message)
@@ -166,9 +169,6 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	} else {
 		if result.Error != nil && result.Revision == 0 {
 			f.gateway.statistics.countFailure(result.Error.Code)
-		}
-		if result.Error != nil {
-			result.Error = c.explainRefusal(result.Error)
 		}
 		c.caller.Receiver.FinishOperation(c.caller.Tag, result)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -98,21 +99,23 @@ func newUndeclaredKeyError(key []byte) error {
 	return fmt.Errorf("key %.100q is not declared; run `cutline rule set %.100q --cross-cell`", key, prefix)
 }
 
-// explainRefusal returns the error of c, which a cell has refused, for its client.
-func (c *call) explainRefusal(refusal *cutlinev1.Error) *cutlinev1.Error {
+// explainRefusal prepares result, which has an error, for the client of c.
+func (c *call) explainRefusal(result *cutlinev1.Result) {
 	routes := c.front.gateway.routes.Load()
-	if refusal.IsKeyLocked() {
-		return routes.nameHomeCell(refusal)
+	if result.Error.IsKeyLocked() {
+		result.Error = routes.nameHomeCell(result.Error)
 	}
-	if refusal.Code != cutlinev1.ErrorCode_ERROR_CODE_INVALID || refusal.Revision == 0 || !c.operation.Type.IsTxn() {
-		return refusal
+	if !cell.IsKeyGroupError(result.Error) {
+		return
 	}
+	result.Error = result.Error.CloneVT()
 	request, _ := c.operation.DecodeTxn() // startTxn has validated it.
 	if _, _, err := routes.planTxn(request, c.operation.End); err != nil {
-		refusal = refusal.CloneVT()
-		refusal.Message += "; to commit across groups: " + err.Error()
+		result.Error.Message += "; to commit across groups: " + err.Error()
 	}
-	return refusal
+	// A revision would settle earlier attempts. A node with other rules may have committed one in another cell, its home.
+	result.Revision = 0
+	result.Error.Revision = 0
 }
 
 // nameHomeCell replaces the home key in a result of cell.NewLockedError, which the caller may not be allowed to read.
