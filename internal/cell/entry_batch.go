@@ -178,7 +178,7 @@ func (b *EntryBatch) prefetchCommands(start int) {
 func (c *command) addKey(prefetcher *table.Prefetcher, records *table.Table) {
 	const typicalCounterBytes = 3
 	switch c.operationType {
-	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationResolve:
 		prefetcher.AddPut(records, c.key, len(c.value))
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		prefetcher.AddPut(records, c.key, typicalCounterBytes)

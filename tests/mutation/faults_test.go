@@ -129,13 +129,13 @@ var mutations = []mutation{
 	},
 	{
 		name: "commit_part_of_transaction", path: "internal/cell/txn.go",
-		original:    "slices.Sorted(maps.Keys(t.writes)) {",
-		replacement: "slices.Sorted(maps.Keys(t.writes))[len(t.writes)/4:] {",
+		original:    "t.writes.sortVersions() {",
+		replacement: "t.writes.sortVersions()[len(t.writes.versions)/4:] {",
 	},
 	{
 		name: "commit_failed_transaction", path: "internal/cell/txn.go",
-		original:    "outcome.code = codeTxnFailed",
-		replacement: "outcome.code = codeTxnFailed; pending.commitWrites(observer)",
+		original:    "result = failure",
+		replacement: "result = failure; t.commitWrites(observer)",
 	},
 	{
 		name: "repeat_retried_transaction", path: "internal/cell/cell.go",

@@ -103,6 +103,12 @@ var twoPhaseMutations = []mutation{
 		original:    "if answer.Error != nil {",
 		replacement: "if answer == nil {",
 	},
+	{
+		name: "settle_request_outside_home", path: "internal/frontend/gateway/txn.go",
+		scenario:    "TestTwoPhaseRetryOnOutdatedNodeSettlesNothing",
+		original:    "result.Revision = 0",
+		replacement: "",
+	},
 }
 
 func TestTwoPhaseMutations(t *testing.T) {

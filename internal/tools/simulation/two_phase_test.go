@@ -255,3 +255,18 @@ func TestTwoPhaseWorksOnEachNodeDirectlyAfterDeclaration(t *testing.T) {
 		}
 	})
 }
+
+// The home has committed the first attempt. The retry reaches a node that lacks the declaration, and another cell.
+func TestTwoPhaseRetryOnOutdatedNodeSettlesNothing(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		outdated := s.partNodes[2]
+		s.blockLinks([]*Node{outdated}, s.ListReplicaNodes(rootID))
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes[0]).DeclareCrossCell("r01/new/", done) }))
+		request, _ := client.Txn{Then: []client.Op{client.OpPut("r01/new/a", nil), client.OpIncrement(s.homeKey, 1)}}.BuildOperation()
+		s.NewClient("scenario").prepareOperation(request)
+		committed := s.executeUnrecorded(s.coordinator, request, failoverTimeout)
+		retry := s.executeUnrecorded(outdated, request, failoverTimeout)
+		isUnsettled := retry.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID && retry.Revision == 0
+		s.require(committed.Error == nil && isUnsettled, "the retry of %v ended with %v", committed, retry)
+	})
+}
