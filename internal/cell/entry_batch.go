@@ -18,7 +18,7 @@ const (
 // EntryBatch decodes committed entries of any cells, and loads what their commands access into the CPU cache.
 // An entry often has one command, whose chain of cache misses would overlap with no other
 // (journal/apply-batches.md). A batch changes no result. It reads all its cells, so no other goroutine may change
-// one from its AddEntry until the last of the calls of Apply that follow. The zero EntryBatch is empty.
+// one from its AddEntry until the Apply of the last entry, or DropEntries. The zero EntryBatch is empty.
 type EntryBatch struct {
 	entries []DecodedEntry
 	// takenCount is the length of the prefix of entries that TakeEntry has returned or skipped.
@@ -52,7 +52,7 @@ type DecodedEntry struct {
 // cell must be added consecutively, from its next one on. The first call after TakeEntry starts a new batch.
 func (b *EntryBatch) AddEntry(cell *Cell, data []byte) {
 	if b.takenCount > 0 {
-		b.dropEntries()
+		b.DropEntries()
 	}
 	b.entries = append(b.entries, DecodedEntry{batch: b, cell: cell, data: data})
 	cpucache.AddValue(&b.memory, cell)
@@ -72,7 +72,7 @@ func (b *EntryBatch) TakeEntry(cell *Cell, data []byte) *DecodedEntry {
 		b.takenCount++
 	}
 	if b.takenCount == len(b.entries) {
-		b.dropEntries()
+		b.DropEntries()
 		b.AddEntry(cell, data)
 		b.decodeEntries()
 	}
@@ -97,12 +97,13 @@ func (e *DecodedEntry) CountCommands() int { return e.end - e.start }
 func (e *DecodedEntry) Apply(observer Observer) error {
 	err := e.cell.applyEntry(e, observer)
 	if b := e.batch; b.takenCount == len(b.entries) {
-		b.dropEntries()
+		b.DropEntries()
 	}
 	return err
 }
 
-func (b *EntryBatch) dropEntries() {
+// DropEntries empties b. It must follow if an announced entry is not applied.
+func (b *EntryBatch) DropEntries() {
 	clear(b.entries)
 	clear(b.commands)
 	clear(b.cells)

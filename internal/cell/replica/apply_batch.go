@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
@@ -43,3 +44,13 @@ func (b *applyBatch) takeEntry(target *replica, data []byte) *cell.DecodedEntry 
 	b.announced = b.announced[:0]
 	return entry
 }
+
+// CancelPrefetch implements multiraft.PausableMachine.
+func (r *replica) CancelPrefetch() {
+	if r.loop != nil {
+		r.loop.entries.DropEntries()
+		r.loop.announced = nil
+	}
+}
+
+var _ multiraft.PausableMachine = (*replica)(nil)

@@ -351,6 +351,7 @@ func (r *replica) HandleLeadershipChange() {
 // Close implements multiraft.Machine.
 func (r *replica) Close() {
 	r.isClosed.Store(true)
+	r.CancelPrefetch()
 	r.manager.removeReplica(r)
 	r.manager.unstartedChildren.CompareAndDelete(r.id, r)
 	r.publishMemoryBytes()

@@ -27,6 +27,9 @@ func applyGroups(groups []*Group) {
 		for _, group := range groups[:groupCount] {
 			group.applyCommitted()
 		}
+		for _, group := range groups[:groupCount] {
+			group.cancelPausedEntries()
+		}
 		groups = groups[groupCount:]
 	}
 }
@@ -58,6 +61,15 @@ func (g *Group) announceEntries() (byteCount int) {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
 	return byteCount
+}
+
+func (g *Group) cancelPausedEntries() {
+	if !g.hasUnappliedEntries() {
+		return
+	}
+	if pausable, isPausable := g.machine.(PausableMachine); isPausable {
+		pausable.CancelPrefetch()
+	}
 }
 
 // applyCommitted applies the entries through the commit index, and never one beyond it (I4).

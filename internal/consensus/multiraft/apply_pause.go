@@ -14,6 +14,9 @@ type PausableMachine interface {
 	// HasBacklogAboveBudget reports whether that state exceeds its share of the memory budget of the node by more
 	// than allowanceBytes. It implies HasFlushBacklog, and may run wherever that does.
 	HasBacklogAboveBudget(allowanceBytes int) bool
+	// CancelPrefetch drops the entries that Prefetch has announced on this loop, and that are unapplied. The next
+	// batch would otherwise read the state of a paused Machine while a worker of parallelApplier changes it.
+	CancelPrefetch()
 }
 
 // newLeaderMachine pauses only at the memory budget, because the group serves nothing during the pause. It may exceed

@@ -17,8 +17,11 @@ const backlogEntryBytes = 1 << 20
 type backlogMachine struct {
 	*recordingMachine
 	flushedCallCount, checkpointCount int
+	hasAnnouncedEntries               bool
 }
 
+func (m *backlogMachine) Prefetch([]byte)       { m.hasAnnouncedEntries = true }
+func (m *backlogMachine) CancelPrefetch()       { m.hasAnnouncedEntries = false }
 func (*backlogMachine) FinishApply([]byte)      {}
 func (m *backlogMachine) HasFlushBacklog() bool { return len(m.calls)-m.flushedCallCount >= 2 }
 func (m *backlogMachine) NeedsCheckpoint() bool { return m.HasFlushBacklog() }
@@ -67,6 +70,16 @@ func TestApplyWaitsForTheFlushBacklog(t *testing.T) {
 		checkAppliedIndex(9)
 		g.drainRaft()
 		checkAppliedIndex(10)
+	}
+}
+
+func TestPauseCancelsAnnouncedEntries(t *testing.T) {
+	g, machine := newPausableGroup(Config{})
+	for turn := range 2 {
+		applyGroups(g.loop.groups)
+		if !g.hasUnappliedEntries() || machine.hasAnnouncedEntries {
+			t.Fatalf("turn %d ended at index %d, expected a pause without announced entries", turn, g.applied.index)
+		}
 	}
 }
 

@@ -49,7 +49,7 @@ type Machine interface {
 	Apply(data []byte) error
 	// Prefetch announces the data of a following Apply, so that the cache misses of
 	// different groups can overlap. It must not affect any result. The calls for one group are
-	// consecutive, and start at its next proposal. That Apply may never follow.
+	// consecutive, and start at its next proposal. CancelPrefetch or Close may replace that Apply.
 	Prefetch(data []byte)
 	// Flush follows Group.RequestFlush, after the loop has run its queued tasks and
 	// before it sends messages.
