@@ -108,13 +108,6 @@ func (x *Index) AddSlots(batch *cpucache.Batch, hash uint32) {
 	}
 }
 
-// PrefetchSegment prefetches the directory entry that PrefetchSlots reads.
-func (x *Index) PrefetchSegment(hash uint32) {
-	if len(x.directory) > 0 {
-		cpucache.PrefetchValue(x.getSegment(hash))
-	}
-}
-
 // PrefetchSlots prefetches the first slots that ListCandidates reads.
 func (x *Index) PrefetchSlots(hash uint32) {
 	if len(x.directory) > 0 {

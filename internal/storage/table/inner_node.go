@@ -35,11 +35,6 @@ func (n *innerNode) getSeparator(index int) []byte {
 func (n *innerNode) findChildIndex(key []byte) int {
 	cpucache.PrefetchSlice(n.children, maxNodePrefetchBytes)
 	cpucache.PrefetchSlice(n.separators, maxNodePrefetchBytes)
-	return n.searchSeparators(key)
-}
-
-// searchSeparators is findChildIndex for a node in the CPU cache.
-func (n *innerNode) searchSeparators(key []byte) int {
 	low, high := 0, len(n.children)
 	for high-low > 1 {
 		if middle := (low + high) / 2; bytes.Compare(n.getSeparator(middle), key) <= 0 {

@@ -24,17 +24,13 @@ type nodeID = uint32
 
 // leaf is a pointer-free B+ tree leaf of 512 bytes. It may be empty.
 type leaf struct {
-	count uint16
-	// expectedIndex is a guess of the index of the next insertion, which checks it if isGuessLikely is set. Only
-	// the goroutine that changes the table accesses these two.
-	expectedIndex uint8
-	isGuessLikely bool
-	ids           [leafCapacity]recordID
+	count uint32
+	ids   [leafCapacity]recordID
 }
 
 func (l *leaf) getIDs() []recordID { return l.ids[:l.count] }
 
-func (l *leaf) appendIDs(ids []recordID) { l.count += uint16(copy(l.ids[l.count:], ids)) }
+func (l *leaf) appendIDs(ids []recordID) { l.count += uint32(copy(l.ids[l.count:], ids)) }
 
 // orderedIndex is a B+ tree of record IDs in key order. Leaves hold no key bytes,
 // so a key costs about 6 bytes whatever its length.
@@ -117,25 +113,6 @@ func (x *orderedIndex) findIDIndex(current *leaf, key []byte) int {
 	return start + x.countLowerKeys(ids, 1, key)
 }
 
-// findInsertionIndex is findIDIndex for an absent key. It needs no search after a Prefetcher, or if the last two
-// insertions into current were adjacent, as in a queue or a log.
-func (x *orderedIndex) findInsertionIndex(current *leaf, key []byte) int {
-	index := int(current.expectedIndex)
-	if !current.isGuessLikely || !x.isInsertionIndex(current.getIDs(), index, key) {
-		index = x.findIDIndex(current, key)
-	}
-	current.isGuessLikely = index == int(current.expectedIndex)
-	current.expectedIndex = uint8(index + 1)
-	return index
-}
-
-func (x *orderedIndex) isInsertionIndex(ids []recordID, index int, key []byte) bool {
-	if index > len(ids) || index > 0 && bytes.Compare(x.records.getKey(ids[index-1]), key) > 0 {
-		return false
-	}
-	return index == len(ids) || bytes.Compare(key, x.records.getKey(ids[index])) < 0
-}
-
 // countLowerKeys returns the number of ids whose keys are below key, rounded down to a multiple of stride.
 func (x *orderedIndex) countLowerKeys(ids []recordID, stride int, key []byte) int {
 	return stride * sort.Search(len(ids)/stride, func(index int) bool {
@@ -176,11 +153,11 @@ func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id, succ
 		case isHighest:
 			index = int(current.count)
 		case successor == unknownSuccessor:
-			index = x.findInsertionIndex(current, key)
+			index = x.findIDIndex(current, key)
 		default:
 			index = findSuccessorIndex(current, successor)
 		}
-		current.count = uint16(len(slices.Insert(current.getIDs(), index, id)))
+		current.count = uint32(len(slices.Insert(current.getIDs(), index, id)))
 		return current.count == leafCapacity
 	}
 	current := x.innerNodes[node]
@@ -212,7 +189,7 @@ func (x *orderedIndex) splitChild(parent *innerNode, index, height int, isAscend
 	left := x.getLeaf(leftID)
 	separator := getShortestSeparator(x.records.getKey(left.ids[keptCount-1]), x.records.getKey(left.ids[keptCount]))
 	x.getLeaf(rightID).appendIDs(left.getIDs()[keptCount:])
-	left.count = uint16(keptCount)
+	left.count = uint32(keptCount)
 	parent.insertChild(index+1, separator, rightID)
 	x.separatorBytes += int64(len(separator)) + childBytes
 }
@@ -241,7 +218,7 @@ func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, id recor
 		current := x.getLeaf(node)
 		cpucache.PrefetchValue(current)
 		index := slices.Index(current.getIDs(), id)
-		current.count = uint16(len(slices.Delete(current.getIDs(), index, index+1)))
+		current.count = uint32(len(slices.Delete(current.getIDs(), index, index+1)))
 		return
 	}
 	current := x.innerNodes[node]

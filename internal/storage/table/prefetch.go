@@ -56,8 +56,7 @@ func (p *Prefetcher) AddHintedKey(table *Table, key []byte, hint *Hint) {
 	p.lookups[len(p.lookups)-1].hint = hint
 }
 
-// AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader,
-// and is the only goroutine that changes table.
+// AddPut is AddKey ahead of a Put with a value of valueBytes. The caller has used Table.AddHeader.
 func (p *Prefetcher) AddPut(table *Table, key []byte, valueBytes int) {
 	p.addLookup(table, key, accessPut, getClassIndex(keyOffset+len(key)+typicalVarintBytes+valueBytes))
 }

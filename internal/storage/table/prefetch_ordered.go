@@ -12,8 +12,6 @@ type pendingSearch struct {
 	// An insertion compares key with those of candidates. A deletion finds its ID in the leaf alone.
 	isInsertion bool
 	candidates  []recordID
-	// lowerCount is the index of candidates in the leaf.
-	lowerCount int
 }
 
 func (p *Prefetcher) addSearch(index *orderedIndex, key []byte, isInsertion bool) {
@@ -44,7 +42,6 @@ func (p *Prefetcher) loadSearches() {
 	p.runStep((*pendingSearch).addStrideKeys)
 	p.runStep((*pendingSearch).addCandidateLocations)
 	p.runStep((*pendingSearch).addCandidateKeys)
-	p.runStep((*pendingSearch).storeExpectedIndex)
 	clear(p.searches)
 	p.searches = p.searches[:0]
 }
@@ -73,7 +70,7 @@ func (s *pendingSearch) addSeparators(batch *cpucache.Batch) {
 func (s *pendingSearch) selectChild(*cpucache.Batch) {
 	if s.height > 0 {
 		node := s.index.innerNodes[s.node]
-		s.node = node.children[node.searchSeparators(s.key)].node
+		s.node = node.children[node.findChildIndex(s.key)].node
 		s.height--
 	}
 }
@@ -94,19 +91,10 @@ func (s *pendingSearch) addStrideKeys(batch *cpucache.Batch) {
 }
 
 func (s *pendingSearch) addCandidateLocations(batch *cpucache.Batch) {
-	s.lowerCount = s.index.countLowerKeys(s.candidates, searchStride, s.key)
-	s.candidates = selectStride(s.candidates, s.lowerCount)
+	s.candidates = selectStride(s.candidates, s.index.countLowerKeys(s.candidates, searchStride, s.key))
 	s.index.records.addLocations(batch, s.candidates, 1)
 }
 
 func (s *pendingSearch) addCandidateKeys(batch *cpucache.Batch) {
 	s.index.records.addSlots(batch, s.candidates, 1, keyOffset+uintptr(len(s.key)))
-}
-
-func (s *pendingSearch) storeExpectedIndex(*cpucache.Batch) {
-	if s.candidates != nil {
-		target := s.index.getLeaf(s.node)
-		target.expectedIndex = uint8(s.lowerCount + s.index.countLowerKeys(s.candidates, 1, s.key))
-		target.isGuessLikely = true
-	}
 }
