@@ -142,6 +142,7 @@ func TestZoneOutageKeepsSpreadAndIsReported(t *testing.T) {
 func TestRuleMovesPrefixToAnotherRegion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{RegionCount: 2, Plan: provision.Plan{CellCount: 3}})
+	c.accountCount = 0 // The rules of transfers cannot be deleted.
 	requirePinnedRows, prefix := c.pinRows(), c.listPrefixes("r00")[0]
 	for _, invalid := range [][]string{{prefix}, {prefix, "--region", "missing"}, {"", "--region", ""}, {prefix, "--retention", "-1s"}} {
 		c.runCommand(append([]string{"rule", "set"}, invalid...)...).requireExitCode(t, 2)
