@@ -35,8 +35,8 @@ type txRead struct {
 }
 
 // Update runs update, and commits its writes in one transaction if none of the keys that it has read has changed.
-// Otherwise it runs update again, so update must have no other effect. The keys must be in one key group, or in prefixes
-// that are declared for transactions across cells.
+// Otherwise it runs update again, so update must have no other effect. The keys must be in one key group, or in
+// prefixes that are declared for transactions across cells.
 //
 // One run may see rows that never existed together. Update therefore returns an error of update only if those rows are
 // still current. It never runs update again after ErrOutcomeUnknown. If ctx has no deadline, it gives up after 10 s
@@ -59,7 +59,8 @@ func (c *Client) Update(ctx context.Context, update func(tx *Tx) error) error {
 		delayLimit = min(2*delayLimit, maxUpdateDelay)
 		if time.Until(deadline) <= delay || !sleepFor(ctx, delay) {
 			const format = "keys that the update had read were changed in each of its %d runs"
-			return &Error{Detail: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, format, runCount), cause: ctx.Err()}
+			refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, format, runCount)
+			return &Error{Detail: refusal, cause: ctx.Err()}
 		}
 	}
 }
@@ -86,8 +87,8 @@ func (c *Client) commitUpdate(ctx context.Context, tx *Tx, updateErr error) (has
 	return !response.Succeeded, updateErr
 }
 
-// Get returns the row of key, or ErrNotFound. It returns the same each time, unless t has put or deleted key. The row of
-// such a put has only Key and Value. A Get after an Increment of its key is invalid.
+// Get returns the row of key, or ErrNotFound. It returns the same each time, unless t has put or deleted key. The row
+// of such a put has only Key and Value. A Get after an Increment of its key is invalid.
 func (t *Tx) Get(key string) (Row, error) {
 	if index, isWritten := t.writeIndexes[key]; isWritten {
 		return t.getWrittenRow(key, t.txn.Then[index].message)

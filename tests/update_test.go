@@ -162,3 +162,31 @@ func TestCrossCellTxnChecksLeasesAndFencesInHome(t *testing.T) {
 		requireEqual(t, "the version of "+key, row.Version, expected)
 	}
 }
+
+func TestCrossCellTxnOverLimitHasNoEffect(t *testing.T) {
+	c := startCrossCellCluster(t)
+	ctx := newContext(t, waitTimeout)
+	var puts, gets []client.Op
+	for index := range cutlinev1.MaxTxnGroups {
+		key := fmt.Sprint("vm/", index)
+		puts = append(puts, client.OpPut(key, make([]byte, 60<<10)))
+		gets = append(gets, client.OpGet(key))
+	}
+	for _, operations := range [][]client.Op{puts, gets} {
+		result, err := c.client.Txn(ctx, client.Txn{Then: operations})
+		requireNoError(t, err)
+		requireEqual(t, "the result count", len(result.Results), cutlinev1.MaxTxnGroups)
+	}
+	for _, key := range []string{"vm/0", "vm/1", "vm/2"} {
+		_, err := c.client.Put(ctx, key, make([]byte, cutlinev1.MaxValueBytes))
+		requireNoError(t, err)
+	}
+	// The limit is exceeded by the votes together, and then by one of them.
+	for _, reads := range [][]client.Op{gets[:3], {gets[0], gets[0], gets[0]}} {
+		writes := []client.Op{client.OpIncrement("quota/1", 1), client.OpPut("vm/new", nil)}
+		_, err := c.client.Txn(ctx, client.Txn{Then: append(writes, reads...)})
+		requireEqual(t, fmt.Sprintf("the class of the error %v", err), errors.Is(err, client.ErrInvalid), true)
+		_, err = c.client.Txn(ctx, client.Txn{If: []client.Condition{client.KeyAbsent("quota/1"), client.KeyAbsent("vm/new")}})
+		requireNoError(t, err)
+	}
+}

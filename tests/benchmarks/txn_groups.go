@@ -89,10 +89,11 @@ func (e *environment) timePlacements(ctx context.Context, cases []placementCase)
 		if !strings.Contains(timed.name, e.filter) {
 			continue
 		}
-		callCount, err := e.timeCalls(ctx, timed.name, timed.callerCount, math.MaxInt, func(ctx context.Context, _ int) error {
+		executeTxn := func(ctx context.Context, _ int) error {
 			_, err := e.client.Txn(ctx, timed.buildTxn(value))
 			return err
-		})
+		}
+		callCount, err := e.timeCalls(ctx, timed.name, timed.callerCount, math.MaxInt, executeTxn)
 		if err != nil {
 			return caseCount, err
 		}

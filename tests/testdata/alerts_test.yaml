@@ -68,6 +68,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="CutlineMirrorLag"}', value: 1}
+  # A home of n1 is lost, and one of n2 has a slow election.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_transactions_in_doubt{job="cutline", instance="n1"}', values: "0 3+0x4"}
+      - {series: 'cutline_transactions_in_doubt{job="cutline", instance="n2"}', values: "0+0x4 3"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CutlineTransactionsInDoubt"}', value: 1}
   # n1 is demoted repeatedly and always throttles. n2 is demoted once, and throttles half of the time.
   - interval: 1m
     input_series:

@@ -10,7 +10,7 @@ import (
 )
 
 // A command that finds a locked key has no effect. Its leader keeps the attempt, and proposes it again once the lock is
-// released. The limits below end the attempt within the time that Attempt.Done promises, and its gateway then repeats it.
+// released. The limits below end the attempt within the time that Attempt.Done promises. Its gateway then repeats it.
 
 const (
 	// lockWaitTimeout bounds one wait of an attempt, and maxLockWaitCount the number of its waits.

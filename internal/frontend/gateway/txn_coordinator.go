@@ -110,7 +110,8 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 		Votes:         make([][]byte, len(plan.Parts)-1),
 	}
 	t.parts = make([]coordinatedPart, len(plan.Parts))
-	prepare := twophase.Prepare{RequestID: t.decide.RequestID, HomeKey: plan.Parts[0].Key, IsOnlyPrepare: len(t.parts) == 2}
+	prepare := twophase.Prepare{RequestID: t.decide.RequestID, HomeKey: plan.Parts[0].Key}
+	prepare.IsOnlyPrepare = len(t.parts) == 2
 	for index, part := range plan.Parts {
 		t.parts[index].key = bytes.Clone(part.Key)
 		prepare.Part, _ = part.Request.MarshalVT() // It has no failing path.
@@ -169,7 +170,8 @@ func (t *coordinator) sendDecide() {
 	value := t.decide.Encode()
 	if len(value) > cutlinev1.MaxCommitStepBytes {
 		const format = "the home's part and the results of both branches in the other groups have %d bytes; the limit is %d"
-		t.attempt.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, len(value), cutlinev1.MaxTxnBytes)
+		t.attempt.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			format, len(value), cutlinev1.MaxTxnBytes)
 		t.attempt.isFinal = true
 		t.abortAttempt()
 		return
@@ -234,7 +236,7 @@ func (a *coordinatedAttempt) recordFailure(failure *cutlinev1.Error) {
 	a.failure = failure.CloneVT()
 	a.failure.Revision = 0
 	if failure.Code == codeUnknown {
-		a.failure = cutlinev1.Errorf(codeUnavailable, "the transaction was aborted, because one of its cells did not vote in time")
+		a.failure = cutlinev1.Errorf(codeUnavailable, "the transaction was aborted, because a cell did not answer in time")
 	}
 	a.isFinal = a.failure.Code != codeUnavailable
 }
@@ -291,7 +293,8 @@ func (t *coordinator) abortAttempt() {
 }
 
 func (t *coordinator) resolveIntents(resolve twophase.Resolve) {
-	t.front.resolveParts(&twophase.Decision{Resolve: resolve, HomeKey: t.parts[0].key, PartKeys: t.attempt.lockedKeys}, nil)
+	decision := &twophase.Decision{Resolve: resolve, HomeKey: t.parts[0].key, PartKeys: t.attempt.lockedKeys}
+	t.front.resolveParts(decision, nil)
 }
 
 // scheduleRetry runs task after a delay, or returns false if the call has no time for that.

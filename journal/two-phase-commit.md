@@ -1,0 +1,57 @@
+# Two-phase commit with a home that takes no lock
+
+## Problem
+
+A service could not debit a quota and place a VM together. With separate writes, 40 of 40 cuts held half an operation. Quota counters are hot, so a protocol that
+locks them for two commits would limit each to a few hundred transactions/s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Lock all parts, and log the decision separately, or commit in parallel | The hot counter is locked. A key that is locked in this way passes 260 to 530 transactions/s (`two-groups-hot-lock`). |
+| One part, the home, decides and writes in one entry | **Chosen.** The same counter passes 30,000 to 41,000/s. There are 2N - 1 commands, and two commits until the reply. |
+| Escrow for counters | Not built. Increments and gets return exact values, so they would still wait. |
+| A revision for each cell | Not built. A read as of a time between two of them has half a transaction. |
+| Hold the position of a cell below its intents | Not built. A lost home would make healthy cells lag. [The horizon](horizon.md) replaces it. |
+
+A model of the protocol without Raft had no violation in 100,000 seeds. `tests/mutation/two_phase_test.go` has its broken variants of the commit protocol.
+One has no counterpart: a Decide after its deadline returns an unknown outcome, from which a coordinator concludes nothing.
+
+## Changes from the model
+
+- A decision lists only the parts that write in the selected branch. Failed and read-only transactions store none, and need no Forget. Every Resolve carries the revision of
+  the home's answer instead, so a key that was only read cannot be written below the transaction.
+- The only Prepare of a two-group transaction holds no other lock, so it waits for any holder. Wait-die applies only to the other commands.
+- An error names the cell of the home, not its key. The node then needs no check of the caller's grants for that key.
+- A recovery can lose an abort marker or an intent, and a repeated Decide could then commit above the lost interval. The home therefore aborts on a vote that precedes its own
+  recovery, or is older than the 2.5 s between the surveys of any recovery.
+
+## Wrong guesses
+
+- **Waking waiters after the apply of a Resolve.** A new Prepare in the same entry takes the key first, each time. The leader now proposes the waiters directly behind the Resolve.
+- **Repeating a read until its key is unlocked.** With that queue, a hot key is never unlocked between two entries. A get or a list that finds a newer lock returns the key as of that
+  Prepare. A read-only transaction cannot, because its other keys may have changed since, so it goes through the log after 50 ms.
+- **Refusing an undeclared key from the local directory.** A transaction directly after `rule set` failed on other nodes. A node now asks the root first.
+- **Leaving that refusal to the cell of the first key.** Its revision told the client that no earlier attempt had taken effect, although the home may have committed one.
+- **Closing fences at the first key.** A takeover across groups was rejected for ever, because the open fence is in the home.
+
+## Cost
+
+`make bench-txn CPUS_PER_NODE=4 SCENARIO_FLAGS='-case-duration 3s -filter group'`, on a busy machine. Each transaction has an increment and a put of 100 bytes. The second run
+keeps the writes of a transaction in a slice instead of a map, and filters lock lookups by hash. The third also prefetches the put of a Resolve. The noise exceeds the effect of both.
+
+| Case | First run | Second run | Third run |
+| --- | --- | --- | --- |
+| One caller, p50 in ms: one group; two groups | 1.24; 2.17 | 1.06; 2.51 | 1.26; 2.67 |
+| 2,048 callers, one group: per second; CPU in µs | 67,100; 54 | 69,900; 43 | 57,200; 64 |
+| The same with two groups | 35,200; 115 | 32,800; 112 | 36,700; 113 |
+| Two groups, one counter: per second | 40,900 | 30,100 | 31,700 |
+
+With groups that are 70 ms apart, one caller in the region of the home has a p50 of 75.4 ms and a p99 of 82.5 ms (`make bench-txn-regions`).
+
+The main job at 1.2M requests/s on 192 cells used 48.3, 48.4 and 49.0 s of CPU without a declaration, and then 48.7, 48.6 and 47.9 s with all keys declared.
+
+The target of 100,000 two-group transactions/s on three nodes of four cores is missed. Each node applies all three commands on its one consensus loop, in 17 µs together,
+which bounds it to 58,000/s. The target needs 8 µs. The profile is flat: Prepare takes 4.4 µs, Decide 5.7 and Resolve 5.5. Across them, decoding the parts takes 2.3 µs, the lock and
+intent indexes 3, and the table 2.5. A flat encoding of parts and votes would remove most of the 41 allocations. More consensus loops would use the idle cores, of which there are 8.
