@@ -11,6 +11,8 @@ const (
 	idleFlushFactor = 5
 	// A cell is idle once it has applied no command for idleDelay.
 	idleDelay = 2 * time.Second
+	// A node checks about maxIdleMaintenanceCount idle cells for maintenance work in each maintenanceInterval.
+	maxIdleMaintenanceCount = 1000
 )
 
 type idleState struct {
@@ -33,21 +35,25 @@ func (r *replica) tickIdle(now time.Duration) {
 	}
 }
 
-// scheduleMaintenance spreads the checks of busy cells, and gives those of idle ones one tick.
+// scheduleMaintenance spreads the checks of busy cells, and runs those of idle ones after an advance entry.
 func (r *replica) scheduleMaintenance(now time.Duration) {
 	if now >= r.idle.idleAt {
-		r.maintenance.dueAt = now.Truncate(maintenanceInterval) + maintenanceInterval
+		intervalCount := 1 + len(r.manager.registry.Load().byID)/maxIdleMaintenanceCount
+		r.maintenance.dueAt = now + time.Duration(intervalCount)*maintenanceInterval - advanceInterval/2
 	} else {
 		r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
 	}
 }
 
-// GetIdleDeadline implements multiraft.IdleMachine. New key groups and the end of a load window
-// wait for the next tick, which follows each heartbeat.
+// GetIdleDeadline implements multiraft.IdleMachine. New key groups, maintenance and the end of a load window
+// without earlier reads wait for the next tick, which follows each advance entry.
 func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 	split := &r.split
 	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {
-		deadline = min(r.maintenance.dueAt, r.flush.dueAt)
+		deadline = r.flush.dueAt
+		if last := r.load.last.Load(); last != nil && last.ReadRate > 0 {
+			deadline = min(deadline, r.load.windowStart+r.config.Splits.Window)
+		}
 		if r.group.IsLeader() {
 			deadline = min(deadline, r.writes.advanceAt, r.getExpiryDeadline(now))
 		}

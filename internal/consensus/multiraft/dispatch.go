@@ -15,6 +15,9 @@ import (
 
 func (g *Group) handleTick(now time.Duration) {
 	if g.canSkipTick(now) {
+		if g.IsLeader() && g.leadership.isHeartbeatDue() {
+			g.leadership.handleTick(now)
+		}
 		return
 	}
 	g.releaseAcknowledgement()
@@ -43,7 +46,9 @@ func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 }
 
 func (g *Group) handleMessage(m *message, now time.Duration) {
-	g.wakeAt = 0
+	if m.kind != kindHeartbeat && m.kind != kindHeartbeatReply {
+		g.wakeAt = 0
+	}
 	if m.kind != kindMembershipNotice && g.fence.isOutdatedSender(m.getSender()) {
 		g.sendControl(m.getSender(), membershipNotice{membership: g.changes.getNewestMembership()})
 		return
@@ -81,8 +86,7 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 	case heartbeat:
 		g.handleHeartbeat(m.getSender(), control, now)
 	case heartbeatReply:
-		g.leadership.recordReadiness(m.getSender(), control, now)
-		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.From, To: m.To, Term: control.term}, now)
+		g.handleHeartbeatReply(m.getSender(), control, now)
 	case checkpointOffer:
 		g.recovery.handleOffer(m.getSender(), control, now)
 	case logRequest:
@@ -90,16 +94,6 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 	case logSegment:
 		g.election.handleLogSegment(m.getSender(), control)
 	}
-}
-
-func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, now time.Duration) {
-	if received.term >= g.hardState.Term {
-		g.truncation.replicatedIndex = received.replicatedIndex
-	}
-	g.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat, From: uint64(leader), To: uint64(g.replicaID),
-		Term: received.term, Commit: received.commitIndex,
-	}, now)
 }
 
 // stepRaft passes the message of a peer to the library, unless a rule of the host forbids that.
@@ -161,8 +155,7 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		g.leadership.offerCheckpoint(m)
 	case raftpb.MsgHeartbeat:
-		replicatedIndex := g.truncation.replicatedIndex
-		g.sendControl(recipient, heartbeat{term: m.Term, commitIndex: m.Commit, replicatedIndex: replicatedIndex})
+		g.sendHeartbeat(recipient, m.Term, m.Commit)
 	case raftpb.MsgHeartbeatResp:
 		// The heartbeat of commitMembership has no sender.
 		if m.To != raft.None {
@@ -171,20 +164,6 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 	default:
 		g.loop.sendMessage(g.id, kindRaft, m)
 	}
-}
-
-// sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
-func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
-	// After joinSilenceTimeout, the leader then selects other nodes.
-	if g.recovery.isBlockingSoleVoter() {
-		return
-	}
-	g.sendControl(leader, heartbeatReply{
-		term:          term,
-		generation:    g.membership.Load().Generation,
-		isReadyToLead: isReadyToLead,
-		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
-	})
 }
 
 func (g *Group) sendControl(recipient directory.ReplicaID, control controlMessage) {

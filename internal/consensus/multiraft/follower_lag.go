@@ -61,11 +61,15 @@ func (l *leadership) isProgressCaughtUp(follower directory.ReplicaID, progress *
 	return lagBytes <= maxLagBytes
 }
 
-// recordLags runs at each heartbeat.
+// recordCommit runs at each heartbeat.
+func (l *leadership) recordCommit() {
+	copy(l.earlierCommits[1:], l.earlierCommits[:])
+	l.earlierCommits[0] = l.group.hardState.Commit
+}
+
+// recordLags runs at each heartbeat that is not quiet.
 func (l *leadership) recordLags(now time.Duration) {
 	g := l.group
-	copy(l.earlierCommits[1:], l.earlierCommits[:])
-	l.earlierCommits[0] = g.hardState.Commit
 	var lagging []directory.ReplicaID
 	previous := l.lags
 	l.lags = nil

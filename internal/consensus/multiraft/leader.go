@@ -30,6 +30,7 @@ type leadership struct {
 
 	readiness         map[directory.ReplicaID]readiness
 	isTransferStarted bool
+	lastHeartbeat     heartbeatState
 	// earlierCommits holds the commit index at each of the last heartbeats, the newest first.
 	earlierCommits [maxLagHeartbeats]uint64
 	// lags holds the voters that were not caught up at the last heartbeat.
@@ -58,10 +59,7 @@ func (l *leadership) handleTick(now time.Duration) {
 	isOutgoing := membership.IsJoint() && !slices.Contains(membership.Voters, g.replicaID)
 	isDraining := g.host.isDraining.Load() || isOutgoing
 	if l.isHeartbeatDue() {
-		g.node.Tick()
-		g.markDirty()
-		l.announceReplicas()
-		l.recordLags(now)
+		l.sendHeartbeats(now)
 	} else if !isDraining && !membership.IsJoint() {
 		return
 	}

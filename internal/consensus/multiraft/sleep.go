@@ -4,10 +4,10 @@ import "time"
 
 // A group with nothing pending sleeps: the loop skips its ticks. It keeps its heartbeats, so
 // CheckQuorum, the repair of a lagging follower and the planning of changes are those of any group.
-// Each message, proposal and request of the host wakes it, and it never sleeps for long.
+// Each message other than a quiet heartbeat, and each proposal and request of the host, wakes it.
 
-// maxSleep is above the interval of heartbeats, which wake a group anyway.
-const maxSleep = (heartbeatTicks + 1) * tickInterval
+// maxSleep bounds the cost of a missed wake-up. It is above the interval of advance entries, which wake a cell anyway.
+const maxSleep = time.Second + 2*tickInterval
 
 // IdleMachine is a Machine that can do without ticks.
 type IdleMachine interface {
@@ -42,10 +42,7 @@ func (g *Group) canSkipTick(now time.Duration) bool {
 	if now >= g.wakeAt || g.loop.isStalled || g.host.isDraining.Load() {
 		return false
 	}
-	if g.IsLeader() {
-		return !g.leadership.isHeartbeatDue()
-	}
-	return g.isLive(g.leader)
+	return g.IsLeader() || g.isLive(g.leader)
 }
 
 // IsSleeping reports whether the replica skips ticks. Its loop must be idle, as in a simulation.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -204,6 +205,9 @@ func (t *truncation) isLargeLog(byteCount int) bool {
 // getReplicatedIndex returns the highest applied index that all followers of this leader have.
 func (t *truncation) getReplicatedIndex() uint64 {
 	index := t.group.applied.index
+	if t.group.node.IsQuiescent() {
+		return index
+	}
 	t.group.leadership.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) {
 		index = min(index, progress.Match)
 	})
@@ -215,12 +219,14 @@ func (t *truncation) getReplicatedIndex() uint64 {
 // round trips, so a remote replica would otherwise copy without end if the allowance held less than those.
 func (t *truncation) limitRetainedLog() {
 	g := t.group
-	allowance := t.getRetainedLogAllowance()
+	// The allowance is at least this share. Computing it visits every group, which few checkpoints need.
+	shareBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
+	getAllowance := sync.OnceValue(t.getRetainedLogAllowance)
 	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load()
 	retainedBytes := 0
 	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
 		isRecent := isCopied && entry.Index > t.compactableIndex
-		if !isRecent && retainedBytes+entry.Size() > allowance {
+		if sizeBytes := retainedBytes + entry.Size(); !isRecent && sizeBytes > shareBytes && sizeBytes > getAllowance() {
 			t.compactLog(entry.Index)
 			break
 		}

@@ -1,0 +1,105 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// In a quiescent group (raftnode.Node.IsQuiescent) the library would only echo a heartbeat. The host then sends the
+// same messages itself, which neither ends the steady state nor wakes a replica (journal/idle-cells.md). Such a
+// heartbeat is quiet.
+//
+// The time of the library stands still for as long as every follower answers. That is safe because no read depends on
+// CheckQuorum. The first missing reply returns the group to the library, which also gets the tick that it has missed.
+
+// heartbeatState describes the last heartbeat of a leader.
+type heartbeatState struct {
+	sentAt  time.Duration
+	isQuiet bool
+}
+
+func (l *leadership) sendHeartbeats(now time.Duration) {
+	g := l.group
+	previous := l.lastHeartbeat
+	isQuiescent := g.node.IsQuiescent()
+	isAnswered := (isQuiescent || previous.isQuiet) && l.areFollowersReady(previous.sentAt, now)
+	l.lastHeartbeat = heartbeatState{sentAt: now, isQuiet: isQuiescent && isAnswered && l.lags == nil}
+	l.recordCommit()
+	if l.lastHeartbeat.isQuiet {
+		for follower := range g.node.IterateFollowers {
+			g.sendHeartbeat(directory.ReplicaID(follower), g.hardState.Term, g.hardState.Commit)
+		}
+		return
+	}
+	if previous.isQuiet && !isAnswered {
+		g.node.Tick()
+	}
+	g.node.Tick()
+	g.markDirty()
+	l.announceReplicas()
+	l.recordLags(now)
+}
+
+// areFollowersReady reports whether every follower has replied since sentAt, and is ready to lead.
+func (l *leadership) areFollowersReady(sentAt, now time.Duration) bool {
+	membership := l.group.membership.Load()
+	for _, members := range [...][]directory.ReplicaID{membership.Voters, membership.Outgoing, membership.Learners} {
+		for _, member := range members {
+			if member == l.group.replicaID {
+				continue
+			}
+			if known := l.readiness[member]; known.respondedAt < sentAt || now >= known.until {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (g *Group) sendHeartbeat(follower directory.ReplicaID, term, commitIndex uint64) {
+	g.sendControl(follower, heartbeat{term: term, commitIndex: commitIndex, replicatedIndex: g.truncation.replicatedIndex})
+}
+
+func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, now time.Duration) {
+	if received.term >= g.hardState.Term {
+		g.truncation.replicatedIndex = received.replicatedIndex
+	}
+	isCurrent := leader == g.leader && received.term == g.hardState.Term
+	if isCurrent && received.commitIndex <= g.hardState.Commit && g.node.IsQuiescent() {
+		g.election.recordLeaderContact(received.term, now)
+		g.sendHeartbeatReply(leader, received.term, g.election.isReadyToLead())
+		return
+	}
+	g.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat, From: uint64(leader), To: uint64(g.replicaID),
+		Term: received.term, Commit: received.commitIndex,
+	}, now)
+}
+
+// sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
+func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
+	// After joinSilenceTimeout, the leader then selects other nodes.
+	if g.recovery.isBlockingSoleVoter() {
+		return
+	}
+	g.sendControl(leader, heartbeatReply{
+		term:          term,
+		generation:    g.membership.Load().Generation,
+		isReadyToLead: isReadyToLead,
+		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
+	})
+}
+
+func (g *Group) handleHeartbeatReply(follower directory.ReplicaID, reply heartbeatReply, now time.Duration) {
+	g.leadership.recordReadiness(follower, reply, now)
+	// A tick of the library may have cleared its marks of activity, so the replies to its own heartbeats must reach it.
+	if g.leadership.lastHeartbeat.isQuiet && reply.term == g.hardState.Term && g.node.IsQuiescent() {
+		return
+	}
+	g.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp, From: uint64(follower), To: uint64(g.replicaID), Term: reply.term,
+	}, now)
+}
