@@ -17,6 +17,10 @@ const (
 	appendOverheadBytes = 32
 	// congestionHoldTime bridges the gaps between the backlogs of an overloaded node.
 	congestionHoldTime = 2 * time.Second
+	// A peer counts as stalled from minStallTime after its last returned mark until maxStallTime. After that the
+	// connection may be at fault.
+	minStallTime = 2 * tickInterval
+	maxStallTime = time.Second
 )
 
 // appendLinks holds the links of one loop. The zero value has none.
@@ -62,6 +66,7 @@ func (l *loop) handleCreditMark(received *message, mark creditMark, now time.Dur
 	if !mark.isReturned {
 		l.sendControl(received.getReplyAddress(), creditMark{offset: mark.offset, isReturned: true})
 	} else if link := l.links.byNode[received.getSender().GetNode()]; link != nil {
+		link.lastReturnAt = now
 		link.credit.ReturnMark(mark.offset, now, link.getMaxDelay())
 		link.sendBacklogs()
 	}
@@ -80,6 +85,8 @@ type appendLink struct {
 	lastAddress address
 	backlogs    []*backlog
 	trend       flow.BacklogTrend
+	// lastReturnAt is when the peer last returned a mark.
+	lastReturnAt time.Duration
 }
 
 func (k *appendLink) isRegional() bool { return k.loop.host.config.Endpoint.IsRegional(k.node) }
@@ -158,6 +165,11 @@ func (k *appendLink) shedLeaderships(now time.Duration) {
 	for _, waiting := range k.backlogs {
 		sizeBytes += waiting.sizeBytes
 		isDelayingCommits = isDelayingCommits || waiting.class == flow.AppendRequired
+	}
+	// A slow link still returns marks. A peer whose loop has lost its CPU returns none to any leader, and catches up
+	// once it runs again. Its trend starts then.
+	if silence := now - k.lastReturnAt; silence > minStallTime && silence < maxStallTime {
+		sizeBytes = 0
 	}
 	excessBytes := k.trend.RecordBacklog(sizeBytes, isDelayingCommits, now)
 	if excessBytes == 0 || now < k.loop.links.slowUntil {
