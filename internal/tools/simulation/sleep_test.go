@@ -151,3 +151,21 @@ func TestIdleCellRarelyWritesCheckpoint(t *testing.T) {
 		s.require(len(indexes) >= 4 && len(indexes) <= 6, "the cell had %d checkpoints in 20 flush intervals, expected one in five", len(indexes))
 	})
 }
+
+func TestHeartbeatsWakeNoReplica(t *testing.T) {
+	runIdleScenario(t, func(s idleScenario) {
+		const secondCount = 16
+		for _, member := range []*Node{s.leader, s.followers[0]} {
+			group, wakeUpCount := member.GetGroup(s.cell.ID), 0
+			for range secondCount * 100 {
+				wasSleeping := group.IsSleeping()
+				s.Scheduler.RunFor(10 * time.Millisecond)
+				if wasSleeping && !group.IsSleeping() {
+					wakeUpCount++
+				}
+			}
+			// Each advance entry wakes the replica, and so does the replay after eight of them.
+			s.require(wakeUpCount <= secondCount*3/2, "%s woke %d times in %d s", member.Identity.Name, wakeUpCount, secondCount)
+		}
+	})
+}
