@@ -1,6 +1,6 @@
 # Forwarding in large regions
 
-[one-call-path.md](one-call-path.md) and [large-regions.md](large-regions.md) describe what has since replaced the pacing and the separate gets of this design.
+[one-call-path.md](one-call-path.md) and [large-regions.md](large-regions.md) describe what has since replaced the pacing and the separate gets of this design. [direct-routes.md](direct-routes.md) avoids the hop for fast clients.
 
 ## Problem
 
