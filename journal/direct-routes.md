@@ -50,4 +50,7 @@ That region has lost 2.8% of its CPU time. It loses 9% of its rate through gatew
 The guess that hops were most of the gap was wrong: without them, twelve nodes gain only 11%. In a profile with routes, socket calls take 0.95 µs of a request, against 0.41 µs on three nodes. Each node has four
 times the client sockets and three times the replication peers.
 
+**The target of 80% is missed: twelve nodes reach 60% of the rate per core of three.** A part of that is the machine. In one later series beside other work, one region of three served 375,000 per core. Four
+independent regions of three at once served 292,000 to 337,000, and one region of twelve 259,000, which is 82% of their mean.
+
 None of this ran on real machines, or with TLS. The simulation has no gRPC channels, so its clients use no routes. `TestFastClientBypassesGatewayAndSurvivesItsReplicaNode` checks them on real processes.

@@ -35,22 +35,22 @@ func (r *replica) tickIdle(now time.Duration) {
 	}
 }
 
-// scheduleMaintenance spreads the checks of busy cells, and runs those of idle ones after an advance entry.
+// scheduleMaintenance spreads the checks of busy cells, and gives those of idle ones one tick.
 func (r *replica) scheduleMaintenance(now time.Duration) {
 	if now >= r.idle.idleAt {
 		intervalCount := 1 + len(r.manager.registry.Load().byID)/maxIdleMaintenanceCount
-		r.maintenance.dueAt = now + time.Duration(intervalCount)*maintenanceInterval - advanceInterval/2
+		r.maintenance.dueAt = now.Truncate(maintenanceInterval) + time.Duration(intervalCount)*maintenanceInterval
 	} else {
 		r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
 	}
 }
 
-// GetIdleDeadline implements multiraft.IdleMachine. New key groups, maintenance and the end of a load window
+// GetIdleDeadline implements multiraft.IdleMachine. New key groups and the end of a load window
 // without earlier reads wait for the next tick, which follows each advance entry.
 func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 	split := &r.split
 	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {
-		deadline = r.flush.dueAt
+		deadline = min(r.maintenance.dueAt, r.flush.dueAt)
 		if last := r.load.last.Load(); last != nil && last.ReadRate > 0 {
 			deadline = min(deadline, r.load.windowStart+r.config.Splits.Window)
 		}
