@@ -46,14 +46,11 @@ func (r *replica) scheduleMaintenance(now time.Duration) {
 }
 
 // GetIdleDeadline implements multiraft.IdleMachine. New key groups and the end of a load window
-// without earlier reads wait for the next tick, which follows each advance entry.
+// wait for the next tick, which follows each advance entry.
 func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 	split := &r.split
 	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {
 		deadline = min(r.maintenance.dueAt, r.flush.dueAt)
-		if last := r.load.last.Load(); last != nil && last.ReadRate > 0 {
-			deadline = min(deadline, r.load.windowStart+r.config.Splits.Window)
-		}
 		if r.group.IsLeader() {
 			deadline = min(deadline, r.writes.advanceAt, r.getExpiryDeadline(now))
 		}

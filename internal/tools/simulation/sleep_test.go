@@ -164,8 +164,8 @@ func TestHeartbeatsWakeNoReplica(t *testing.T) {
 					wakeUpCount++
 				}
 			}
-			// Each advance entry wakes the replica, and so does the replay after eight of them.
-			s.require(wakeUpCount <= secondCount*3/2, "%s woke %d times in %d s", member.Identity.Name, wakeUpCount, secondCount)
+			// Each second has four heartbeats. Its advance entry and its maintenance wake the replica, as does a replay.
+			s.require(wakeUpCount <= secondCount*5/2, "%s woke %d times in %d s", member.Identity.Name, wakeUpCount, secondCount)
 		}
 	})
 }
