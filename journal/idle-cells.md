@@ -24,7 +24,7 @@ received messages 17%. Each of the four heartbeats per second ended the steady s
 | Before | 0.84 | 1.15 |
 | After | 0.54 | 0.77 |
 
-In that run, maintenance also waited for the tick after an advance entry. That was then reverted, to leave the schedule of small nodes unchanged. At this size it saves one tick in 11 s.
+In that run, maintenance also waited for the tick after an advance entry. That was then reverted, to leave the schedule of small nodes unchanged. A run without it took 0.54 and 0.79 cores.
 
 **The target is missed.** In the profile of one node, ticks fell from 0.30 to 0.12 cores, and the output of groups from 0.18 to 0.06. Received messages stayed at 0.14, against
 the expectation: their cost is the first access to a group, not the library.
