@@ -19,6 +19,7 @@ Random seeds catch all of them; some must also be caught by a scenario. The seed
 | `skip_read_confirmation` | A leader answers reads without a quorum round | `TestRandomFaults/seed=1` | checker: durable |
 | `accept_claim_of_deposed_leader` | A forwarded read ignores the terms of the other voters | `TestRandomFaults/seed=5` | checker: durable |
 | `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=1` | checker: durable |
+| `take_read_index_of_earlier_probe` | A read accepts a reply to a probe from before its arrival | `TestRandomFaults/seed=1` | checker: namespace |
 | `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: linearizable |
 | `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=3` | checker: durable |
 | `repeat_retried_rows` | Apply stores no retry result for a batch of rows | `TestRandomFaults/seed=1` | checker: durable |

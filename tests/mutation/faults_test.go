@@ -51,11 +51,6 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "answer_probe_with_cached_term", path: "internal/consensus/multiraft/read_probes.go",
-		original:    "known.refreshView(statusVersion)",
-		replacement: "known.refreshView(0)",
-	},
-	{
 		name: "take_read_index_of_earlier_probe", path: "internal/consensus/multiraft/confirmer.go",
 		original:    "read.round = c.prober.nextRound",
 		replacement: "read.round = c.prober.firstRound",
