@@ -1,6 +1,7 @@
 # The read path: from the event loop to the poller
 
 [one-call-path.md](one-call-path.md) has since replaced the pollers, the separate gets and the commit hints of this design.
+[read-confirmation.md](read-confirmation.md) has replaced its queues.
 
 ## Problem
 

@@ -14,6 +14,10 @@ import (
 // values and lists neither stall the loop nor exhaust memory.
 const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 
+// A task with minSortedReadsPerCell reads for each cell evaluates them by cell, so that they share its lock and its
+// cache lines. A smaller one keeps the order of arrival, in which the reads of a stream share its response.
+const minSortedReadsPerCell = 2
+
 type confirmedRead struct {
 	readSlot
 	claim   multiraft.LeaderClaim
@@ -29,6 +33,9 @@ func (r *Reader) evaluateReads() {
 	confirmed := r.confirmed
 	r.confirmed = r.spareConfirmed[:0]
 	r.spareConfirmed = confirmed
+	if len(confirmed) >= minSortedReadsPerCell*r.queues.GetLength() {
+		confirmed = r.sortByCell(confirmed)
+	}
 	for remaining := confirmed; len(remaining) > 0; {
 		count := min(len(remaining), len(r.batch))
 		for index, slotIndex := range remaining[:count] {
@@ -58,14 +65,43 @@ func (r *Reader) evaluateReads() {
 	r.contended = r.contended[:0]
 }
 
+// sortByCell returns slotIndexes grouped by cell, with a counting sort.
+func (r *Reader) sortByCell(slotIndexes []uint32) []uint32 {
+	queues := r.sortedQueues[:0]
+	for _, slotIndex := range slotIndexes {
+		queue := r.slots[slotIndex].queue
+		if queue.sortedCount == 0 {
+			queues = append(queues, queue)
+		}
+		queue.sortedCount++
+	}
+	startIndex := int32(0)
+	for _, queue := range queues {
+		queue.sortedIndex = startIndex
+		startIndex += queue.sortedCount
+		queue.sortedCount = 0
+	}
+	r.sorted = slices.Grow(r.sorted[:0], len(slotIndexes))[:len(slotIndexes)]
+	for _, slotIndex := range slotIndexes {
+		queue := r.slots[slotIndex].queue
+		r.sorted[queue.sortedIndex] = slotIndex
+		queue.sortedIndex++
+	}
+	clear(queues)
+	r.sortedQueues = queues
+	return r.sorted
+}
+
 // evaluateBatch answers reads, or adds them to contended unless mayWait is set.
 func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	for index := range batch {
 		read := &batch[index]
 		read.Done.Prefetch(&r.memory)
 		cpucache.AddSlice(&r.memory, read.Key, cpucache.LineBytes)
-		cpucache.AddPrefix(&r.memory, read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
-		read.queue.cell.PrefetchHeader(&r.memory)
+		if index == 0 || read.queue != batch[index-1].queue {
+			cpucache.AddPrefix(&r.memory, read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
+			read.queue.cell.PrefetchHeader(&r.memory)
+		}
 	}
 	r.memory.PrefetchRanges()
 	for index := range batch {

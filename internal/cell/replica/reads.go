@@ -73,6 +73,8 @@ type Reader struct {
 
 	// Scratch space of evaluateReads.
 	spareConfirmed []uint32
+	sorted         []uint32
+	sortedQueues   []*readQueue
 	batch          [table.PrefetchBatchSize]confirmedRead
 	contended      []confirmedRead
 	getOperation   cutlinev1.Operation
@@ -97,6 +99,8 @@ type readQueue struct {
 	// unsampledCount counts the reads since the last sample of the load.
 	unsampledCount int32
 	isLocked       bool
+	// sortedCount and sortedIndex are scratch space of sortByCell.
+	sortedCount, sortedIndex int32
 	// resultBytes is the size of the results in the evaluateReads with taskNumber.
 	resultBytes int
 	taskNumber  uint64
