@@ -52,7 +52,7 @@ func (f *FrontEnd) routeTxn(c *call, operation *cutlinev1.Operation, request *cu
 }
 
 func (f *FrontEnd) routeAfterRefresh(c *call) {
-	if f.txns.sizeBytes > maxCoordinatedBytes {
+	if f.txns.sizeBytes > maxRepeatedBytes {
 		c.failCall(ErrNodeOverloaded)
 		return
 	}

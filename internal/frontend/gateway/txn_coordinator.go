@@ -14,6 +14,9 @@ import (
 const (
 	// maxCoordinatedBytes bounds the transactions across key groups that one loop has in progress.
 	maxCoordinatedBytes = 16 << 20
+	// Above maxRepeatedBytes, a transaction gets no further attempt. Those of an unreachable cell would otherwise keep
+	// all of maxCoordinatedBytes until their timeouts.
+	maxRepeatedBytes = maxCoordinatedBytes / 2
 	// The delay before another attempt is random. Its limit doubles from minAttemptDelay to maxAttemptDelay.
 	minAttemptDelay = 2 * time.Millisecond
 	maxAttemptDelay = 256 * time.Millisecond
@@ -287,7 +290,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 // abortAttempt requires that no Decide of the attempt can have an effect, or be reported to the client.
 func (t *coordinator) abortAttempt() {
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
-	if t.attempt.isFinal || !t.scheduleRetry(t.startAttempt) {
+	if t.attempt.isFinal || t.front.txns.sizeBytes > maxRepeatedBytes || !t.scheduleRetry(t.startAttempt) {
 		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
 	}
 }

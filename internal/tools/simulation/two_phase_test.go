@@ -270,3 +270,18 @@ func TestTwoPhaseRetryOnOutdatedNodeSettlesNothing(t *testing.T) {
 		s.require(committed.Error == nil && isUnsettled, "the retry of %v ended with %v", committed, retry)
 	})
 }
+
+func TestTwoPhaseServesOtherHomesWhileOneIsUnreachable(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.partitionNodes(s.homeNodes...)
+		blocked, _ := client.Txn{Then: []client.Op{client.OpPut(s.homeKey, make([]byte, 100<<10)), client.OpGet(s.partKey)}}.BuildOperation()
+		for range 40 {
+			for range 20 {
+				startUnrecorded(s.coordinator, blocked, time.Minute, func(*cutlinev1.Result) {})
+				s.Scheduler.RunFor(25 * time.Millisecond)
+			}
+			result := s.executeUnrecorded(s.coordinator, buildIncrements(s.partKey+"1", s.partKey+"2"), time.Second)
+			s.require(result.Error == nil, "a transaction with a reachable home ended with %v", result.Error)
+		}
+	})
+}
