@@ -14,32 +14,29 @@ import (
 )
 
 const (
-	syncInterval       = time.Second
 	diskUpdateInterval = 500 * time.Millisecond
 	// saveIntervalPerCell gives 12 s at 2,400 cells, or about 60 kB/s.
 	saveIntervalPerCell = 5 * time.Millisecond
 	rootCallTimeout     = 5 * time.Second
 )
 
-// syncWithRoot fetches the directory and the retention. Without the root, the node
-// keeps its directory and collects no history.
-func (n *Node) syncWithRoot() {
-	n.requestReinstatement()
-	n.Root.Sync(n.GetDirectory().Version, rootCallTimeout, func(current *directory.Directory, retention *cut.Retention, err error) {
-		n.controlLoop.PostAfter(n.getSyncInterval(), n.syncWithRoot)
+// handleSync is a root.SyncHandler. Without the root, the node keeps its directory and collects no history.
+func (n *Node) handleSync(current *directory.Directory, retention *cut.Retention, err error) {
+	n.controlLoop.Post(func() {
+		defer n.requestReinstatement()
 		if errors.Is(err, codec.ErrNewerFormat) {
 			// The node would otherwise keep its outdated grants and routes for good.
 			n.reportFailure(err)
 		}
 		if err != nil {
-			n.controlLoop.Post(n.searchRecoveredRoot)
+			n.searchRecoveredRoot()
 			return
 		}
 		n.Replicas.SetRetention(retention)
 		n.advertiseFeatureLevel(cmp.Or(current, n.GetDirectory()))
 		n.endLegacyFeatureLevel(cmp.Or(current, n.GetDirectory()))
 		if current != nil {
-			n.acceptDirectory(current)
+			n.setDirectory(current)
 		}
 	})
 }
@@ -114,11 +111,4 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 	if err != nil {
 		n.config.Logger.Warn("could not update the data directory", "error", err)
 	}
-}
-
-// getSyncInterval keeps the calls to the root replica of a large region at 50 a second.
-func (n *Node) getSyncInterval() time.Duration {
-	current := n.GetDirectory()
-	nodeCount := len(current.ListRegionNodes(current.GetNode(n.endpoint.GetNodeID()).Region))
-	return max(syncInterval, time.Duration(nodeCount)*syncInterval/50)
 }

@@ -32,7 +32,7 @@ func (n *Node) reportMemberships() {
 		}
 		n.reporting[id] = true
 		n.Root.UpdateMembership(id, membership, rootCallTimeout, func(error) {
-			n.controlLoop.PostAfter(syncInterval, func() { delete(n.reporting, id) })
+			n.controlLoop.PostAfter(time.Second, func() { delete(n.reporting, id) })
 		})
 	}
 }

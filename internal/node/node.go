@@ -257,10 +257,11 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
+	directoryWorkers := executors.NewExecutor("directory", workerCount)
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, Logger: config.Logger,
 		// The pages of the cells can occupy readWorkers for longer than a root call waits.
-		ReadWorkers: executors.NewExecutor(ReadExecutor, workerCount+1), DirectoryWorkers: executors.NewExecutor("directory", workerCount),
+		ReadWorkers: executors.NewExecutor(ReadExecutor, workerCount+1), DirectoryWorkers: directoryWorkers,
 		ResponseWorkers: executors.NewExecutor("cuts", workerCount), CoreCount: config.CoreCount,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 		GetMajorityTime: n.clock.GetMajorityTime,
@@ -269,7 +270,10 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.Root = root.NewClient(root.ClientConfig{
 		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(),
 		GetDirectory: n.GetDirectory, MinFeatureLevel: n.config.MinPeerFeatureLevel,
+		TreeLoop: executors.NewExecutor("tree", 1), ReadWorkers: executors.NewExecutor(ReadExecutor, 1),
+		DirectoryWorkers: directoryWorkers, FanIn: tuning.Reports.FanIn, CoreCount: config.CoreCount,
 	})
+	n.endpoint.Serve(peer.MethodTree, n.Root.ServeChild)
 	var applyWorkers executor.Executor
 	if config.CoreCount > len(n.Loops.Consensus)+len(n.Loops.Client) {
 		applyWorkers = executors.NewExecutor("apply", len(n.Loops.Consensus))
@@ -333,7 +337,8 @@ func (n *Node) startComponents() {
 	n.Balancer.Start()
 	n.addresses.gossip.Start()
 	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
-	n.controlLoop.Post(n.syncWithRoot)
+	n.controlLoop.Post(n.requestReinstatement)
+	n.Root.FollowDirectory(n.handleSync)
 	executor.RepeatAligned(n.controlLoop, n.clock, membershipReportInterval, 0, n.reportMemberships)
 	executor.RepeatAligned(n.controlLoop, n.clock, membershipReportInterval, 0, n.reportSplits)
 	executor.RepeatAligned(n.diskLoop, n.clock, diskUpdateInterval, 0, n.saveHints)

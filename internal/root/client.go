@@ -11,7 +11,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
-	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -21,6 +20,15 @@ type ClientConfig struct {
 	Endpoint Endpoint
 	Clock    clock.Clock
 	Loop     executor.Executor
+	// TreeLoop receives cuts and answers their readers, so that no number of readers delays Loop. nil selects Loop.
+	TreeLoop executor.Executor
+	// ReadWorkers, which run one task at a time, build large answers. DirectoryWorkers encode the directory for other
+	// nodes. nil selects TreeLoop.
+	ReadWorkers, DirectoryWorkers executor.Executor
+	// FanIn is aggregator.Tuning.FanIn.
+	FanIn int
+	// CoreCount scales the budget of large answers.
+	CoreCount int
 	// Random generates request IDs, so its seed must differ between nodes and between
 	// starts. It is used only on Loop.
 	Random       *rand.Rand
@@ -40,17 +48,32 @@ type Client struct {
 	requestCount atomic.Int64
 	// remoteSyncAt is the elapsed time from which a Sync in a large region may leave it, or 0.
 	remoteSyncAt atomic.Int64
-	followers    followers
 	throttles    [readClassCount]throttle
 	slowReplicas *peer.SlowPeers
 	// retention is the result of the last Sync.
 	retention      atomic.Pointer[cut.Retention]
 	sentPinChanges sentPinChanges
+
+	tree         sourceTree
+	cuts         cutCache
+	relay        directoryRelay
+	messages     cutMessages
+	largeAnswers largeAnswerQueue
+	// cutReadCount and childCallCount count the unanswered requests for cuts, and calls of peer.MethodTree.
+	cutReadCount, childCallCount atomic.Int64
 }
 
 // NewClient returns a Client.
 func NewClient(config ClientConfig) *Client {
-	client := &Client{config: config, followers: followers{calls: make(map[listKey]*sharedList)}}
+	config.TreeLoop = cmp.Or(config.TreeLoop, config.Loop)
+	config.ReadWorkers = cmp.Or(config.ReadWorkers, config.TreeLoop)
+	config.DirectoryWorkers = cmp.Or(config.DirectoryWorkers, config.TreeLoop)
+	client := &Client{config: config}
+	client.tree = sourceTree{client: client, excludedUntil: make(map[directory.NodeID]time.Duration)}
+	client.cuts = cutCache{client: client, fetchesByKey: make(map[fetchKey]*sharedFetch)}
+	client.relay = directoryRelay{client: client, children: heldSyncs{answer: client.relay.answerChild}}
+	client.largeAnswers.loop = config.ReadWorkers
+	client.largeAnswers.budget = cpuBudget{clock: config.Clock, coreShare: getCoreShare(config.CoreCount)}
 	client.slowReplicas = peer.NewSlowPeers(config.Endpoint, config.Clock)
 	for class := range readClassCount {
 		client.throttles[class] = throttle{client: client, canShare: class == classSmall, queuedByKey: make(map[attemptKey]*attempt), interval: minSendInterval}
@@ -142,45 +165,6 @@ func unmarshalMessage[Message any, Pointer interface {
 	return message, message.UnmarshalVT(encoded)
 }
 
-// GetCut looks up a cut, and waits for it if it is not yet published. A cut that was
-// collected is EXPIRED, unless it is pinned and requested by number. A request by
-// seal time waits for a later cut, so that its answer is final.
-func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
-	c.startCutRead(request, c.newCutRead(request), timeout, done)
-}
-
-func (c *Client) newCutRead(request *cutlinev1.GetCutRequest) func(*call) {
-	return newRead(callGetCut|getSizeFlag(c.config.GetDirectory(), request.GetRanges()), marshalMessage(request))
-}
-
-func (c *Client) startCutRead(
-	request *cutlinev1.GetCutRequest, start func(*call), timeout time.Duration, done func(*cutlinev1.Cut, error),
-) {
-	invalid := c.checkCutRequest(request)
-	if request.GetRequireCurrent() {
-		start, done = refuseProvisionalCut(start), c.requireCurrentCut(done)
-	}
-	startCall(c, invalid, timeout, start, unmarshalMessage[cutlinev1.Cut], done)
-}
-
-func (c *Client) callListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {
-	argument := marshalMessage(&cutlinev1.WatchCutsRequest{From: from, Ranges: ranges})
-	header := callListCuts | getSizeFlag(c.config.GetDirectory(), ranges)
-	startCall(c, validateRanges(ranges), timeout, newRead(header, argument), decodeCuts, done)
-}
-
-func decodeCuts(body []byte) (cuts []*cutlinev1.Cut, _ error) {
-	reader := codec.NewReader(body)
-	for len(cuts) == 0 || reader.HasMore() {
-		message, err := unmarshalMessage[cutlinev1.Cut](reader.ReadBytes())
-		if err != nil {
-			return nil, err
-		}
-		cuts = append(cuts, message)
-	}
-	return cuts, reader.Err()
-}
-
 // Join adds a node, unless its disk is known, and returns a directory that contains
 // it. A node with the same name is retired; its region and zone must match.
 // certificateIssuedAt is 0 without TLS.
@@ -206,43 +190,4 @@ func (c *Client) UpdateMembership(group directory.GroupID, membership directory.
 // GetDirectoryVersion returns a version of the directory that has every change that was acknowledged before the call.
 func (c *Client) GetDirectoryVersion(timeout time.Duration, done func(uint64, error)) {
 	startCall(c, nil, timeout, newRead(callGetDirectoryVersion, nil), decodeVersion, done)
-}
-
-type syncResult struct {
-	directory *directory.Directory
-	retention *cut.Retention
-}
-
-// Sync returns the directory if its version exceeds knownVersion, else nil, and the
-// retention for the cells of this node's region. It prefers a replica that follows a
-// leader, and otherwise returns the newest state among the reachable replicas. The error
-// wraps codec.ErrNewerFormat if the directory needs a later release.
-func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*directory.Directory, *cut.Retention, error)) {
-	known := cmp.Or(c.retention.Load(), new(cut.Retention))
-	base := c.config.GetDirectory()
-	request := newRead(callSync, codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, knownVersion), known.RootIndex), base.Version))
-	var decodeErr error
-	decode := func(body []byte) (result syncResult, _ error) {
-		result, decodeErr = decodeSyncResult(body, base)
-		return result, decodeErr
-	}
-	startLimitedCall(c, syncRequestLimit, nil, timeout, request, decode, func(result syncResult, err error) {
-		if result.retention != nil {
-			c.retention.Store(result.retention)
-		}
-		done(result.directory, cmp.Or(result.retention, known), cmp.Or(decodeErr, err))
-	})
-}
-
-func decodeSyncResult(body []byte, base *directory.Directory) (result syncResult, err error) {
-	reader := codec.NewReader(body)
-	if encoded := reader.ReadBytes(); len(encoded) > 0 {
-		if result.directory, err = directory.DecodeUpdate(encoded, base); err != nil {
-			return syncResult{}, err
-		}
-	}
-	if reader.HasMore() {
-		result.retention = cut.ReadRetention(reader)
-	}
-	return result, reader.Finish()
 }

@@ -58,8 +58,7 @@ func refuseProvisionalCut(start func(*call)) func(*call) {
 			if err == nil && received.isProvisional {
 				// done reports a malformed body.
 				if latest, decodeErr := unmarshalMessage[cutlinev1.Cut](received.body); decodeErr == nil {
-					cause := fmt.Sprintf("this node has received no cut for over %v", cut.LagThreshold)
-					err = cutlinev1.ConvertError(newStaleCutError(latest, cause))
+					err = cutlinev1.ConvertError(newProvisionalCutError(latest.Number))
 				}
 			}
 			done(received, err)
@@ -87,18 +86,18 @@ func (c *Client) requireCurrentCut(done func(*cutlinev1.Cut, error)) func(*cutli
 func (c *Client) checkCutIsCurrent(latest *cutlinev1.Cut) error {
 	now, isValid := c.config.Clock.GetClusterTime()
 	if !isValid {
-		return newStaleCutError(latest, "this node has no valid cluster time to determine its age")
+		return newStaleCutError(latest.Number, "this node has no valid cluster time to determine its age")
 	}
 	threshold := cut.LagThreshold.Microseconds()
 	if age := now - latest.SealedAt; age > threshold {
-		return newStaleCutError(latest, fmt.Sprintf("this node has received no cut for %v", convertAge(age)))
+		return newStaleCutError(latest.Number, fmt.Sprintf("this node has received no cut for %v", convertAge(age)))
 	}
 	for _, part := range latest.Ranges {
 		if part.Position == 0 {
-			return newStaleCutError(latest, "a cell of the requested keys has not reported a position yet")
+			return newStaleCutError(latest.Number, "a cell of the requested keys has not reported a position yet")
 		}
 		if age := latest.SealedAt - part.Position; age > threshold {
-			return newStaleCutError(latest, fmt.Sprintf("a cell of the requested keys is lagging by %v", convertAge(age)))
+			return newStaleCutError(latest.Number, fmt.Sprintf("a cell of the requested keys is lagging by %v", convertAge(age)))
 		}
 	}
 	return nil
@@ -108,7 +107,11 @@ func convertAge(microseconds int64) time.Duration {
 	return (time.Duration(microseconds) * time.Microsecond).Round(time.Millisecond)
 }
 
-func newStaleCutError(latest *cutlinev1.Cut, cause string) error {
+func newStaleCutError(number uint64, cause string) error {
 	return newUnavailable("the latest cut, %d, is stale: %s; select a snapshot with --as-of or --cut "+
-		"(for changes, --from-cut)", latest.Number, cause)
+		"(for changes, --from-cut)", number, cause)
+}
+
+func newProvisionalCutError(number uint64) error {
+	return newStaleCutError(number, fmt.Sprintf("this node has received no cut for over %v", cut.LagThreshold))
 }

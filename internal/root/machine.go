@@ -51,8 +51,12 @@ type machine struct {
 	log     *cutlog.Log
 	// encodeDirectory encodes state.Directory once, and is safe on a worker.
 	encodeDirectory func() []byte
+	// getLostThrough returns findLostThrough of state.Directory, and is safe on a worker.
+	getLostThrough func() int64
 	// latest is state.Latest, for other goroutines.
 	latest         atomic.Pointer[cut.Cut]
+	lastLayout     atomic.Pointer[cutLayout]
+	heldSyncs      heldSyncs
 	retentionCache retentionCache
 	waiters        []waiter
 	admission      readAdmission
@@ -82,6 +86,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 		return nil, err
 	}
 	m := &machine{service: service, group: group, state: loaded, recoveryOrder: recoveryOrder{barrierIndex: loaded.Index}}
+	m.heldSyncs.answer = m.answerSync
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
@@ -125,7 +130,10 @@ func (m *machine) publishDirectory() {
 	// Reports of a new cell or generation were ignored so far.
 	m.proposer.firstRound, m.proposer.isRetryDue = 0, true
 	m.service.cluster.Store(m.state.Directory)
-	m.encodeDirectory = sync.OnceValue(m.state.Directory.Encode)
+	cluster := m.state.Directory
+	m.encodeDirectory = sync.OnceValue(cluster.Encode)
+	m.getLostThrough = sync.OnceValue(func() int64 { return findLostThrough(cluster) })
+	m.heldSyncs.answerAll()
 }
 
 // Prefetch implements multiraft.Machine.
@@ -230,7 +238,7 @@ func (m *machine) handleRequest(incoming *request) {
 	header, argument := reader.ReadUint(), reader.ReadRest()
 	incoming.canWait = header&flagNoWait == 0
 	callType := header &^ (flagNoWait | flagLarge)
-	if (callType == callGetCut || callType == callListCuts) && m.state.Directory.IsRestoring() {
+	if readsCuts(callType) && m.state.Directory.IsRestoring() {
 		// The cuts of this replica lack rows, and the node that asks may already serve clients.
 		incoming.sendError(newUnavailable("the restore is not complete on the root replica of node %d", m.service.config.Endpoint.GetNodeID()))
 		return
@@ -240,6 +248,8 @@ func (m *machine) handleRequest(incoming *request) {
 		m.serveGetCut(incoming, argument)
 	case callListCuts:
 		m.serveListCuts(incoming, argument)
+	case callFetchCuts, callFeedTree:
+		m.serveFetch(incoming, argument)
 	case callGetPin:
 		m.confirmRead(incoming, func() { m.serveGetPin(incoming, string(argument)) })
 	case callListPins:
@@ -253,7 +263,7 @@ func (m *machine) handleRequest(incoming *request) {
 	case callGetDirectoryVersion:
 		m.confirmRead(incoming, func() { incoming.sendBody(codec.AppendUint(nil, m.state.Directory.Version)) })
 	case callSync:
-		m.serveSync(incoming, codec.NewReader(argument))
+		m.serveSync(incoming, argument)
 	case callPrepare, callCommit:
 		if change, err := state.DecodeChange(argument); err != nil {
 			incoming.sendError(newInvalid("%v", err))
@@ -288,20 +298,6 @@ func (m *machine) confirmRead(incoming *request, serve func()) {
 			return
 		}
 		serve()
-	})
-}
-
-func (m *machine) serveSync(incoming *request, arguments *codec.Reader) {
-	knownVersion := arguments.ReadUint()
-	encodeRetention := m.getRetentionEncoder(incoming.from, arguments.ReadUint())
-	incoming.response.isProvisional = !m.isCurrent()
-	current, baseVersion := m.state.Directory, arguments.ReadUint()
-	m.service.config.DirectoryWorkers.Post(func() {
-		var encodedDirectory []byte
-		if current.Version > knownVersion {
-			encodedDirectory = m.service.directoryUpdates.Encode(current, baseVersion)
-		}
-		incoming.sendBody(append(codec.AppendBytes(nil, encodedDirectory), encodeRetention()...))
 	})
 }
 

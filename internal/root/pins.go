@@ -97,9 +97,9 @@ func (c *Client) CreatePinAs(
 	}
 	// The root pins this cut or a later one, whose positions are at least as high.
 	lookup := &cutlinev1.GetCutRequest{Ranges: cmp.Or(request.Range, new(cutlinev1.KeyRange)), RequireCurrent: true}
-	c.startCutRead(lookup, refuseInIsolation(c.newCutRead(lookup)), timeout, func(_ *cutlinev1.Cut, err error) {
-		submitChange(cutlinev1.ConvertError(err))
-	})
+	handleCut := c.requireCurrentCut(func(_ *cutlinev1.Cut, err error) { submitChange(cutlinev1.ConvertError(err)) })
+	start := refuseInIsolation(c.newCutRead(lookup))
+	startCall(c, c.checkCutRequest(lookup), timeout, start, unmarshalMessage[cutlinev1.Cut], handleCut)
 }
 
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was

@@ -2,6 +2,7 @@ package root
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -20,8 +21,8 @@ const (
 	callGetPin
 	// callListPins takes a full or short pin name, or nothing for all pins, and returns a ListPinsResponse.
 	callListPins
-	// callSync takes a directory version, the root index of a retention and the base version for an
-	// update. It returns the length-prefixed update, empty unless it is newer, and the retention, unless it is that one.
+	// callSync takes a syncRequest. It returns the length-prefixed update of the directory, empty unless it is newer,
+	// and the retention, unless the caller has it.
 	callSync
 	// callPrepare takes a state.Change, and returns it with the fields that depend on
 	// the state of the root. It has no effect, and any replica with a leader answers.
@@ -37,7 +38,16 @@ const (
 	callGetSettings
 	// callGetDirectoryVersion returns the confirmed version of the directory. It needs directory.FeatureLevelNamespaces.
 	callGetDirectoryVersion
+	// callFetchCuts takes a fetchRequest, and returns a cutBatch. It needs directory.FeatureLevelPushedCuts.
+	callFetchCuts
+	// callFeedTree is callFetchCuts for the subscription of a node at the top of the tree. A region has at most a few,
+	// and all its readers depend on them, so they have no budget that other readers could exhaust.
+	callFeedTree
 )
+
+func readsCuts(callType uint64) bool {
+	return slices.Contains([]uint64{callGetCut, callListCuts, callFetchCuts, callFeedTree}, callType)
+}
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a
 // future cut at once.

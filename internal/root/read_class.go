@@ -28,7 +28,7 @@ func getReadClass(request []byte) readClass {
 		return classNone
 	}
 	switch request[0] &^ flagNoWait {
-	case callGetCut, callListCuts:
+	case callGetCut, callListCuts, callFetchCuts:
 		return classSmall
 	case callGetCut | flagLarge, callListCuts | flagLarge:
 		return classLarge

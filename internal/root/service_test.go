@@ -183,7 +183,7 @@ func FuzzDecodeResponse(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
 		if decoded, err := decodeResponse(encoded); err == nil {
 			_, _ = decodeCuts(decoded.body)
-			_, _ = decodeSyncResult(decoded.body, new(directory.Directory))
+			_, _ = new(Client).decodeSyncResult(decoded.body, new(directory.Directory))
 		}
 	})
 }

@@ -34,6 +34,8 @@ const (
 	// MethodSurveyClock is called only by 14cca3b.
 	MethodSurveyClock
 	MethodReportSizes
+	// MethodTree needs directory.FeatureLevelPushedCuts.
+	MethodTree
 	methodCount
 )
 

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -64,4 +65,28 @@ func selectParents(cluster *directory.Directory, members []directory.NodeID, lev
 	}
 	count := min(candidateCount, len(members))
 	return parents{primary: primary[:count], standby: standby[:count]}
+}
+
+// ListSources returns the nodes from which self receives what the root sends down the primary tree, in order of
+// preference. A root replica follows them. isTop reports whether self may aggregate for its whole region, or has a
+// root replica. A fanIn of 0 selects the default.
+//
+// Each source is a candidate of a higher level than self, or an earlier candidate of the same level. Nodes with the
+// same directory therefore form no cycle, whichever peers each of them considers live.
+func ListSources(
+	cluster *directory.Directory, self directory.NodeID, fanIn int,
+) (sources []directory.NodeID, isTop bool) {
+	if cluster.Root.HasNode(self) {
+		return nil, true
+	}
+	for _, level := range planTree(cluster, self, cmp.Or(fanIn, defaultFanIn)) {
+		ownIndex := slices.Index(level.primary, self)
+		isTop = ownIndex >= 0
+		if isTop {
+			sources = slices.Clone(level.primary[:ownIndex])
+		} else {
+			sources = append(sources, level.primary...)
+		}
+	}
+	return slices.DeleteFunc(sources, cluster.Root.HasNode), isTop
 }

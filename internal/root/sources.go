@@ -1,0 +1,152 @@
+package root
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/root/aggregator"
+)
+
+const (
+	// A source holds a call for at most maxWait, and counts as silent after sourceTimeout.
+	sourceTimeout = maxWait + 250*time.Millisecond
+	// sourceExclusion is how long a node avoids a source that was silent or behind the root.
+	sourceExclusion = 5 * time.Second
+	// The calls of one kind are callIntervalPerNode apart for each node of the region, and at most maxCallInterval.
+	// A source with 16 children then gets at most about 1,600 of them a second in a large region.
+	callIntervalPerNode = 60 * time.Microsecond
+	maxCallInterval     = 10 * time.Millisecond
+)
+
+// sourceTree is the position of a node in the tree that carries cuts and directories from a root replica to the
+// nodes of its region. It belongs to ClientConfig.TreeLoop.
+type sourceTree struct {
+	client *Client
+	// cluster is the directory from which the next three fields were computed.
+	cluster   *directory.Directory
+	sources   []directory.NodeID
+	isTop     bool
+	nodeCount int
+	// excludedUntil holds elapsed times.
+	excludedUntil map[directory.NodeID]time.Duration
+}
+
+func (t *sourceTree) updatePlan() {
+	config := &t.client.config
+	cluster := config.GetDirectory()
+	if cluster == t.cluster {
+		return
+	}
+	t.cluster = cluster
+	t.sources, t.isTop = aggregator.ListSources(cluster, config.Endpoint.GetNodeID(), config.FanIn)
+	if self := cluster.GetNode(config.Endpoint.GetNodeID()); self != nil {
+		t.nodeCount = len(cluster.ListRegionNodes(self.Region))
+	}
+}
+
+func (t *sourceTree) getCallInterval() time.Duration {
+	t.updatePlan()
+	return min(callIntervalPerNode*time.Duration(t.nodeCount), maxCallInterval)
+}
+
+// selectSource returns 0 if the node must call a root replica.
+func (t *sourceTree) selectSource() directory.NodeID {
+	if !t.client.usesTree() {
+		return 0
+	}
+	t.updatePlan()
+	config := &t.client.config
+	for _, source := range t.sources {
+		isExcluded := config.Clock.GetElapsed() < t.excludedUntil[source]
+		if !isExcluded && config.Endpoint.IsLive(source) && !peer.HasSlowRoundTrip(config.Endpoint, source) {
+			return source
+		}
+	}
+	return 0
+}
+
+func (t *sourceTree) excludeSource(source directory.NodeID) {
+	t.excludedUntil[source] = t.client.config.Clock.GetElapsed() + sourceExclusion
+}
+
+// callUpstream sends a root call without effects to the source of this node. Unless that has a final answer, it sends
+// the call to the root, so a source can cost time but never causes an error. done runs on the TreeLoop.
+func (t *sourceTree) callUpstream(
+	header byte, argument []byte, timeout time.Duration, done func(*response, *cutlinev1.Error),
+) {
+	config := &t.client.config
+	deadline := config.Clock.GetElapsed() + timeout
+	source := t.selectSource()
+	if source == 0 {
+		t.callRoot(header, argument, deadline, done)
+		return
+	}
+	handleResponse := func(encoded []byte, err error) {
+		var received *response
+		if err == nil {
+			received, err = decodeResponse(encoded)
+		}
+		if err != nil {
+			t.excludeSource(source)
+		} else if received.err == nil && !received.isProvisional {
+			done(received, nil)
+			return
+		}
+		if err != nil || received.isProvisional {
+			t.callRoot(header, argument, deadline, done)
+			return
+		}
+		failedAt := config.Clock.GetElapsed()
+		t.callRoot(header, argument, deadline, func(received *response, err *cutlinev1.Error) {
+			// During an outage of the root, no source has an answer. Excluding them would then dissolve the tree.
+			if err == nil && !received.isProvisional && config.Clock.GetElapsed()-failedAt < maxStaleWait {
+				t.excludeSource(source)
+			}
+			done(received, err)
+		})
+	}
+	request := append(codec.AppendUint([]byte{header}, getEpochStart(t.cluster)), argument...)
+	config.Endpoint.Call(source, peer.MethodTree, request, min(timeout/2, sourceTimeout), func(body []byte, err error) {
+		config.TreeLoop.Post(func() { handleResponse(body, err) })
+	})
+}
+
+func (t *sourceTree) callRoot(
+	header byte, argument []byte, deadline time.Duration, done func(*response, *cutlinev1.Error),
+) {
+	config := &t.client.config
+	started := &call{client: t.client, deadline: deadline, done: func(received *response, err *cutlinev1.Error) {
+		config.TreeLoop.Post(func() { done(received, err) })
+	}}
+	config.Loop.Post(func() { newRead(header, argument)(started) })
+}
+
+// ServeChild is the handler of peer.MethodTree.
+func (c *Client) ServeChild(from directory.NodeID, payload []byte, respond func([]byte, error)) {
+	incoming := &request{from: from, payload: payload, send: func(encoded []byte) {
+		c.childCallCount.Add(-1)
+		respond(encoded, nil)
+	}}
+	reader := codec.NewReader(payload)
+	header, epochStart := reader.ReadUint(), reader.ReadUint()
+	argument := reader.ReadRest()
+	switch {
+	case c.childCallCount.Add(1) > maxRequestCount:
+		incoming.sendError(newOverloaded())
+	case !c.usesTree() || epochStart != getEpochStart(c.config.GetDirectory()):
+		// A source that has missed a recovery could pass on the answers of the fenced root.
+		incoming.sendError(newUnavailable("the source has another feature level or epoch of the root"))
+	case header == callSync:
+		c.config.TreeLoop.Post(func() { c.relay.serveChild(incoming, argument) })
+	default:
+		c.config.TreeLoop.Post(func() { c.cuts.serveChild(incoming, argument) })
+	}
+}
+
+func (c *Client) usesTree() bool {
+	cluster := c.config.GetDirectory()
+	return cluster.FeatureLevel >= directory.FeatureLevelPushedCuts && !cluster.IsRestoring()
+}

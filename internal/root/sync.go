@@ -1,0 +1,261 @@
+package root
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+const (
+	// Without the tree, and after a failure, a node syncs every pollInterval, or every pollIntervalPerNode for each
+	// node of its region. A root replica then gets at most 50 such calls a second.
+	pollInterval        = time.Second
+	pollIntervalPerNode = 20 * time.Millisecond
+	// A new directory costs each node time in proportion to its cells. It therefore takes the next one only after
+	// minSyncInterval, plus syncIntervalPerCell for each cell.
+	minSyncInterval     = 50 * time.Millisecond
+	syncIntervalPerCell = 200 * time.Microsecond
+)
+
+// SyncHandler receives the directory if it is newer than that of the node, else nil, and the retention for the cells
+// of the node's region. The error wraps codec.ErrNewerFormat if the directory needs a later release.
+type SyncHandler func(*directory.Directory, *cut.Retention, error)
+
+// syncRequest is the argument of callSync.
+type syncRequest struct {
+	knownVersion, retentionIndex, baseVersion uint64
+	// awaitsChange delays the answer for up to maxWait until there is a newer directory. It needs
+	// directory.FeatureLevelPushedCuts.
+	awaitsChange bool
+}
+
+func (r syncRequest) encodeRequest() []byte {
+	buffer := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, r.knownVersion), r.retentionIndex), r.baseVersion)
+	if r.awaitsChange {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
+}
+
+func decodeSyncRequest(encoded []byte) syncRequest {
+	reader := codec.NewReader(encoded)
+	return syncRequest{
+		knownVersion: reader.ReadUint(), retentionIndex: reader.ReadUint(), baseVersion: reader.ReadUint(),
+		awaitsChange: reader.HasMore() && reader.ReadBool(),
+	}
+}
+
+type syncResult struct {
+	directory *directory.Directory
+	retention *cut.Retention
+}
+
+func (c *Client) getRetention() *cut.Retention { return cmp.Or(c.retention.Load(), new(cut.Retention)) }
+
+// Sync asks a root replica for a directory above knownVersion. It prefers a replica that follows a
+// leader, and otherwise returns the newest state among the reachable replicas.
+func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done SyncHandler) {
+	known, base := c.getRetention(), c.config.GetDirectory()
+	request := syncRequest{knownVersion: knownVersion, retentionIndex: known.RootIndex, baseVersion: base.Version}
+	var decodeErr error
+	decode := func(body []byte) (result syncResult, _ error) {
+		result, decodeErr = c.decodeSyncResult(body, base)
+		return result, decodeErr
+	}
+	start := newRead(callSync, request.encodeRequest())
+	startLimitedCall(c, syncRequestLimit, nil, timeout, start, decode, func(result syncResult, err error) {
+		done(result.directory, cmp.Or(result.retention, known), cmp.Or(decodeErr, err))
+	})
+}
+
+// decodeSyncResult also stores the retention of the result, if it has one.
+func (c *Client) decodeSyncResult(body []byte, base *directory.Directory) (result syncResult, err error) {
+	reader := codec.NewReader(body)
+	if encoded := reader.ReadBytes(); len(encoded) > 0 {
+		if result.directory, err = directory.DecodeUpdate(encoded, base); err != nil {
+			return syncResult{}, err
+		}
+	}
+	if reader.HasMore() {
+		result.retention = cut.ReadRetention(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return syncResult{}, err
+	}
+	if result.retention != nil {
+		c.retention.Store(result.retention)
+	}
+	return result, nil
+}
+
+// heldSync is a syncRequest with awaitsChange, on a root replica or a source.
+type heldSync struct {
+	syncRequest
+	incoming *request
+}
+
+// heldSyncs belongs to one loop.
+type heldSyncs struct {
+	requests []*heldSync
+	// answer finishes a request with the current state.
+	answer func(*heldSync)
+}
+
+// holdSync answers held at the next answerAll, or after maxWait.
+func (h *heldSyncs) holdSync(held *heldSync, postAfter func(time.Duration, func())) {
+	h.requests = append(h.requests, held)
+	postAfter(maxWait, func() {
+		if index := slices.Index(h.requests, held); index >= 0 {
+			h.requests = slices.Delete(h.requests, index, index+1)
+			h.answer(held)
+		}
+	})
+}
+
+func (h *heldSyncs) answerAll() {
+	for _, held := range h.requests {
+		h.answer(held)
+	}
+	h.requests = nil
+}
+
+// sendUpdate runs on a worker.
+func (h *heldSync) sendUpdate(updates *directory.UpdateIndex, current *directory.Directory, retention []byte) {
+	var encodedDirectory []byte
+	if current.Version > h.knownVersion {
+		encodedDirectory = updates.Encode(current, h.baseVersion)
+	} else {
+		// Without this version in the index, the next answer would be the whole directory.
+		updates.Encode(current, current.Version)
+	}
+	h.incoming.sendBody(append(codec.AppendBytes(nil, encodedDirectory), retention...))
+}
+
+func (m *machine) serveSync(incoming *request, argument []byte) {
+	held := &heldSync{syncRequest: decodeSyncRequest(argument), incoming: incoming}
+	if held.awaitsChange && held.retentionIndex != 0 && m.state.Directory.Version <= held.knownVersion && m.isCurrent() {
+		m.heldSyncs.holdSync(held, m.group.GetLoop().PostAfter)
+	} else {
+		m.answerSync(held)
+	}
+}
+
+func (m *machine) answerSync(held *heldSync) {
+	encodeRetention := m.getRetentionEncoder(held.incoming.from, held.retentionIndex)
+	held.incoming.response.isProvisional = m.isClosed || !m.isCurrent()
+	held.incoming.response.rootIndex = m.state.Index
+	current := m.state.Directory
+	m.service.config.DirectoryWorkers.Post(func() {
+		held.sendUpdate(&m.service.directoryUpdates, current, encodeRetention())
+	})
+}
+
+// directoryRelay receives the directory and the retention from the source of a node, and passes them to its children.
+// It belongs to ClientConfig.TreeLoop.
+type directoryRelay struct {
+	client *Client
+	handle SyncHandler
+	// latest has both its fields once a sync has succeeded, and encodeRetention encodes its retention once.
+	latest          syncResult
+	encodeRetention func() []byte
+	// currentUntil is the elapsed time from which children must ask the root, because the next sync is overdue.
+	currentUntil time.Duration
+	children     heldSyncs
+	updates      directory.UpdateIndex
+}
+
+// FollowDirectory calls handle with each new directory, and otherwise about once a second. It may be called once.
+func (c *Client) FollowDirectory(handle SyncHandler) {
+	c.relay.handle = handle
+	c.config.TreeLoop.Post(c.relay.startSync)
+}
+
+func (r *directoryRelay) getPollInterval() time.Duration {
+	tree := &r.client.tree
+	tree.updatePlan()
+	return max(pollInterval, time.Duration(tree.nodeCount)*pollIntervalPerNode)
+}
+
+func (r *directoryRelay) startSync() {
+	client := r.client
+	known, base := client.getRetention(), client.config.GetDirectory()
+	request := syncRequest{
+		knownVersion: base.Version, retentionIndex: known.RootIndex, baseVersion: base.Version,
+		awaitsChange: client.usesTree(),
+	}
+	handleResponse := func(received *response, failure *cutlinev1.Error) {
+		var result syncResult
+		var err error = failure
+		if failure == nil {
+			result, err = client.decodeSyncResult(received.body, base)
+		}
+		result.retention = cmp.Or(result.retention, known)
+		r.handle(result.directory, result.retention, err)
+		delay := r.getPollInterval()
+		if err == nil && !received.isProvisional {
+			r.publishResult(syncResult{directory: cmp.Or(result.directory, base), retention: result.retention})
+			if request.awaitsChange {
+				delay = min(delay, getSyncDelay(result.directory))
+			}
+		}
+		client.config.TreeLoop.PostAfter(delay, r.startSync)
+	}
+	const timeout = 5 * time.Second
+	client.tree.callUpstream(callSync, request.encodeRequest(), timeout, handleResponse)
+}
+
+// getSyncDelay returns the time until the next sync after one that has returned received, which may be nil.
+func getSyncDelay(received *directory.Directory) time.Duration {
+	if received == nil {
+		return minSyncInterval
+	}
+	return minSyncInterval + time.Duration(len(received.Cells))*syncIntervalPerCell
+}
+
+func (r *directoryRelay) publishResult(result syncResult) {
+	r.client.remoteSyncAt.Store(0)
+	r.currentUntil = r.client.config.Clock.GetElapsed() + sourceTimeout + r.getPollInterval()
+	if result.retention != r.latest.retention {
+		r.encodeRetention = sync.OnceValue(func() []byte { return result.retention.AppendTo(nil) })
+	}
+	r.latest = result
+	r.children.answerAll()
+}
+
+func (r *directoryRelay) serveChild(incoming *request, argument []byte) {
+	config := &r.client.config
+	held := &heldSync{syncRequest: decodeSyncRequest(argument), incoming: incoming}
+	if config.Clock.GetElapsed() >= r.currentUntil || r.hasNewerState(held) {
+		r.answerChild(held)
+	} else {
+		r.children.holdSync(held, config.TreeLoop.PostAfter)
+	}
+}
+
+func (r *directoryRelay) hasNewerState(held *heldSync) bool {
+	return r.latest.directory.Version > held.knownVersion || r.latest.retention.RootIndex > held.retentionIndex
+}
+
+func (r *directoryRelay) answerChild(held *heldSync) {
+	config := &r.client.config
+	if config.Clock.GetElapsed() >= r.currentUntil {
+		// Otherwise a source without a link to the root would hide each revocation from its children.
+		held.incoming.response.isProvisional = true
+		held.incoming.sendBody(nil)
+		return
+	}
+	latest, encodeRetention := r.latest, r.encodeRetention
+	config.DirectoryWorkers.Post(func() {
+		var retention []byte
+		if latest.retention.RootIndex > held.retentionIndex {
+			retention = encodeRetention()
+		}
+		held.sendUpdate(&r.updates, latest.directory, retention)
+	})
+}
