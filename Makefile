@@ -111,7 +111,7 @@ bench: build
 		CELLS='$(CELLS)' WARMUP='$(WARMUP)' DURATION='$(DURATION)' RETENTION='$(RETENTION)' CPUS_PER_NODE='$(CPUS_PER_NODE)' \
 		DEV_FLAGS='$(DEV_FLAGS)' BENCH_FLAGS='$(BENCH_FLAGS)' scripts/bench.sh
 
-bench-scaling bench-weak-node: override SCENARIO_FLAGS := -nodes 12 $(SCENARIO_FLAGS)
+bench-scaling bench-cut-scaling bench-weak-node: override SCENARIO_FLAGS := -nodes 12 $(SCENARIO_FLAGS)
 
 # One scenario, such as bench-kill; see docs/benchmarking.md.
 bench-%: build

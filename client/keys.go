@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -43,6 +44,15 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 	settings := collectReadOptions(options)
 	if settings == (readSettings{}) {
 		return c.awaitRow(ctx, key, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET})
+	}
+	if snapshot := settings.snapshot; settings.replica == "" && (snapshot.GetCut() != 0 || snapshot.GetAsOf() != 0) {
+		// MarshalVT fails only for a nested message, and Snapshot has none.
+		encoded, _ := snapshot.MarshalVT()
+		operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET, Value: encoded}
+		// A node of 14cca3b rejects the operation type, and serves the unary call.
+		if row, err := c.awaitRow(ctx, key, operation); !errors.Is(err, ErrInvalid) {
+			return row, err
+		}
 	}
 	request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
 	if failure := cutlinev1.ValidateKey(request.Key); failure != nil {

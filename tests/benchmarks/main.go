@@ -84,6 +84,8 @@ var scenarios = map[string]scenario{
 	"stalled-cell": measureStalledCell,
 	"bulk":         measureBulk,
 	"load":         measureLoad,
+	"cut-gets":     measureSnapshotGets,
+	"cut-scaling":  measureCutScaling,
 	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
 	"watch":        measureWatches,

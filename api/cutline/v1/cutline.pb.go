@@ -221,6 +221,9 @@ const (
 	// WRITE_ROWS, in which a row that creates its key also keeps its version and its principal,
 	// unless they are 0. A principal needs the admin grant for all keys.
 	OperationType_OPERATION_TYPE_RESTORE_ROWS OperationType = 22
+	// A GET at a snapshot. value is an encoded Snapshot with a cut or a time. The
+	// revision of the result is the position of the key in that snapshot.
+	OperationType_OPERATION_TYPE_SNAPSHOT_GET OperationType = 23
 )
 
 // Enum value maps for OperationType.
@@ -239,6 +242,7 @@ var (
 		20: "OPERATION_TYPE_WRITE_ROWS",
 		21: "OPERATION_TYPE_DELETE_RANGE",
 		22: "OPERATION_TYPE_RESTORE_ROWS",
+		23: "OPERATION_TYPE_SNAPSHOT_GET",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":   0,
@@ -254,6 +258,7 @@ var (
 		"OPERATION_TYPE_WRITE_ROWS":    20,
 		"OPERATION_TYPE_DELETE_RANGE":  21,
 		"OPERATION_TYPE_RESTORE_ROWS":  22,
+		"OPERATION_TYPE_SNAPSHOT_GET":  23,
 	}
 )
 
@@ -3646,7 +3651,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a\x12\x1f\n" +
 	"\x1bERROR_REASON_UNREAD_STREAMS\x10\b\x12\x1b\n" +
 	"\x17ERROR_REASON_KEY_LOCKED\x10\t\x12 \n" +
-	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10*\x8b\x03\n" +
+	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10*\xac\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -3661,7 +3666,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x1cOPERATION_TYPE_DESCRIBE_CELL\x10\f\x12\x1d\n" +
 	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14\x12\x1f\n" +
 	"\x1bOPERATION_TYPE_DELETE_RANGE\x10\x15\x12\x1f\n" +
-	"\x1bOPERATION_TYPE_RESTORE_ROWS\x10\x16\"\x04\b \x10@*l\n" +
+	"\x1bOPERATION_TYPE_RESTORE_ROWS\x10\x16\x12\x1f\n" +
+	"\x1bOPERATION_TYPE_SNAPSHOT_GET\x10\x17\"\x04\b \x10@*l\n" +
 	"\tPinPeriod\x12\x1a\n" +
 	"\x16PIN_PERIOD_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PIN_PERIOD_HOURLY\x10\x01\x12\x14\n" +

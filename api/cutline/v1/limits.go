@@ -35,6 +35,7 @@ func GetTimeout(milliseconds uint32) time.Duration {
 // IsWrite reports whether operations of this type go through the log of a cell.
 func (t OperationType) IsWrite() bool {
 	const reads uint64 = 1<<OperationType_OPERATION_TYPE_READ_TXN | 1<<OperationType_OPERATION_TYPE_DESCRIBE_CELL |
+		1<<OperationType_OPERATION_TYPE_SNAPSHOT_GET |
 		1<<OperationReadLeases | 1<<OperationReadLeaseKeys | 1<<OperationReadNamespace
 	return t >= OperationType_OPERATION_TYPE_PUT && reads>>t&1 == 0
 }
@@ -62,7 +63,7 @@ func ValidateBounds(bounds ...[]byte) *Error {
 // state or the time of the cluster.
 func (o *Operation) Validate() *Error {
 	switch o.GetType() {
-	case OperationType_OPERATION_TYPE_GET:
+	case OperationType_OPERATION_TYPE_GET, OperationType_OPERATION_TYPE_SNAPSHOT_GET:
 		return ValidateKey(o.Key)
 	case OperationType_OPERATION_TYPE_LIST:
 		if o.Limit > MaxListRows {

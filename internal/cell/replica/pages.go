@@ -92,6 +92,10 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		done(nil, err)
 		return
 	}
+	if page := target.readKeyPage(&request); page != nil {
+		done(page, nil)
+		return
+	}
 	cost := int64(rangePageCost)
 	if request.Range.IsSingleKey() {
 		cost = 1

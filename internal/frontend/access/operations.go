@@ -11,7 +11,8 @@ import (
 // not listed here is left to administrators of all keys.
 func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error {
 	switch operation.Type {
-	case cutlinev1.OperationType_OPERATION_TYPE_GET, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
+	case cutlinev1.OperationType_OPERATION_TYPE_GET, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE,
+		cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET:
 		return r.CheckKey(Read, operation.Key)
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		return r.CheckRange(Read, keyspace.Range{Start: operation.Key, End: operation.End})

@@ -60,6 +60,7 @@ type FrontEnd struct {
 	txns      coordination
 	// queuedWrites have large values, and have had no attempt.
 	queuedWrites []*call
+	snapshotGets snapshotGets
 }
 
 func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
@@ -174,6 +175,10 @@ func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
 	}
 	// A refused operation is not copied.
 	c.operation = operation
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET {
+		f.startSnapshotGet(c)
+		return
+	}
 	if refusal := f.acquireCredits(c); refusal != nil {
 		c.failCall(refusal)
 		return

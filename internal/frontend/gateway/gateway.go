@@ -24,6 +24,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -35,6 +36,7 @@ const largeNodeLoopCount = 4
 
 // Root resolves snapshots.
 type Root interface {
+	FindCachedCut(number uint64, now time.Duration) *cut.Cut
 	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
 	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
 }
