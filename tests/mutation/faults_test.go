@@ -21,6 +21,22 @@ var mutations = []mutation{
 		replacement: "return m == nil",
 	},
 	{
+		name: "get_newer_row_at_snapshot", path: "internal/cell/replica/snapshot_gets.go",
+		scenario:    "TestGetsAtACutSeeReplacedAndDeletedKeys",
+		original:    "isLive && version.Revision <= request.Position",
+		replacement: "isLive",
+	},
+	{
+		name: "miss_deleted_row_at_snapshot", path: "internal/cell/replica/snapshot_gets.go",
+		original:    "result == history.LookupUnchanged && !isLive",
+		replacement: "!isLive",
+	},
+	{
+		name: "answer_with_next_cached_cut", path: "internal/root/cut_cache.go",
+		original:    "return window.cuts[index].Cut",
+		replacement: "return window.getLast().Cut",
+	},
+	{
 		name: "repeat_namespace_write", path: "internal/cell/namespaces.go",
 		original:    "return c.results.addOutcomeWithPayload(&write.request,",
 		replacement: "return c.results.addOutcomeWithPayload(&RequestKey{Deadline: write.request.Deadline},",

@@ -192,6 +192,7 @@ func (c *Client) changePins(done func()) {
 // scanTarget scans one cell, often on a chosen replica, or sometimes on into the next cells.
 func (c *Client) scanTarget(target Target, done func()) {
 	cell := c.chooseCell()
+	c.getRegisters(target, cell)
 	options := ScanOptions{Target: target, Keys: cell.Range}
 	if age := c.cluster.Scheduler.GetTime() / keyGroupLifetime; age > 4 {
 		options.Keys.Start = fmt.Appendf(nil, "%s%05d/", GetKeyPrefix(cell), age-4)
