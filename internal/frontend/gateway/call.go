@@ -98,7 +98,8 @@ func (c *call) getSizeBytes() int {
 
 // isReroutable reports whether the current attempt of c may be abandoned for one on another replica if it is late.
 func (c *call) isReroutable() bool {
-	return c.operation == sharedGet && c.failureCount == 0 && c.requiredNode == 0 && c.scope != scopeReplica
+	isGet := c.operation == sharedGet || c.isSnapshotGet()
+	return isGet && c.failureCount == 0 && c.requiredNode == 0 && c.scope != scopeReplica
 }
 
 // Prefetch implements replica.ReadHandler.
@@ -133,6 +134,9 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		return isList && c.scope == scopeOrigin && c.continueList(result)
 	}
 	switch code := result.Error.Code; {
+	case c.isSnapshotGet():
+		c.front.repeatSnapshotGet(c)
+		return true
 	case code == codeUnknown:
 		c.isOutcomeUnknown = true
 		return c.scheduleRetry()

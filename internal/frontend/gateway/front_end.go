@@ -175,7 +175,7 @@ func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
 	}
 	// A refused operation is not copied.
 	c.operation = operation
-	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET {
+	if c.isSnapshotGet() {
 		f.startSnapshotGet(c)
 		return
 	}

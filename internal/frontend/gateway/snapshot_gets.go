@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -25,6 +26,12 @@ var errSnapshotGetsOverloaded = &cutlinev1.Error{
 	Code:         cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 	Message:      "the node has too many gets at a snapshot",
 	RetryAfterMs: 50,
+}
+
+var errRowNotInMemory = cutlinev1.Errorf(codeUnavailable, "the replica cannot answer the get from memory")
+
+func (c *call) isSnapshotGet() bool {
+	return c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET
 }
 
 // snapshotGets is the state of a FrontEnd for gets at a cut or a time.
@@ -49,6 +56,12 @@ type snapshotGets struct {
 // snapshot never changes, so that needs no quorum round. c.operation is still borrowed.
 func (f *FrontEnd) startSnapshotGet(c *call) {
 	gets, key := &f.snapshotGets, c.operation.Key
+	if c.scope == scopeReplica {
+		if !f.answerFromMemory(c, c.operation.AfterRevision) {
+			c.failCall(errRowNotInMemory)
+		}
+		return
+	}
 	if gets.snapshot == nil || !bytes.Equal(gets.encodedSnapshot, c.operation.Value) {
 		snapshot, invalid := c.operation.DecodeSnapshot()
 		if invalid != nil {
@@ -58,17 +71,48 @@ func (f *FrontEnd) startSnapshotGet(c *call) {
 		gets.snapshot = snapshot
 		gets.encodedSnapshot = append(gets.encodedSnapshot[:0], c.operation.Value...)
 	}
-	if position, isKnown := f.findPosition(gets.snapshot, key); isKnown {
-		gets.keyEnd = append(append(gets.keyEnd[:0], key...), 0)
-		gets.request.Cell = c.route.cellID
-		gets.request.Range = keyspace.Range{Start: gets.keyEnd[:len(key)], End: gets.keyEnd}
-		gets.request.Position = position
-		if row, isAnswered := f.config.Replicas.FindSnapshotRow(&gets.request, &gets.row); isAnswered {
-			f.finishSnapshotGet(c, row, position)
-			return
-		}
+	position, isKnown := f.findPosition(gets.snapshot, key)
+	if !isKnown || !f.answerFromMemory(c, position) && !f.forwardSnapshotGet(c, position) {
+		f.awaitSnapshotGet(c, gets.snapshot)
 	}
-	f.awaitSnapshotGet(c, &cutlinev1.GetRequest{Key: bytes.Clone(key), Snapshot: gets.snapshot})
+}
+
+// answerFromMemory reports whether it has finished c.
+func (f *FrontEnd) answerFromMemory(c *call, position int64) bool {
+	gets, key := &f.snapshotGets, c.operation.Key
+	gets.keyEnd = append(append(gets.keyEnd[:0], key...), 0)
+	gets.request.Cell = c.route.cellID
+	gets.request.Range = keyspace.Range{Start: gets.keyEnd[:len(key)], End: gets.keyEnd}
+	gets.request.Position = position
+	row, isAnswered := f.config.Replicas.FindSnapshotRow(&gets.request, &gets.row)
+	if isAnswered {
+		f.finishSnapshotGet(c, row, position)
+	}
+	return isAnswered
+}
+
+// forwardSnapshotGet reports whether it has passed c to a replica in this region, with position as its AfterRevision.
+// That is only one attempt from memory. repeatSnapshotGet follows any failure.
+func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
+	if c.route.remoteNodes != nil || f.routes.directory.FeatureLevel < directory.FeatureLevelPushedCuts {
+		return false
+	}
+	source := f.gateway.selectPageSource(c.route.cell, 0)
+	if source == 0 || source == f.gateway.self || f.config.Replicas.CanReadHistory(c.route.cellID) {
+		return false
+	}
+	f.memory.copyOperation(c)
+	c.operation.AfterRevision = position
+	// The replica makes no claim, so no terms are queried.
+	c.needsQuorumRound = true
+	return f.forwardCall(c, source, scopeReplica)
+}
+
+func (f *FrontEnd) repeatSnapshotGet(c *call) {
+	f.openTurn()
+	// startSnapshotGet has decoded the same value.
+	snapshot, _ := c.operation.DecodeSnapshot()
+	f.awaitSnapshotGet(c, snapshot)
 }
 
 func (f *FrontEnd) findPosition(snapshot *cutlinev1.Snapshot, key []byte) (position int64, isKnown bool) {
@@ -82,14 +126,15 @@ func (f *FrontEnd) findPosition(snapshot *cutlinev1.Snapshot, key []byte) (posit
 	return cached.GetSnapshotPosition(key, snapshot.AsReported), true
 }
 
-// awaitSnapshotGet finishes c with the response to request.
-func (f *FrontEnd) awaitSnapshotGet(c *call, request *cutlinev1.GetRequest) {
+// awaitSnapshotGet finishes c as a unary get, which waits for the cut, tries every replica and reads files.
+func (f *FrontEnd) awaitSnapshotGet(c *call, snapshot *cutlinev1.Snapshot) {
 	gets := &f.snapshotGets
 	if gets.waitingCount == maxWaitingSnapshotGets {
 		c.failCall(errSnapshotGetsOverloaded)
 		return
 	}
 	gets.waitingCount++
+	request := &cutlinev1.GetRequest{Key: bytes.Clone(c.operation.Key), Snapshot: snapshot}
 	c.operation = sharedGet
 	// A wait for a future cut is no sign of congestion.
 	c.sampledAt = 0
