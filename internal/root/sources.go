@@ -121,6 +121,8 @@ func (t *sourceTree) callRoot(
 	started := &call{client: t.client, deadline: deadline, done: func(received *response, err *cutlinev1.Error) {
 		config.TreeLoop.Post(func() { done(received, err) })
 	}}
+	// A subscription expects to wait, so it skips the attempt with flagNoWait.
+	started.isPending = header == callFeedTree
 	config.Loop.Post(func() { newRead(header, argument)(started) })
 }
 

@@ -27,7 +27,8 @@ func (f *FrontEnd) passResult(c *call, message []byte) bool {
 func endsWithFirstSuccess(operationType cutlinev1.OperationType) bool {
 	switch operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_GET, cutlinev1.OperationType_OPERATION_TYPE_PUT,
-		cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
+		cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_INCREMENT,
+		cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET:
 		return true
 	default:
 		return false

@@ -69,7 +69,7 @@ func TestFollowersOfCutsShareTheCallsOfTheirRegion(t *testing.T) {
 
 func TestCutsAndGrantsBypassASourceWithoutTheRoot(t *testing.T) {
 	runScenario(t, pushOptions, func(s *scenario) {
-		reader := s.Nodes[14]
+		reader := s.Nodes[slices.IndexFunc(s.Nodes, func(member *Node) bool { return member.GetID() == 15 })]
 		sources, _ := aggregator.ListSources(reader.GetRunning().GetDirectory(), reader.GetID(), 5)
 		s.require(len(sources) >= 4, "node %d has the sources %v", reader.GetID(), sources)
 		follower := s.followCuts(reader)
