@@ -20,6 +20,8 @@ const (
 	minLargeSnapshotBytes = 8 << 10
 	maxLargeSnapshotBytes = 8 * cutlinev1.MaxBatchBytes
 	largeSnapshotInterval = 100 * time.Millisecond
+	// After sharedCutTimeout, each get waits for its cut by itself.
+	sharedCutTimeout = 250 * time.Millisecond
 )
 
 var errSnapshotGetsOverloaded = &cutlinev1.Error{
@@ -34,13 +36,20 @@ func (c *call) isSnapshotGet() bool {
 	return c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET
 }
 
+type waitingSnapshotGet struct {
+	call     *call
+	snapshot *cutlinev1.Snapshot
+}
+
 // snapshotGets is the state of a FrontEnd for gets at a cut or a time.
 type snapshotGets struct {
 	// snapshot is the immutable result of decoding encodedSnapshot, or nil. Consecutive gets mostly have the same one.
 	snapshot        *cutlinev1.Snapshot
 	encodedSnapshot []byte
 
+	// waitingCount includes the gets of byMissingCut.
 	waitingCount int
+	byMissingCut map[uint64][]waitingSnapshotGet
 	// largeBytes counts from the elapsed time countedFrom.
 	largeBytes  int
 	countedFrom time.Duration
@@ -55,7 +64,7 @@ type snapshotGets struct {
 // startSnapshotGet answers c at once if the node has the cut, and the row is in the memory of a local replica. A
 // snapshot never changes, so that needs no quorum round. c.operation is still borrowed.
 func (f *FrontEnd) startSnapshotGet(c *call) {
-	gets, key := &f.snapshotGets, c.operation.Key
+	gets := &f.snapshotGets
 	if c.scope == scopeReplica {
 		if !f.answerFromMemory(c, c.operation.AfterRevision) {
 			c.failCall(errRowNotInMemory)
@@ -71,9 +80,56 @@ func (f *FrontEnd) startSnapshotGet(c *call) {
 		gets.snapshot = snapshot
 		gets.encodedSnapshot = append(gets.encodedSnapshot[:0], c.operation.Value...)
 	}
-	position, isKnown := f.findPosition(gets.snapshot, key)
-	if !isKnown || !f.answerFromMemory(c, position) && !f.forwardSnapshotGet(c, position) {
+	if position, isKnown := f.findPosition(gets.snapshot, c.operation.Key); isKnown {
+		f.getAtPosition(c, gets.snapshot, position)
+	} else if !f.awaitCut(c, gets.snapshot) {
 		f.awaitSnapshotGet(c, gets.snapshot)
+	}
+}
+
+func (f *FrontEnd) getAtPosition(c *call, snapshot *cutlinev1.Snapshot, position int64) {
+	if !f.answerFromMemory(c, position) && !f.forwardSnapshotGet(c, position) {
+		f.awaitSnapshotGet(c, snapshot)
+	}
+}
+
+// awaitCut reports whether c now waits for the cut of snapshot to be cached. When readers move to a new cut, all their
+// gets miss it at once, and one lookup serves them.
+func (f *FrontEnd) awaitCut(c *call, snapshot *cutlinev1.Snapshot) bool {
+	gets, number := &f.snapshotGets, snapshot.GetCut()
+	if number == 0 || c.deadline-f.now < 2*sharedCutTimeout || gets.waitingCount == maxWaitingSnapshotGets {
+		return false
+	}
+	if gets.byMissingCut == nil {
+		gets.byMissingCut = make(map[uint64][]waitingSnapshotGet)
+	}
+	f.memory.copyOperation(c)
+	c.sampledAt = 0
+	gets.waitingCount++
+	gets.byMissingCut[number] = append(gets.byMissingCut[number], waitingSnapshotGet{call: c, snapshot: snapshot})
+	if len(gets.byMissingCut[number]) == 1 {
+		request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: number}}
+		f.config.Root.GetCut(request, sharedCutTimeout, func(*cutlinev1.Cut, error) {
+			f.port.GetLoop().Post(func() { f.resumeGetsAtCut(number) })
+		})
+	}
+	return true
+}
+
+func (f *FrontEnd) resumeGetsAtCut(number uint64) {
+	f.openTurn()
+	gets := &f.snapshotGets
+	resumed := gets.byMissingCut[number]
+	delete(gets.byMissingCut, number)
+	gets.waitingCount -= len(resumed)
+	for _, waiting := range resumed {
+		c := waiting.call
+		c.route = f.routes.findRoute(c.key)
+		if position, isKnown := f.findPosition(waiting.snapshot, c.key); isKnown {
+			f.getAtPosition(c, waiting.snapshot, position)
+		} else {
+			f.awaitSnapshotGet(c, waiting.snapshot)
+		}
 	}
 }
 

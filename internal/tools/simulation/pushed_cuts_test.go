@@ -89,7 +89,7 @@ func TestCutsAndGrantsBypassASourceWithoutTheRoot(t *testing.T) {
 		replica := s.ListReplicaNodes(rootID)[0]
 		s.updateGrant(replica, "carol", "revoked", cutlinev1.AccessLevel_ACCESS_LEVEL_READ)
 		s.WaitUntil(5*time.Second, "the reader has the grant", func() bool { return listGrants(reader) != "" })
-		s.revokeWithoutRootReplica(replica, "carol", "revoked")
+		s.updateGrant(replica, "carol", "revoked", 0)
 		s.WaitUntil(3*time.Second, "the reader has the revocation", func() bool { return listGrants(reader) == "" })
 	})
 }
