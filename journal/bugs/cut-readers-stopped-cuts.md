@@ -14,7 +14,7 @@ bound was 16,384 pending requests. A caller that got no answer, or a refusal, as
 | Cuts/s | 58 | | 183 |
 | Answers/s | 2,663 | | 48 |
 
-**Fix.** [The report path](../../docs/cuts.md#requests-for-cuts) has the rules.
+**Fix.** [The report path](../../docs/cuts.md#budgets-of-a-root-replica) has the rules.
 
 - A replica admits requests against a budget before they reach the loop, and answers them against a budget for each class.
 - The first version posted each admitted request. A burst within the budget then still queued in front of Raft's messages. Now the loop has one task for all of them, which takes 32 at a time.

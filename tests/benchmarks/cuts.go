@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -37,10 +38,15 @@ func (e *environment) startCutCluster(ctx context.Context) (*workload.Workload, 
 		return nil, err
 	}
 	spec.BaseRate, spec.Warmup = e.rate, e.warmup
-	e.configureCluster = func(config *devcluster.Config) { config.RegionCount = cutRegionCount }
-	e.maxNodeCount = cutRegionCount * nodeCount
+	e.configureCluster = func(config *devcluster.Config) {
+		config.RegionCount = cutRegionCount
+		config.NodesPerRegion = *cutRegionNodeCount
+	}
+	e.maxNodeCount = cutRegionCount * *cutRegionNodeCount
 	return spec, e.startCluster(ctx, provision.Plan{Workload: spec})
 }
+
+var cutRegionNodeCount = flag.Int("cut-region-nodes", nodeCount, "the nodes of each region of cuts and cut-readers")
 
 // measureCuts measures the start, the idle cost, followers of cuts and the cut lag under faults.
 func measureCuts(ctx context.Context, e *environment) (string, error) {

@@ -157,7 +157,9 @@ func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
 	if source == 0 || source == f.gateway.self || f.config.Replicas.CanReadHistory(c.route.cellID) {
 		return false
 	}
-	f.memory.copyOperation(c)
+	if c.copied == nil {
+		f.memory.copyOperation(c)
+	}
 	c.operation.AfterRevision = position
 	// The replica makes no claim, so no terms are queried.
 	c.needsQuorumRound = true
