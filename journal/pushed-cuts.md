@@ -1,0 +1,48 @@
+# Cuts on every node, and fast gets at a snapshot
+
+## Problem
+
+Each read at a cut called the region's root replica, whose budget limits it to 1,000 calls/s on one core. Readers of all ranges, at 220 KB a cut, had
+stopped cuts on 960 servers. A get at a cut was also a unary call and a scan of one key: 90 µs against 3 µs.
+
+## Design
+
+- **A held call, not an unsolicited message.** It costs a second message per batch, but needs no subscriber list, loss handling or flow control.
+- **Boundaries are named by a hash,** and each cut is one complete column. A node forwards a cut as a copy of bytes, and can start at any cut.
+- **The latest cut is never answered from the window.** Two nodes of one region could then disagree on it. Requests share calls instead.
+- **Readers build the index of unflushed versions.** An undo log would answer more gets from memory, but every write would pay for it. It was not built.
+
+## Measurements
+
+One-core nodes on one shared machine, data in memory, runs of 1.5 to 3 s. Every run is listed; equal runs differ by up to a factor of two.
+
+`make bench-cut-scaling`, thousands per second:
+
+| Version | Nodes | Scans at a cut | At the latest | At a time | Blocking gets at a cut |
+| --- | --- | --- | --- | --- | --- |
+| dceeeacf | 3 | 16.7, 19.4 | 9.5, 16.9 | 21.5, 16.7 | 20, 18 |
+| | 6 | 5.4 | 4.8 | 3.1 | 8.7 |
+| | 12 | 5.1 | 3.6 | 6.2 | 8.0 |
+| Cache and tree alone | 3 | 19.9 | 15.1 | 10.5 | 14 |
+| | 6 | 13.5 | 6.2 | 8.3 | 21 |
+| With gets on the stream | 3 | 25.5 | 10.2 | 13.6 | 168 |
+| | 6 | 11.7 | 6.9 | 7.2 | 49 |
+| All changes | 3 | 24.7 | 15.6 | 19.0 | 203 |
+| | 12 | 12.6 | 7.1 | 7.8 | 140 |
+
+**Reads still do not grow with the nodes.** The guess that the root alone caused the fall was wrong: scans at a time need no cut, and fall as much.
+The remote page read is the suspect, or the shared generator. Neither was profiled.
+
+`make bench-cut-gets`, gets at a cut over current gets, beside 20,000 writes/s per core:
+
+| Change | 3 nodes | 6 nodes |
+| --- | --- | --- |
+| On the stream, from a local replica's memory | | 0.15 |
+| Forwarded in batches | 0.51 | 0.21 |
+| Gets that miss one cut share its lookup | 0.60, 0.55 | 0.36, only because current gets were slower in that run |
+
+Gets at a time reach 0.52 to 0.83. A get at a snapshot needs no quorum round, so its roofline is above that of a current get. It lacks the batched
+prefetch, and a get that misses memory, or reaches a replica just before it applies the position, takes the path of a scan. No block cache was built.
+
+`cut-readers` with 108 nodes in six regions, 2,400 cells and 216 readers of all ranges, one run: lag p99 613 ms before the readers started and 451 ms
+with them, at 1,378 answers/s and 59 cuts/s. Nothing ran on real machines.
