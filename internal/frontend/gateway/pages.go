@@ -21,6 +21,8 @@ type pageRead struct {
 	gateway      *Gateway
 	request      replica.PageRequest
 	requiredNode directory.NodeID
+	// untriedNodes belongs to retryExpiredRead.
+	untriedNodes []directory.NodeID
 	// needsAdvance is set for a time, which an idle cell may not have reached.
 	needsAdvance bool
 	deadline     time.Duration
@@ -74,7 +76,11 @@ func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageReq
 
 func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 	g := r.gateway
-	if err == nil || cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
+	isExpired := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED
+	if isExpired && r.retryExpiredRead() {
+		return
+	}
+	if err == nil || isExpired {
 		r.done(page, err)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -16,7 +17,7 @@ const maxHistoryCheckCount = 64
 
 // CheckPinHistory fails as EXPIRED if a cell has collected the snapshot of request. The root knows that from its
 // floors, except for positions from before its recovery: the lost root may have deleted a pin or shortened a window.
-// Only those positions are read, with one row from each cell.
+// Only those positions are read, with one row from each live voter, because replicas collect at different times.
 func (g *Gateway) CheckPinHistory(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(error)) {
 	bounds := request.GetRange()
 	isValid := cutlinev1.ValidateBounds(bounds.GetPrefix(), bounds.GetStart(), bounds.GetEnd()) == nil
@@ -56,21 +57,49 @@ func (g *Gateway) checkSnapshotHistory(keys keyspace.Range, snapshot *cutlinev1.
 			done(err)
 			return
 		}
-		check := &historyCheck{gateway: g, needsAdvance: snapshot.GetAsOf() != 0, deadline: deadline, done: done}
-		check.unread = slices.DeleteFunc(scan.segments, func(part *segment) bool {
-			return part.request.Position == 0 || part.request.Position >= recoveredAt
-		})
+		check := &historyCheck{gateway: g, done: done}
+		for _, part := range scan.segments {
+			if part.request.Position == 0 || part.request.Position >= recoveredAt {
+				continue
+			}
+			// The read without a required node fails if no replica is live.
+			for _, node := range append(g.listLiveVoters(part.request.Range.Start), 0) {
+				check.unread = append(check.unread, &pageRead{
+					gateway: g, request: part.request, requiredNode: node,
+					needsAdvance: snapshot.GetAsOf() != 0, deadline: deadline,
+				})
+			}
+		}
 		g.config.Loop.Post(check.startReads)
 	})
+}
+
+func (g *Gateway) listLiveVoters(key []byte) []directory.NodeID {
+	nodes := directory.ListNodes(g.routes.Load().findRoute(key).cell.Membership.ListVoters())
+	return slices.DeleteFunc(nodes, func(node directory.NodeID) bool { return !g.config.Endpoint.IsLive(node) })
+}
+
+// retryExpiredRead reports whether r, which a replica has answered as EXPIRED, continues on another voter. A mirror, or
+// a voter that was down during CheckPinHistory, may have collected a snapshot that the others keep for its pin.
+func (r *pageRead) retryExpiredRead() bool {
+	recovery := r.gateway.routes.Load().directory.RootRecovery
+	if r.requiredNode == 0 && recovery != nil && r.request.Position < recovery.LostThrough {
+		r.untriedNodes = r.gateway.listLiveVoters(r.request.Range.Start)
+	}
+	if len(r.untriedNodes) == 0 {
+		return false
+	}
+	r.requiredNode = r.untriedNodes[0]
+	r.untriedNodes = r.untriedNodes[1:]
+	r.startAttempt()
+	return true
 }
 
 // historyCheck reads the first row of each segment. A replica checks the history of the whole range of a page before
 // it reads a row. It runs on Config.Loop.
 type historyCheck struct {
 	gateway      *Gateway
-	unread       []*segment
-	needsAdvance bool
-	deadline     time.Duration
+	unread       []*pageRead
 	pendingCount int
 	err          error
 	done         func(error)
@@ -78,7 +107,7 @@ type historyCheck struct {
 
 func (c *historyCheck) startReads() {
 	for ; c.err == nil && len(c.unread) > 0 && c.pendingCount < maxHistoryCheckCount; c.unread = c.unread[1:] {
-		read := &pageRead{gateway: c.gateway, request: c.unread[0].request, needsAdvance: c.needsAdvance, deadline: c.deadline}
+		read := c.unread[0]
 		read.request.MaxBytes = 1
 		read.done = func(page *replica.Page, err error) {
 			if err == nil {

@@ -42,12 +42,23 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 		}
 		kept, deleted := createPin("kept"), createPin("deleted")
 		s.partitionNodes(lostNodes...)
-		s.Scheduler.RunFor(3 * time.Second)
-		_, err := awaitRequest(s, lostNodes[0], func(running *node.Node, respond func(struct{}, error)) {
+		s.Scheduler.RunFor(time.Second)
+		// The first cuts of the new epoch repeat positions of this cut. Without its pin, the load could meet the bug of
+		// TestKnownBugFirstCutsOfRecoveredRootAreExpiredForReturningRegion.
+		lastCut := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: s.getLatestCut(survivors...).Number}}
+		_, err := awaitRequest(s, lostNodes[0], func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+			running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: "last", Snapshot: lastCut}, attemptTimeout, respond)
+		})
+		s.requireSuccess(err)
+		s.Scheduler.RunFor(2 * time.Second)
+		_, err = awaitRequest(s, lostNodes[0], func(running *node.Node, respond func(struct{}, error)) {
 			running.Root.DeletePin("deleted", nil, attemptTimeout, func(err error) { respond(struct{}{}, err) })
 		})
 		s.requireSuccess(err)
-		overwriteKey()
+		// Only the cells of the lost region learn of the deletion. One replica that has collected must prevent the pin.
+		s.cell = s.Initial.Cells[0]
+		lostNodes[1].Kill()
+		s.waitForCollection(deleted.GetAsOf(), lostNodes[2])
 		cutPower(lostNodes)
 		s.RecoverGroups(newRootRecovery(), survivors...)
 		s.Heal()
