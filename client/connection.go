@@ -224,6 +224,7 @@ func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now
 	n.window.requestLimit = response.RequestLimit
+	n.window.requestInterval = min(time.Duration(response.RequestIntervalUs)*time.Microsecond, maxRequestInterval)
 	if len(response.Results) > 0 {
 		n.window.receivedCount++
 	}

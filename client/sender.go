@@ -35,12 +35,19 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 		return true
 	case len(carrier.queue) == 0:
 		return false
-	case carrier.inFlight.count == 0, carrier.queuedBytes >= frames.FullBatchBytes:
+	case carrier.queuedBytes >= frames.FullBatchBytes:
 		return true
 	}
-	interval := c.getSendInterval(carrier)
+	interval := c.getRequestedInterval(carrier)
+	if carrier.inFlight.count > 0 {
+		sendInterval := c.getSendInterval(carrier)
+		if sendInterval == 0 && !carrier.window.allowsRequest() {
+			return false
+		}
+		interval = max(interval, sendInterval)
+	}
 	if interval == 0 {
-		return carrier.window.allowsRequest()
+		return true
 	}
 	delay := carrier.lastSendAt + interval - now
 	if delay > 0 && !carrier.isIntervalTimerSet {
@@ -104,7 +111,7 @@ func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.D
 		frame = pending.operation.AppendAttempt(frame, convertTimeout(timeout))
 	}
 	if len(frame) > frames.HeaderBytes {
-		carrier.window.sentCount++
+		carrier.window.recordRequest(carrier.inFlight.count)
 	}
 	clear(carrier.queue[:takenCount])
 	if takenCount < len(carrier.queue) {

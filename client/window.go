@@ -14,6 +14,11 @@ const (
 	// Without a window, batches are a third of the round trip apart, within these bounds.
 	minSendInterval = time.Millisecond
 	maxSendInterval = 4 * time.Millisecond
+	// maxRequestInterval bounds the interval that a node can request.
+	maxRequestInterval = 20 * time.Millisecond
+	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
+	// be sequential. An interval would delay it without forming a batch.
+	minSequentialCount = 8
 )
 
 // window limits the messages that are in transit on one connection, in both directions. Operations and results
@@ -25,6 +30,19 @@ type window struct {
 	sentCount, requestLimit uint64
 	// receivedCount responses have arrived, and the last request has allowed responseLimit, or any number if that is 0.
 	receivedCount, responseLimit uint64
+	// requestInterval is the time between requests that the last response has asked for.
+	requestInterval time.Duration
+	// sequentialCount is the number of requests since the last one that left several operations in flight.
+	sequentialCount uint64
+}
+
+// recordRequest counts a request with operations, after which inFlightCount operations await their results.
+func (w *window) recordRequest(inFlightCount int) {
+	w.sentCount++
+	w.sequentialCount++
+	if inFlightCount > 1 {
+		w.sequentialCount = 0
+	}
 }
 
 func (w *window) allowsRequest() bool { return w.sentCount < w.requestLimit }
@@ -45,4 +63,12 @@ func (c *Client) getSendInterval(carrier *connection) time.Duration {
 	default:
 		return min(max(carrier.roundTrip/3, minSendInterval), maxSendInterval)
 	}
+}
+
+// getRequestedInterval returns the interval that the node of carrier has asked for, or 0 if it does not apply.
+func (c *Client) getRequestedInterval(carrier *connection) time.Duration {
+	if c.config.SendInterval != 0 || carrier.window.sequentialCount >= minSequentialCount {
+		return 0
+	}
+	return carrier.window.requestInterval
 }

@@ -18,6 +18,8 @@ type recordingTransport struct {
 	streamOwner
 	mutex    sync.Mutex
 	requests []string
+	// requestIntervalUs is the request_interval_us of each response.
+	requestIntervalUs uint32
 }
 
 func (r *recordingTransport) closeTransport() {}
@@ -45,6 +47,7 @@ func newRecordingTransport(t *testing.T, roundTrip time.Duration, requestLimit u
 
 func (r *recordingTransport) receiveResponse(requestLimit uint64, resultIDs ...uint64) {
 	response := &cutlinev1.BatchResponse{ClusterTime: fakeClusterTime, RequestLimit: requestLimit}
+	response.RequestIntervalUs = r.requestIntervalUs
 	for _, id := range resultIDs {
 		response.Results = append(response.Results, &cutlinev1.Result{Id: id})
 	}
@@ -130,4 +133,42 @@ func TestAttemptTableMatchesMap(t *testing.T) {
 	if count := len(slices.Collect(table.iterateCalls())); count != len(expected) || table.count != count {
 		t.Fatalf("the table counts %d calls and iterates over %d; expected %d", table.count, count, len(expected))
 	}
+}
+
+func TestRequestedIntervalSpacesRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecordingTransport(t, time.Millisecond, 100)
+		r.requestIntervalUs = 3000
+		r.submitPuts(1, 0)
+		r.checkRequests(t, 0, "1/2")
+		r.receiveResponse(100, 1)
+		r.submitPuts(3, 0)
+		r.checkRequests(t, 3*time.Millisecond-1)
+		r.checkRequests(t, 1, "3/3")
+		r.submitPuts(1, frames.FullBatchBytes)
+		r.checkRequests(t, 0, "1/3")
+		r.requestIntervalUs = 0
+		r.receiveResponse(100)
+		r.submitPuts(1, 0)
+		r.checkRequests(t, 0, "1/3")
+	})
+}
+
+func TestSequentialCallerIgnoresRequestedInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecordingTransport(t, time.Millisecond, 100)
+		r.requestIntervalUs = 1000
+		for index := range uint64(2 * minSequentialCount) {
+			var delay time.Duration
+			if index < minSequentialCount {
+				delay = time.Millisecond
+			}
+			r.submitPuts(1, 0)
+			r.checkRequests(t, delay, fmt.Sprintf("1/%d", index+responseWindow))
+			r.receiveResponse(100, index+1)
+		}
+		// The second operation in flight ends the exemption.
+		r.submitPuts(4, 0)
+		r.checkRequests(t, time.Millisecond, "1/18", "1/18", "2/18")
+	})
 }

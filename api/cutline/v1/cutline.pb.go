@@ -2066,9 +2066,12 @@ type BatchResponse struct {
 	// The cluster of the node, in the first response of a stream. Send no operation to another cluster than before.
 	ClusterId string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The region of the node, in the first response of a stream. See Leases.GrantLease.
-	Region        string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
+	// On a stream, the client should leave this many microseconds between its requests,
+	// and collect operations meanwhile. It is 0 unless small messages keep the node busy.
+	RequestIntervalUs uint32 `protobuf:"varint,9,opt,name=request_interval_us,json=requestIntervalUs,proto3" json:"request_interval_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2155,6 +2158,13 @@ func (x *BatchResponse) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *BatchResponse) GetRequestIntervalUs() uint32 {
+	if x != nil {
+		return x.RequestIntervalUs
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -3531,7 +3541,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
 	"operations\x12%\n" +
-	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\x88\x02\n" +
+	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xb8\x02\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
@@ -3541,7 +3551,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x16\n" +
-	"\x06region\x18\b \x01(\tR\x06region\"\xd1\x01\n" +
+	"\x06region\x18\b \x01(\tR\x06region\x12.\n" +
+	"\x13request_interval_us\x18\t \x01(\rR\x11requestIntervalUs\"\xd1\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

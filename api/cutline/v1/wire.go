@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -18,14 +19,15 @@ const (
 	bytesField  = uint64(protowire.BytesType)
 	// elementTag starts an element of BatchRequest.operations, BatchResponse.results
 	// or ScanResponse.rows.
-	elementTag      = 1<<3 | bytesField
-	clusterTimeTag  = 2<<3 | varintField
-	drainingTag     = 3<<3 | varintField
-	redirectTag     = 4<<3 | bytesField
-	slowTag         = 5<<3 | varintField
-	requestLimitTag = 6<<3 | varintField
-	clusterIDTag    = 7<<3 | bytesField
-	regionTag       = 8<<3 | bytesField
+	elementTag         = 1<<3 | bytesField
+	clusterTimeTag     = 2<<3 | varintField
+	drainingTag        = 3<<3 | varintField
+	redirectTag        = 4<<3 | bytesField
+	slowTag            = 5<<3 | varintField
+	requestLimitTag    = 6<<3 | varintField
+	clusterIDTag       = 7<<3 | bytesField
+	regionTag          = 8<<3 | bytesField
+	requestIntervalTag = 9<<3 | varintField
 	// responseLimitTag belongs to a BatchRequest, and the other tags to a BatchResponse.
 	responseLimitTag = 2<<3 | varintField
 )
@@ -258,6 +260,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.Draining = reader.integer != 0
 		case requestLimitTag:
 			b.Response.RequestLimit = reader.integer
+		case requestIntervalTag:
+			b.Response.RequestIntervalUs = uint32(reader.integer)
 		case redirectTag:
 			b.Response.Redirect = string(reader.content)
 		case clusterIDTag:
@@ -361,6 +365,11 @@ func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []b
 
 // AppendSlowFlag sets the field slow in an encoded BatchResponse.
 func AppendSlowFlag(buffer []byte) []byte { return append(buffer, byte(slowTag), 1) }
+
+// AppendRequestInterval appends the field request_interval_us to an encoded BatchResponse.
+func AppendRequestInterval(buffer []byte, interval time.Duration) []byte {
+	return binary.AppendUvarint(append(buffer, byte(requestIntervalTag)), uint64(interval.Microseconds()))
+}
 
 // AppendRequestLimit appends the field request_limit to an encoded BatchResponse.
 func AppendRequestLimit(buffer []byte, limit uint64) []byte {

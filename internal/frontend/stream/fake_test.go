@@ -15,10 +15,11 @@ import (
 // manualLoop is a loop whose turns and time the test controls.
 type manualLoop struct {
 	executor.TurnEnd
-	now    time.Duration
-	timers []*manualTimer
-	mutex  sync.Mutex
-	tasks  []func()
+	now            time.Duration
+	timers         []*manualTimer
+	frameIntervals map[executor.Traffic]time.Duration
+	mutex          sync.Mutex
+	tasks          []func()
 }
 
 type manualTimer struct {
@@ -44,6 +45,10 @@ func (l *manualLoop) Post(task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tasks = append(l.tasks, task)
+}
+
+func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
+	return l.frameIntervals[traffic]
 }
 
 func (l *manualLoop) PostAfter(delay time.Duration, task func()) { l.NewTimer(task).Reset(delay) }

@@ -61,6 +61,7 @@ type session struct {
 	chargedCount int
 	responses    responseQueue
 	window       window
+	spacing      responseSpacing
 	// revocationCount is the last one of caller. The requests through revokedRequestNumber were admitted before it.
 	revocationCount, revokedRequestNumber uint64
 	// endError is set once no more requests are accepted. io.EOF is the normal end.
@@ -83,6 +84,7 @@ func (l *clientLoop) openSession(source carrier, caller *access.Caller, number u
 	s.responses.nodeBytes = &l.server.unsentBytes
 	s.unsentClusterID = l.server.config.ClusterID
 	s.heartbeatTimer = l.NewTimer(s.requestResponse)
+	s.spacing.timer = l.NewTimer(func() { l.markChanged(s) })
 	if caller != nil {
 		s.stopTrustWatch = context.AfterFunc(caller.Trusted, func() {
 			l.Post(func() { s.endRequests(access.ErrNotTrusted) })
@@ -127,6 +129,7 @@ func (s *session) handleRequest(message []byte) {
 	}
 	s.observeRevocations()
 	s.window.receivedCount++
+	s.spacing.hasUnansweredRequest = true
 	admitted := s.admitOperations(request.operations, len(message))
 	if len(admitted) < len(request.operations) {
 		s.window.acknowledgeRequests(s.window.receivedCount)
@@ -156,6 +159,8 @@ func (s *session) startOperation(operation *cutlinev1.Operation) {
 	tag := s.window.receivedCount<<tagSizeBits | uint64(requestBytes)
 	if operation.Type.IsWrite() {
 		tag |= tagWriteBit
+	} else {
+		s.spacing.runningReadCount++
 	}
 	caller := gateway.Caller{Receiver: s, Tag: tag, Connection: s.number}
 	s.loop.frontEnd.StartOperation(operation, caller)
@@ -199,6 +204,9 @@ func (s *session) releaseOperation(tag, id uint64) {
 	s.runningCount--
 	s.runningBytes -= int(tag % (1 << tagSizeBits))
 	s.loop.runningCount--
+	if tag&tagWriteBit == 0 {
+		s.spacing.runningReadCount--
+	}
 	if s.runningCount == 0 {
 		s.loop.busySessionCount--
 	}
@@ -240,8 +248,8 @@ func (s *session) awaitReservation(reserveInput func() bool) {
 
 func (s *session) isPaused() bool { return s.isFull() || s.reserveInput != nil }
 
-// hasDueResponse ignores the window if waiting cannot make the next response larger, or if the session
-// would not read a higher limit.
+// hasDueResponse ignores the window and the spacing if waiting cannot make the next response larger, or if the
+// session would not read a higher limit.
 func (s *session) hasDueResponse() bool {
 	if s.isResponseDue {
 		return true
@@ -250,7 +258,10 @@ func (s *session) hasDueResponse() bool {
 		return false
 	}
 	isReading := s.endError == nil && !s.isPaused()
-	return s.window.allowsResponse() || s.runningCount == 0 || s.responses.hasFullBatch() || !isReading
+	if s.runningCount == 0 || s.responses.hasFullBatch() || !isReading {
+		return true
+	}
+	return !s.spacing.holdResults(s.loop.GetFrameInterval(executor.ClientTraffic)) && s.window.allowsResponse()
 }
 
 // writeResponses runs at the end of each turn in which the session has changed.
@@ -296,6 +307,9 @@ func (s *session) takeResponse() *response {
 	status := s.loop.server.config.Status
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, status.GetClusterTime(), s.isDraining)
 	taken.frame = cutlinev1.AppendRequestLimit(taken.frame, s.window.updateRequestLimit(s.loop.busySessionCount))
+	if interval := s.loop.GetFrameInterval(executor.ClientTraffic); interval > 0 {
+		taken.frame = cutlinev1.AppendRequestInterval(taken.frame, interval)
+	}
 	if status.IsSlowForClient(uint64(s.number)) {
 		taken.frame = cutlinev1.AppendSlowFlag(taken.frame)
 	}
@@ -310,6 +324,7 @@ func (s *session) takeResponse() *response {
 	}
 	frames.FinishMessage(taken.frame)
 	s.isResponseDue = false
+	s.spacing.recordResponse()
 	s.checkClientBlocked()
 	return taken
 }
@@ -323,6 +338,7 @@ func (s *session) closeSession() {
 	s.endError = cmp.Or(s.endError, net.ErrClosed)
 	s.responses.discardResponses()
 	s.heartbeatTimer.Stop()
+	s.spacing.timer.Stop()
 	if s.stopTrustWatch != nil {
 		s.stopTrustWatch()
 	}

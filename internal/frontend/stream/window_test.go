@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // Each line of a script is one turn: an event, its two numbers, and the expected response.
@@ -18,6 +19,8 @@ import (
 //	oldest  OPERATIONS 0, which finishes the oldest ones
 //	tick    RECEIPT_TICKS 0
 //	busy    OTHER_SESSIONS 0
+//	interval RECEIPT_TICKS 0, which sets the frame interval of the loop
+//	put     0 RESPONSE_LIMIT
 //	close   0 0, which closes the sending side
 var windowScripts = map[string]string{
 	"a result carries the receipt": `
@@ -84,6 +87,29 @@ var windowScripts = map[string]string{
 		finish 1 0  -> 1 results, limit 5
 		finish 1 0  -> none
 		close 0 0   -> 1 results, limit 5`,
+	"with an interval, the reads of a request share a response": `
+		interval 2 0 -> none
+		put 0 9      -> none
+		request 3 9  -> none
+		finish 2 0   -> none
+		finish 1 0   -> 3 results, limit 6, 4000 us
+		finish 1 0   -> 1 results, limit 6, 4000 us`,
+	"with an interval, a write joins the response to the next request": `
+		interval 2 0 -> none
+		put 0 9      -> none
+		put 0 9      -> none
+		request 1 9  -> none
+		finish 1 0   -> 1 results, limit 7, 4000 us
+		finish 1 0   -> none
+		request 1 9  -> none
+		finish 1 0   -> 2 results, limit 8, 4000 us`,
+	"a slow operation holds other results for one interval": `
+		interval 2 0 -> none
+		request 3 9  -> none
+		finish 1 0   -> none
+		tick 1 0     -> none
+		finish 1 0   -> none
+		tick 1 0     -> 2 results, limit 5, 4000 us`,
 	"a client without a window gets each result and no receipt": `
 		busy 16 0   -> none
 		request 0 0 -> 0 results, limit 1
@@ -135,6 +161,13 @@ func runEvent(t *testing.T, opened *fakeCarrier, event string) string {
 			// The operations of other sessions never finish.
 			f.running = f.running[:len(f.running)-1]
 		}
+	case "interval":
+		interval := time.Duration(count) * receiptTickInterval
+		f.frameIntervals = map[executor.Traffic]time.Duration{executor.ClientTraffic: interval}
+	case "put":
+		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("own/a")}
+		opened.handleRequest(cutlinev1.AppendResponseLimit(cutlinev1.AppendOperation(nil, put), uint64(argument)))
+		f.runTurn(0)
 	case "close":
 		opened.endRequests(io.EOF)
 		f.runTurn(0)
@@ -148,7 +181,11 @@ func runEvent(t *testing.T, opened *fakeCarrier, event string) string {
 		return fmt.Sprintf("%d responses", opened.responseCount)
 	}
 	last := opened.decodeLastResponse()
-	return fmt.Sprintf("%d results, limit %d", len(last.Results), last.RequestLimit)
+	description := fmt.Sprintf("%d results, limit %d", len(last.Results), last.RequestLimit)
+	if last.RequestIntervalUs > 0 {
+		description += fmt.Sprintf(", %d us", last.RequestIntervalUs)
+	}
+	return description
 }
 
 func TestBusiestFittingSessionIsRedirectedOnce(t *testing.T) {

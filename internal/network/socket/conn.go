@@ -13,6 +13,9 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
+// A read or write of unchargedBytes is not charged to the frame budget, since a larger batch would not be cheaper.
+const unchargedBytes = 64 << 10
+
 // Conn is the Stream of a real socket, with or without TLS. Its loop is an *executor.EventLoop.
 type Conn struct {
 	descriptor int
@@ -29,6 +32,7 @@ type Conn struct {
 	unconsumed, unsent Buffer
 	// extraReadCount further reads may follow the first one of a turn.
 	extraReadCount int
+	traffic        executor.Traffic
 
 	isPaused, hasInputEnded, isClosed bool
 }
@@ -57,6 +61,9 @@ func Take(connection net.Conn) (*Conn, error) {
 // AllowExtraReads lets each turn read up to count more times, while each read fills the buffer of the loop.
 // It precedes Attach.
 func (c *Conn) AllowExtraReads(count int) { c.extraReadCount = count }
+
+// SetTraffic selects the frame budget that c charges, in place of executor.ClientTraffic. It precedes Attach.
+func (c *Conn) SetTraffic(traffic executor.Traffic) { c.traffic = traffic }
 
 // Attach implements Stream.
 func (c *Conn) Attach(loop executor.Loop, handler Handler) error {
@@ -119,6 +126,9 @@ func (c *Conn) GetUnsentBytes() int { return len(c.unsent.GetBytes()) }
 
 // Write implements Stream.
 func (c *Conn) Write(data []byte) (err error) {
+	if c.loop != nil && len(data) < unchargedBytes {
+		defer c.loop.ChargeFrame(c.traffic, c.loop.GetElapsed())
+	}
 	switch {
 	case c.isClosed:
 		err = net.ErrClosed
@@ -231,6 +241,7 @@ func (c *Conn) readOnce() (isBufferFull bool, err error) {
 	if c.resumeTimer.IsSet() && len(c.unconsumed.GetBytes()) > 0 {
 		return false, nil
 	}
+	start := c.loop.GetElapsed()
 	scratch := c.loop.GetScratch()
 	// Plaintext gets the larger part, because the first record may have begun in an earlier read.
 	plaintextBytes := 0
@@ -250,6 +261,9 @@ func (c *Conn) readOnce() (isBufferFull bool, err error) {
 	data := scratch[plaintextBytes:][:receivedBytes]
 	if c.secured != nil {
 		data, err = c.secured.appendDecrypted(scratch[:0:plaintextBytes], data)
+	}
+	if receivedBytes < unchargedBytes {
+		c.loop.ChargeFrame(c.traffic, start)
 	}
 	if len(data) > 0 {
 		c.offerInput(data)

@@ -32,6 +32,8 @@ type connection struct {
 	window window
 	// holdTimer is set while the window is full.
 	holdTimer executor.Timer
+	// intervalTimer is set for the frame interval of the loop after each frame with messages.
+	intervalTimer executor.Timer
 	// stallTimer is set while the stream has unsent bytes, of which it had stalledBytes when it was set.
 	stallTimer   executor.Timer
 	stalledBytes int
@@ -42,6 +44,7 @@ type connection struct {
 func newConnection(owner *link, stream socket.Stream, isDialed bool) *connection {
 	c := &connection{link: owner, stream: stream, isDialed: isDialed}
 	c.stallTimer = owner.owner.loop.NewTimer(c.checkProgress)
+	c.intervalTimer = owner.owner.loop.NewTimer(owner.scheduleFlush)
 	c.holdTimer = owner.owner.loop.NewTimer(func() {
 		c.window.confirmAll()
 		owner.scheduleFlush()
@@ -51,6 +54,14 @@ func newConnection(owner *link, stream socket.Stream, isDialed bool) *connection
 
 func (c *connection) isWritable() bool { return c.stream.GetUnsentBytes() == 0 }
 
+// getMinFrameBytes returns how many bytes must be queued for a frame to leave now.
+func (c *connection) getMinFrameBytes() int {
+	if c.intervalTimer.IsSet() {
+		return unheldFrameBytes
+	}
+	return c.window.getMinFrameBytes()
+}
+
 // writeFrame finishes frame, writes it and returns it to framePool.
 func (c *connection) writeFrame(frame *[]byte) {
 	defer framePool.Put(frame)
@@ -59,6 +70,9 @@ func (c *connection) writeFrame(frame *[]byte) {
 	header := frameHeader{receipt: c.window.recordSent(isCounted)}
 	header.isAnswerRequested = header.isAnswerRequested && isRegional
 	c.updateHoldTimer()
+	if interval := c.link.owner.loop.GetFrameInterval(executor.PeerTraffic); isCounted && interval > 0 {
+		c.intervalTimer.Reset(interval)
+	}
 	// A frame holds the data of many principals, so under TLS its compressed size would confirm a guess of a value.
 	if _, usesTLS := c.stream.(*securedStream); !usesTLS && (!isRegional || c.link.mesh.isCompressing.Load()) {
 		header.isCompressed = compressFrame(frame)
@@ -162,6 +176,7 @@ func (c *connection) HandleEnd(err error) {
 // closeStream may be called more than once.
 func (c *connection) closeStream() {
 	c.isClosed = true
+	c.intervalTimer.Stop()
 	c.holdTimer.Stop()
 	c.stallTimer.Stop()
 	c.stream.Close()

@@ -97,7 +97,7 @@ func (l *link) writeFrames() {
 		l.startDial()
 	}
 	for l.current != nil && l.current.isWritable() {
-		frame := l.takeFrame(l.current.window.getMinFrameBytes())
+		frame := l.takeFrame(l.current.getMinFrameBytes())
 		if frame == nil {
 			break
 		}

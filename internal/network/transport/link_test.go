@@ -15,8 +15,9 @@ import (
 type manualLoop struct {
 	executor.Factory
 	executor.TurnEnd
-	now    time.Duration
-	timers []*manualTimer
+	now            time.Duration
+	timers         []*manualTimer
+	frameIntervals map[executor.Traffic]time.Duration
 }
 
 type manualTimer struct {
@@ -29,6 +30,10 @@ type manualTimer struct {
 func (l *manualLoop) NewLoop(string) executor.Loop { return l }
 
 func (l *manualLoop) Post(task func()) { l.Defer(task) }
+
+func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
+	return l.frameIntervals[traffic]
+}
 
 func (l *manualLoop) PostAfter(delay time.Duration, task func()) { l.NewTimer(task).Reset(delay) }
 
@@ -256,4 +261,21 @@ func TestLoopsShareAConnectionOnlyTowardsManyPeers(t *testing.T) {
 			t.Errorf("case %d selects channel %d; expected %d", index, actual, test.expected)
 		}
 	}
+}
+
+func TestFrameIntervalBatchesMessages(t *testing.T) {
+	f := newLinkFixture(true)
+	f.loop.frameIntervals = map[executor.Traffic]time.Duration{executor.PeerTraffic: time.Millisecond}
+	for _, body := range []string{"first", "second", "third"} {
+		f.sendMessage([]byte(body))
+	}
+	f.loop.advanceTime(time.Millisecond - 1)
+	requireFrameCount(t, f.recordingStream, 1)
+	f.loop.advanceTime(1)
+	requireFrameCount(t, f.recordingStream, 2)
+	if !bytes.Contains(f.frames[1], []byte("second")) || !bytes.Contains(f.frames[1], []byte("third")) {
+		t.Fatalf("the frame after the interval is %q; expected both held messages", f.frames[1])
+	}
+	f.sendMessage(make([]byte, unheldFrameBytes))
+	requireFrameCount(t, f.recordingStream, 3)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/network/connlimit"
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -175,6 +176,7 @@ func (t *TCP) takeConnection(connection net.Conn, offer Hello, watch certificate
 		return err
 	}
 	taken.AllowExtraReads(extraReadCount)
+	taken.SetTraffic(executor.PeerTraffic)
 	var stream socket.Stream = taken
 	if secured, isTLS := connection.(*socket.TLSConn); isTLS {
 		stream = &securedStream{Conn: taken, connector: t, secured: secured, source: offer.Source, watch: watch}

@@ -29,6 +29,7 @@ type EventLoop struct {
 	ready      []readyDescriptor
 	spareTasks []func()
 	scratch    []byte
+	budget     frameBudget
 
 	mutex sync.Mutex
 	tasks []func()
@@ -147,10 +148,22 @@ func (l *EventLoop) GetScratch() []byte {
 	return l.scratch
 }
 
-func (l *EventLoop) getElapsed() time.Duration { return time.Since(l.startTime) }
+// GetFrameInterval implements Loop.
+func (l *EventLoop) GetFrameInterval(traffic Traffic) time.Duration {
+	return l.budget.intervals[traffic]
+}
+
+// ChargeFrame charges the budget of traffic for one read or write, which began when GetElapsed returned start.
+// Only code on the loop may call it.
+func (l *EventLoop) ChargeFrame(traffic Traffic, start time.Duration) {
+	l.budget.chargeFrame(traffic, l.GetElapsed()-start)
+}
+
+// GetElapsed returns the time since the start of the loop.
+func (l *EventLoop) GetElapsed() time.Duration { return time.Since(l.startTime) }
 
 func (l *EventLoop) computeDeadline(delay time.Duration) time.Duration {
-	now := l.getElapsed()
+	now := l.GetElapsed()
 	return now + min(max(delay, 0), noDeadline-now)
 }
 
@@ -187,7 +200,9 @@ func (l *EventLoop) waitForWork() bool {
 	l.wakeAt = deadline
 	l.mutex.Unlock()
 
-	l.ready = l.poller.waitForEvents(l.getElapsed(), deadline)
+	waitStart := l.GetElapsed()
+	l.ready = l.poller.waitForEvents(waitStart, deadline)
+	l.budget.recordWait(waitStart, l.GetElapsed())
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

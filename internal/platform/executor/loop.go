@@ -10,7 +10,7 @@ import (
 // arrives during one turn therefore forms the batch of the next, without a timer.
 //
 // Post, PostAfter and NewTimer are safe for concurrent use. Only code that runs on the loop may
-// call Defer, DeferOutput and the methods of a Timer.
+// call Defer, DeferOutput, GetFrameInterval and the methods of a Timer.
 type Loop interface {
 	Executor
 	// Defer runs task once, at the end of the current turn. A deferred task may defer further ones.
@@ -19,6 +19,9 @@ type Loop interface {
 	DeferOutput(task func())
 	// NewTimer returns a stopped Timer that runs task on the loop.
 	NewTimer(task func()) Timer
+	// GetFrameInterval returns the time that should separate the small frames of each socket of traffic. It is 0
+	// unless those sockets keep the loop busy. No result may depend on it.
+	GetFrameInterval(traffic Traffic) time.Duration
 }
 
 // Timer runs one task on a Loop after a delay, and can be reused without allocation.

@@ -38,7 +38,7 @@ func (t *loopTimer) IsSet() bool { return t.heapIndex != notInHeap }
 
 // runDueTimers reads the clock once, so a timer that its own task resets waits for the next turn.
 func (l *EventLoop) runDueTimers() {
-	now := l.getElapsed()
+	now := l.GetElapsed()
 	for l.timers.getEarliestDeadline() < now {
 		due := l.timers[0]
 		due.Stop()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
@@ -178,8 +179,18 @@ func (i *injector) injectFault() bool {
 	duration := chooseDuration(i.random, 0, chooseElement(i.random, []time.Duration{300 * time.Millisecond, maxFaultDuration, maxFaultDuration}))
 	i.Logf("fault %s on %s for %v", fault.name, victim.Identity.Name, duration)
 	i.Scheduler.Schedule(duration, end)
+	i.spaceFrames(duration)
 	i.counts[fault.name]++
 	return true
+}
+
+// spaceFrames gives one node a frame interval for faultDuration, from which it derives both the node and the interval.
+func (i *injector) spaceFrames(faultDuration time.Duration) {
+	process := i.Nodes[int(faultDuration)%len(i.Nodes)].GetProcess()
+	if process != nil {
+		process.SetFrameInterval(faultDuration % executor.MaxFrameInterval)
+		i.Scheduler.Schedule(faultDuration, func() { process.SetFrameInterval(0) })
+	}
 }
 
 func cutPower(nodes []*Node) (end func()) {

@@ -63,3 +63,9 @@ func (t *timer) Reset(delay time.Duration) {
 func (t *timer) Stop() { t.isSet = false }
 
 func (t *timer) IsSet() bool { return t.isSet }
+
+// GetFrameInterval implements executor.Loop.
+func (l *loop) GetFrameInterval(executor.Traffic) time.Duration { return l.process.frameInterval }
+
+// SetFrameInterval sets the frame interval of all loops of p, as if their sockets kept them busy.
+func (p *Process) SetFrameInterval(interval time.Duration) { p.frameInterval = interval }

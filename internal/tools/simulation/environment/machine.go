@@ -93,17 +93,18 @@ func (m *Machine) PowerLoss() {
 // clock.Source. Once it has ended, its tasks and sends are dropped and its file
 // operations fail. A crash from Disk.ArmCrash ends it in the middle of a task.
 type Process struct {
-	machine      *Machine
-	scheduler    *Scheduler
-	fileSystem   *FileSystem
-	endpoint     *endpoint
-	cpu          cpuScheduler
-	clockOrigin  time.Duration
-	executors    []*taskQueue
-	livenessLoop executor.Loop
-	conditions   map[string]*executorConditions
-	isPaused     bool
-	hasEnded     bool
+	machine       *Machine
+	scheduler     *Scheduler
+	fileSystem    *FileSystem
+	endpoint      *endpoint
+	cpu           cpuScheduler
+	clockOrigin   time.Duration
+	executors     []*taskQueue
+	livenessLoop  executor.Loop
+	frameInterval time.Duration
+	conditions    map[string]*executorConditions
+	isPaused      bool
+	hasEnded      bool
 }
 
 var (

@@ -1,0 +1,75 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/platform/experiment"
+)
+
+// Traffic is a class of sockets that has its own frame budget on each loop.
+type Traffic uint8
+
+// The classes of sockets.
+const (
+	ClientTraffic Traffic = iota
+	PeerTraffic
+	trafficCount
+)
+
+// journal/frame-budget.md has the measurements behind these values.
+const (
+	// budgetPeriod separates the adjustments of the frame intervals.
+	budgetPeriod = 10 * time.Millisecond
+	// minFrameInterval is the lowest interval other than 0.
+	minFrameInterval = 100 * time.Microsecond
+	// MaxFrameInterval bounds the result of Loop.GetFrameInterval.
+	MaxFrameInterval = 8 * time.Millisecond
+	// maxFrameCost bounds the charge for one read or write. A longer one has lost its CPU meanwhile.
+	maxFrameCost = 100 * time.Microsecond
+)
+
+// frameBudget derives the frame intervals of one loop from the use of its time. It reads no clock.
+//
+// Without an interval, a loop spends all its spare time on more and smaller frames. Each turn then reads and
+// writes most sockets, and a request waits for several such turns. An interval grows while the loop is busier
+// than maxBusyShare and its class of sockets exceeds maxSocketShares, and shrinks to 0 otherwise.
+type frameBudget struct {
+	periodStart time.Duration
+	// idleTime and socketTimes cover the time since periodStart.
+	idleTime    time.Duration
+	socketTimes [trafficCount]time.Duration
+	intervals   [trafficCount]time.Duration
+}
+
+func (b *frameBudget) chargeFrame(traffic Traffic, cost time.Duration) {
+	b.socketTimes[traffic] += min(cost, maxFrameCost)
+}
+
+// recordWait accounts for a wait from start to end, and adjusts the intervals if a period has ended.
+func (b *frameBudget) recordWait(start, end time.Duration) {
+	b.idleTime += end - start
+	elapsed := end - b.periodStart
+	if elapsed < budgetPeriod {
+		return
+	}
+	maxBusyShare := float64(experiment.Get("busy")) / 100
+	maxSocketShares := [trafficCount]float64{float64(experiment.Get("cs")) / 100, float64(experiment.Get("ps")) / 100}
+	busyShare := 1 - float64(b.idleTime)/float64(elapsed)
+	for traffic, socketTime := range b.socketTimes {
+		socketShare := float64(socketTime) / float64(elapsed)
+		factor := min(busyShare/maxBusyShare, socketShare/maxSocketShares[traffic])
+		if maxSocketShares[traffic] == 0 {
+			factor = 0
+		}
+		b.intervals[traffic] = scaleInterval(b.intervals[traffic], factor)
+	}
+	*b = frameBudget{periodStart: end, intervals: b.intervals}
+}
+
+func scaleInterval(interval time.Duration, factor float64) time.Duration {
+	scaled := time.Duration(float64(max(interval, minFrameInterval)) * factor)
+	if scaled <= minFrameInterval {
+		return 0
+	}
+	return min(scaled, MaxFrameInterval)
+}
