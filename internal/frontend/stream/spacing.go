@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/platform/experiment"
 )
 
 // responseSpacing limits a session to about one response for each request, while its loop has a frame interval.
@@ -24,7 +23,7 @@ type responseSpacing struct {
 // holdResults reports whether the results of the session should wait for further ones. They leave with the last read
 // of a request, or interval after the first call that held them.
 func (r *responseSpacing) holdResults(interval time.Duration) bool {
-	if interval == 0 || experiment.Get("hold") == 1 || experiment.Get("hold") == 0 && r.hasUnansweredRequest && r.runningReadCount == 0 {
+	if interval == 0 || r.hasUnansweredRequest && r.runningReadCount == 0 {
 		return false
 	}
 	if !r.hasHeldResults {

@@ -1,22 +1,15 @@
 package socket
 
 import (
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/muralto/cutline/internal/platform/experiment"
 )
 
 // transferBytes never waits. It bypasses the scheduler, which would hand the processor to
 // another thread during a slow call, and wake the runtime's monitor thread in an idle process.
 // data must not be empty.
 func transferBytes(call, descriptor uintptr, data []byte) (int, unix.Errno) {
-	if cost := time.Duration(experiment.Get("cost")) * time.Microsecond; cost > 0 {
-		for start := time.Now(); time.Since(start) < cost; {
-		}
-	}
 	for {
 		length, _, errno := unix.RawSyscall6(call, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {

@@ -2,8 +2,6 @@ package executor
 
 import (
 	"time"
-
-	"github.com/muralto/cutline/internal/platform/experiment"
 )
 
 // Traffic is a class of sockets that has its own frame budget on each loop.
@@ -18,6 +16,9 @@ const (
 
 // journal/frame-budget.md has the measurements behind these values.
 const (
+	// A loop that works for more than maxBusyShare of its time allows each class of sockets maxSocketShare.
+	maxBusyShare   = 0.85
+	maxSocketShare = 1.0 / 3
 	// budgetPeriod separates the adjustments of the frame intervals.
 	budgetPeriod = 10 * time.Millisecond
 	// minFrameInterval is the lowest interval other than 0.
@@ -32,7 +33,7 @@ const (
 //
 // Without an interval, a loop spends all its spare time on more and smaller frames. Each turn then reads and
 // writes most sockets, and a request waits for several such turns. An interval grows while the loop is busier
-// than maxBusyShare and its class of sockets exceeds maxSocketShares, and shrinks to 0 otherwise.
+// than maxBusyShare and its class of sockets exceeds maxSocketShare, and shrinks to 0 otherwise.
 type frameBudget struct {
 	periodStart time.Duration
 	// idleTime and socketTimes cover the time since periodStart.
@@ -52,15 +53,10 @@ func (b *frameBudget) recordWait(start, end time.Duration) {
 	if elapsed < budgetPeriod {
 		return
 	}
-	maxBusyShare := float64(experiment.Get("busy")) / 100
-	maxSocketShares := [trafficCount]float64{float64(experiment.Get("cs")) / 100, float64(experiment.Get("ps")) / 100}
 	busyShare := 1 - float64(b.idleTime)/float64(elapsed)
 	for traffic, socketTime := range b.socketTimes {
 		socketShare := float64(socketTime) / float64(elapsed)
-		factor := min(busyShare/maxBusyShare, socketShare/maxSocketShares[traffic])
-		if maxSocketShares[traffic] == 0 {
-			factor = 0
-		}
+		factor := min(busyShare/maxBusyShare, socketShare/maxSocketShare)
 		b.intervals[traffic] = scaleInterval(b.intervals[traffic], factor)
 	}
 	*b = frameBudget{periodStart: end, intervals: b.intervals}

@@ -1,7 +1,5 @@
 package executor
 
-import "github.com/muralto/cutline/internal/platform/experiment"
-
 // Names of the loops of a LoopSet. A loop with both roles has the first.
 const (
 	ConsensusLoopName = "raft"
@@ -26,20 +24,6 @@ type LoopSet struct {
 // loop for every two, which leaves a quarter for background work. One core gets a single loop.
 func NewLoopSet(factory Factory, coreCount int) LoopSet {
 	var loops LoopSet
-	if experiment.Get("both")+experiment.Get("consensus") > 0 {
-		for range experiment.Get("both") {
-			loop := factory.NewLoop(ConsensusLoopName)
-			loops.Consensus = append(loops.Consensus, loop)
-			loops.Client = append(loops.Client, loop)
-		}
-		for range experiment.Get("consensus") {
-			loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
-		}
-		for range experiment.Get("client") {
-			loops.Client = append(loops.Client, factory.NewLoop(ClientLoopName))
-		}
-		return loops
-	}
 	for range min(max(1, coreCount/4), MaxConsensusLoopCount) {
 		loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
 	}

@@ -3,35 +3,29 @@ package pinning
 import (
 	"context"
 	"log/slog"
-	"os"
 	"runtime"
 	"slices"
-	"strconv"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/platform/experiment"
 )
 
 // ManageLoops pins and releases loops, which were created for coreCount cores, until ctx ends.
 func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, logger *slog.Logger) {
 	var threads []*loopThread
 	for _, loop := range slices.Concat(loops.Consensus, loops.Client) {
-		if !slices.ContainsFunc(threads, func(thread *loopThread) bool { return thread.loop == loop }) {
-			threads = append(threads, &loopThread{loop: loop})
-		}
+		threads = append(threads, &loopThread{loop: loop})
 	}
 	// The first CPU stays free for the runtime and for background work.
-	if len(threads) > coreCount || coreCount == 1 {
+	if len(threads) >= coreCount {
 		return
 	}
 	var decision policy
 	var meter usageMeter
-	cpus := listAllowedCPUs()
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
+		cpus := listAllowedCPUs()
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
 		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
@@ -39,37 +33,13 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		}
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
-		if experiment.Get("pin") != 0 {
-			decision.isPinned = experiment.Get("pin") > 0
-		}
 		if decision.isPinned == wasPinned {
-			others := cpus
-			if experiment.Get("confine") > 0 && wasPinned {
-				others = cpus[:len(cpus)-len(threads)]
-			}
-			var mask unix.CPUSet
-			for _, cpu := range others {
-				mask.Set(cpu)
-			}
-			entries, _ := os.ReadDir("/proc/self/task")
-			for _, entry := range entries {
-				id, _ := strconv.Atoi(entry.Name())
-				if !wasPinned || !slices.ContainsFunc(threads, func(thread *loopThread) bool { return int(thread.id.Load()) == id }) {
-					mask := mask
-					if a, err := unix.SchedGetAttr(id, 0); err == nil && a.Nice == 0 && experiment.Get("confine") == 2 {
-						for _, cpu := range cpus {
-							mask.Set(cpu)
-						}
-					}
-					_ = unix.SchedSetaffinity(id, &mask)
-				}
-			}
 			continue
 		}
 		logger.Debug("changing the pinning of event loops", "is_pinned", decision.isPinned)
 		for index, thread := range threads {
 			if decision.isPinned {
-				thread.loop.Post(func() { thread.pinToCPU(cpus[len(cpus)-len(threads)+index]) })
+				thread.loop.Post(func() { thread.pinToCPU(cpus[index+1]) })
 			} else {
 				thread.loop.Post(func() { thread.releaseToCPUs(cpus) })
 			}
@@ -84,13 +54,11 @@ func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSh
 type loopThread struct {
 	loop     executor.Loop
 	isLocked bool
-	id       atomic.Int64
 }
 
 // pinToCPU locks the thread first. The runtime then creates no thread from it, which would inherit the affinity.
 func (t *loopThread) pinToCPU(cpu int) {
 	t.setLocked(true)
-	t.id.Store(int64(unix.Gettid()))
 	if setAffinity(cpu) != nil {
 		t.setLocked(false)
 	}
