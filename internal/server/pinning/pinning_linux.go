@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,10 +19,16 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 	for _, loop := range slices.Concat(loops.Consensus, loops.Client) {
 		threads = append(threads, &loopThread{loop: loop})
 	}
-	// The first CPU stays free for the runtime and for background work.
-	if len(threads) >= coreCount {
+	// The first CPUs stay free for the WAL, the runtime and background work.
+	spareCount := coreCount - len(threads)
+	if spareCount <= 0 {
 		return
 	}
+	// This thread is never confined, so that listAllowedCPUs returns the CPUs of the whole node.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	others := otherThreads{loops: threads}
+	defer others.releaseThreads()
 	var decision policy
 	var meter usageMeter
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
@@ -29,17 +36,22 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
 		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
-			sample = meter.measureUsage(cpus)
+			sample = meter.measureUsage(cpus, cpus[:spareCount])
 		}
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
+		if decision.isConfined() {
+			others.confineThreads(cpus[:spareCount])
+		} else {
+			others.releaseThreads()
+		}
 		if decision.isPinned == wasPinned {
 			continue
 		}
 		logger.Debug("changing the pinning of event loops", "is_pinned", decision.isPinned)
 		for index, thread := range threads {
 			if decision.isPinned {
-				thread.loop.Post(func() { thread.pinToCPU(cpus[index+1]) })
+				thread.loop.Post(func() { thread.pinToCPU(cpus[spareCount+index]) })
 			} else {
 				thread.loop.Post(func() { thread.releaseToCPUs(cpus) })
 			}
@@ -52,8 +64,9 @@ func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSh
 
 // loopThread is the thread of a loop. Its methods run on that loop.
 type loopThread struct {
-	loop     executor.Loop
-	isLocked bool
+	loop executor.Loop
+	// lockedID is the ID of the thread to which the loop is locked, or 0. Any goroutine may read it.
+	lockedID atomic.Int64
 }
 
 // pinToCPU locks the thread first. The runtime then creates no thread from it, which would inherit the affinity.
@@ -72,21 +85,25 @@ func (t *loopThread) releaseToCPUs(cpus []int) {
 }
 
 func (t *loopThread) setLocked(isLocked bool) {
-	if isLocked && !t.isLocked {
+	wasLocked := t.lockedID.Load() != 0
+	if isLocked && !wasLocked {
 		runtime.LockOSThread()
-	} else if !isLocked && t.isLocked {
+		t.lockedID.Store(int64(unix.Gettid()))
+	} else if !isLocked && wasLocked {
+		t.lockedID.Store(0)
 		runtime.UnlockOSThread()
 	}
-	t.isLocked = isLocked
 }
 
 // setAffinity restricts the calling thread to cpus.
-func setAffinity(cpus ...int) error {
+func setAffinity(cpus ...int) error { return unix.SchedSetaffinity(0, buildMask(cpus)) }
+
+func buildMask(cpus []int) *unix.CPUSet {
 	var mask unix.CPUSet
 	for _, cpu := range cpus {
 		mask.Set(cpu)
 	}
-	return unix.SchedSetaffinity(0, &mask)
+	return &mask
 }
 
 // listAllowedCPUs returns the CPUs of the calling thread, or none after a failure.
