@@ -41,6 +41,8 @@ const (
 	defaultLogTargetBytes = 1 << 30
 	// Background work always gets backgroundFloorPerCore bytes per second for each core.
 	backgroundFloorPerCore = 512 << 10
+	// From minApplyWorkerCoreCount cores, a worker shares the backlog of each consensus loop.
+	minApplyWorkerCoreCount = 3
 	// stallTimeout is how long a WAL write may take before the node gives up its
 	// leaderships and appears down to its peers.
 	stallTimeout = 2 * time.Second
@@ -275,7 +277,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	})
 	n.endpoint.Serve(peer.MethodTree, n.Root.ServeChild)
 	var applyWorkers executor.Executor
-	if config.CoreCount > len(n.Loops.Consensus)+len(n.Loops.Client) {
+	if config.CoreCount >= minApplyWorkerCoreCount {
 		applyWorkers = executors.NewExecutor("apply", len(n.Loops.Consensus))
 	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{

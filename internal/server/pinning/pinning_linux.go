@@ -13,15 +13,18 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
+// A node with fewer than minCoreCount cores is never pinned.
+const minCoreCount = 3
+
 // ManageLoops pins and releases loops, which were created for coreCount cores, until ctx ends.
 func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, logger *slog.Logger) {
 	var threads []*loopThread
 	for _, loop := range slices.Concat(loops.Consensus, loops.Client) {
 		threads = append(threads, &loopThread{loop: loop})
 	}
-	// The first CPUs stay free for the WAL, the runtime and background work.
+	// Any spare CPUs come first, and stay free for the WAL, the runtime and background work.
 	spareCount := coreCount - len(threads)
-	if spareCount <= 0 {
+	if coreCount < minCoreCount {
 		return
 	}
 	// This thread is never confined, so that listAllowedCPUs returns the CPUs of the whole node.

@@ -29,7 +29,7 @@ func (m *usageMeter) measureUsage(cpus, spareCPUs []int) usage {
 	ownShare := (m.ownSeconds - previous.ownSeconds) / elapsedSeconds / float64(len(cpus))
 	if ownShare >= minOwnShare/hysteresisFactor {
 		userSeconds, idleSeconds, err := readCPUTimes(cpus, spareCPUs)
-		m.spareIdleSeconds = idleSeconds / float64(len(spareCPUs))
+		m.spareIdleSeconds = idleSeconds / float64(max(len(spareCPUs), 1))
 		m.foreignSeconds = userSeconds - time.Duration(resources.Utime.Nano()).Seconds()
 		m.hasCPUTimes = err == nil
 	}
