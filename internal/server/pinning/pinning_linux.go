@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,16 +21,11 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 	for _, loop := range slices.Concat(loops.Consensus, loops.Client) {
 		threads = append(threads, &loopThread{loop: loop})
 	}
-	// Any spare CPUs come first, and stay free for the WAL, the runtime and background work.
-	spareCount := coreCount - len(threads)
 	if coreCount < minCoreCount {
 		return
 	}
-	// This thread is never confined, so that listAllowedCPUs returns the CPUs of the whole node.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	others := otherThreads{loops: threads}
-	defer others.releaseThreads()
+	// If the node has more CPUs than loops, the first ones stay free for the runtime and for background work.
+	spareCount := coreCount - len(threads)
 	var decision policy
 	var meter usageMeter
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
@@ -39,15 +33,10 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
 		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
-			sample = meter.measureUsage(cpus, cpus[:spareCount])
+			sample = meter.measureUsage(cpus)
 		}
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
-		if decision.isConfined() {
-			others.confineThreads(cpus[:spareCount])
-		} else {
-			others.releaseThreads()
-		}
 		if decision.isPinned == wasPinned {
 			continue
 		}
@@ -67,9 +56,8 @@ func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSh
 
 // loopThread is the thread of a loop. Its methods run on that loop.
 type loopThread struct {
-	loop executor.Loop
-	// lockedID is the ID of the thread to which the loop is locked, or 0. Any goroutine may read it.
-	lockedID atomic.Int64
+	loop     executor.Loop
+	isLocked bool
 }
 
 // pinToCPU locks the thread first. The runtime then creates no thread from it, which would inherit the affinity.
@@ -88,25 +76,21 @@ func (t *loopThread) releaseToCPUs(cpus []int) {
 }
 
 func (t *loopThread) setLocked(isLocked bool) {
-	wasLocked := t.lockedID.Load() != 0
-	if isLocked && !wasLocked {
+	if isLocked && !t.isLocked {
 		runtime.LockOSThread()
-		t.lockedID.Store(int64(unix.Gettid()))
-	} else if !isLocked && wasLocked {
-		t.lockedID.Store(0)
+	} else if !isLocked && t.isLocked {
 		runtime.UnlockOSThread()
 	}
+	t.isLocked = isLocked
 }
 
 // setAffinity restricts the calling thread to cpus.
-func setAffinity(cpus ...int) error { return unix.SchedSetaffinity(0, buildMask(cpus)) }
-
-func buildMask(cpus []int) *unix.CPUSet {
+func setAffinity(cpus ...int) error {
 	var mask unix.CPUSet
 	for _, cpu := range cpus {
 		mask.Set(cpu)
 	}
-	return &mask
+	return unix.SchedSetaffinity(0, &mask)
 }
 
 // listAllowedCPUs returns the CPUs of the calling thread, or none after a failure.
