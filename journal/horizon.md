@@ -30,6 +30,15 @@ Of 24 broken variants, 23 failed within 5,000 seeds. The last, a horizon that ma
 A cut stores the declared ranges with its horizon. The alternative, a first cut number in each rule, is smaller. But a node with an older directory would
 then read a new cut as reported, without an error, and so would every node after a recovery of the root that lost the rule.
 
+## Idle cells
+
+An idle declared cell holds back the horizon until its next advance entry. Three local nodes on a busy machine, with 192 idle cells, all declared:
+
+| Advance interval | From a transaction to the seal of its cut, of 10: median, maximum | CPU of a node, three samples |
+| --- | --- | --- |
+| 1 s | 574 ms, 943 ms | 3.0%, 2.7%, 2.6% of a core |
+| **100 ms, in declared cells only** | 82 ms, 108 ms | 7.1%, 8.4%, 8.3% |
+
 ## Late versions
 
 Files divide versions by the revision at which they were applied, and record how far they are resolved. Three things were wrong or slow in the prototype:
@@ -50,3 +59,6 @@ their number. The shared read is instead divided in three at that key, and tries
 
 No divided or repeated transaction. It did raise the log rate of one simulated cell above what a move between regions could follow: with an allowance of 1 KiB of
 retained log, each copy was obsolete before its last round trip, and three learners copied for 30 s. The log of the last second now stays during a copy.
+
+Its new schedules also caused a false alarm. The checker took two unknown puts with the same condition for interchangeable, although only the expiry of the second
+explained an absent key.

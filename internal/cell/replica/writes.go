@@ -40,6 +40,7 @@ type writeQueue struct {
 	overdue       overdueWrites
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
+	pace      advancePace
 	// lastEntryTime is the cluster time of the last entry that this replica has built, or 0.
 	lastEntryTime int64
 }
@@ -194,7 +195,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	now := r.config.Clock.GetElapsed()
 	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
-	r.writes.advanceAt = now + advanceInterval - time.Duration(entryTime)*time.Microsecond%advanceInterval
+	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime)
 	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)
 	return proposedCount, nil
 }

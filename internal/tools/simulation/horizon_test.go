@@ -148,3 +148,15 @@ func TestKeyInDoubtStopsOnlyItsOwnReaders(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleCellsDelayHorizonBriefly(t *testing.T) {
+	runHorizonScenario(t, func(s horizonScenario) {
+		s.StopLoad()
+		for range 5 {
+			s.Scheduler.RunFor(chooseDuration(s.random, 3*time.Second, 4*time.Second))
+			write := s.requireAcknowledged(s.putKey(s.localKey+"-later", s.localNodes...))
+			delay := time.Duration(s.waitForContainingCut(write, s.localNodes...).SealedAt-write.Revision) * time.Microsecond
+			s.require(delay < 400*time.Millisecond, "the horizon has reached a write after %v", delay)
+		}
+	})
+}
