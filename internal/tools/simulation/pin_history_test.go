@@ -58,7 +58,8 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 		// Only the cells of the lost region learn of the deletion. One replica that has collected must prevent the pin.
 		s.cell = s.Initial.Cells[0]
 		lostNodes[1].Kill()
-		s.waitForCollection(deleted.GetAsOf(), lostNodes[2])
+		overwriteKey()
+		overwriteKey()
 		cutPower(lostNodes)
 		s.RecoverGroups(newRootRecovery(), survivors...)
 		s.Heal()
