@@ -70,9 +70,19 @@ func (l *link) enqueueMessage(route Route, header, body []byte) bool {
 	case route.Caller == l.owner.loop:
 		l.scheduleFlush()
 	default:
-		l.flushSignal.Raise()
+		l.signalOwner(route.Caller)
 	}
 	return isQueued
+}
+
+// signalOwner makes the owner flush l. If caller is a loop, that happens at the end of its turn: the owner
+// would otherwise write the first message, sleep, and need another wake-up for the next one.
+func (l *link) signalOwner(caller executor.Loop) {
+	if sender := l.mesh.owners.byLoop[caller]; sender != nil {
+		sender.scheduleSignal(l)
+	} else {
+		l.flushSignal.Raise()
+	}
 }
 
 // takeFrame returns nil unless at least minBytes are queued.

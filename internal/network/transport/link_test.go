@@ -279,3 +279,19 @@ func TestFrameIntervalBatchesMessages(t *testing.T) {
 	f.sendMessage(make([]byte, unheldFrameBytes))
 	requireFrameCount(t, f.recordingStream, 3)
 }
+
+func TestOtherLoopWakesOwnerAtEndOfItsTurn(t *testing.T) {
+	f := newLinkFixture(true)
+	var sender manualLoop
+	f.mesh.owners.addOwner(&sender)
+	for frameCount := range 2 {
+		for range 5 {
+			f.mesh.Send(1, Route{Channel: firstConsensusChannel, Caller: &sender}, nil, []byte("message"))
+			f.loop.FinishTurn()
+		}
+		requireFrameCount(t, f.recordingStream, frameCount)
+		sender.FinishTurn()
+		f.loop.FinishTurn()
+		requireFrameCount(t, f.recordingStream, frameCount+1)
+	}
+}

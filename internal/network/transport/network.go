@@ -51,7 +51,7 @@ type Route struct {
 	// Channel is that of a consensus or client loop. If it is 0, Lane selects one.
 	Channel Channel
 	// Caller is the loop on which Send is called, or nil. A message whose connection belongs to Caller
-	// is written at the end of the turn, and wakes no other loop.
+	// is written at the end of the turn, and wakes no other loop. Any other one wakes its owner then.
 	Caller executor.Loop
 }
 

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"slices"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -17,9 +19,12 @@ type owner struct {
 	loop executor.Loop
 	// unflushed holds the links that may have something to write at the end of this turn.
 	unflushed []*link
+	// unsignaled holds the links of other loops to which this turn has added messages.
+	unsignaled []*link
 	// flushTask is flushLinks, created once so that deferring it does not allocate.
-	flushTask func()
-	traffic   trafficCounter
+	flushTask       func()
+	isFlushDeferred bool
+	traffic         trafficCounter
 }
 
 func (o *owner) scheduleFlush(scheduled *link) {
@@ -28,12 +33,29 @@ func (o *owner) scheduleFlush(scheduled *link) {
 	}
 	scheduled.isFlushScheduled = true
 	o.unflushed = append(o.unflushed, scheduled)
-	if len(o.unflushed) == 1 {
+	o.deferFlushOnce()
+}
+
+func (o *owner) scheduleSignal(scheduled *link) {
+	if !slices.Contains(o.unsignaled, scheduled) {
+		o.unsignaled = append(o.unsignaled, scheduled)
+		o.deferFlushOnce()
+	}
+}
+
+func (o *owner) deferFlushOnce() {
+	if !o.isFlushDeferred {
+		o.isFlushDeferred = true
 		o.loop.DeferOutput(o.flushTask)
 	}
 }
 
 func (o *owner) flushLinks() {
+	o.isFlushDeferred = false
+	for _, signaled := range o.unsignaled {
+		signaled.flushSignal.Raise()
+	}
+	o.unsignaled = o.unsignaled[:0]
 	for _, flushed := range o.unflushed {
 		flushed.isFlushScheduled = false
 		flushed.writeFrames()

@@ -1,0 +1,53 @@
+# Equal loops, and the idle core of a small node
+
+## Problem
+
+Saturated, a four-core node served 0.6 of the rate per core of a one-core node. It had one consensus loop and two client loops, and its fourth core was 40-50% idle.
+With one client per connection, its client loops were saturated at a quarter of the main job's rate.
+
+Commit 9776e106 has all layouts behind the switches `both`, `consensus`, `client`, `pin` and `confine` ([method](frame-budget.md#measurements)); 730c9108 removes them.
+Runs used three nodes and `control-plane.json` without scans, with 16 cells per core, and lasted 2-8 s. **Both machines were noisy.** *Steal* is in CPUs.
+
+## Layouts on four cores
+
+| Shared machine, steal 0-1.1, one run | 1 consensus, 2 client | **1 consensus, 3 client** | 4 with both roles |
+| --- | --- | --- | --- |
+| 1,380,000/s: write; read p50, ms | 9.3; 5.7 | 9.1; 3.4 | 10.5; 6.2 |
+| 460,000/s, one client per connection: write p50 / p99, ms | 7.8 / 29 | 4.3 / 17 | 4.4 / 15 |
+| Saturated, thousands/s per core | 199 | 207 | 218 |
+
+| Second machine, one run | 1 consensus, 2 client | **1 consensus, 3 client** | 4 with both roles | 3 with both roles |
+| --- | --- | --- | --- | --- |
+| 1,840,000/s: write p50 / p99, ms | 14.6 / 32 | 11.8 / 24 | 12.5 / 27 | 15.4 / 29 |
+| The same, reads | 7.4 / 21 | 4.9 / 15 | 7.1 / 20 | 9.0 / 22 |
+| Saturated, thousands/s per core (steal) | 166 (3.7) | 200 (3.3) | 199 (0.8) | 178 (2.7) |
+
+The latency rows of the second table had no steal, except 1.0 in the last column. Its second column also had a frame budget, and its last one confinement.
+
+Three alternating pairs met 8-14 CPUs of steal. The third client loop changed the saturated rate from 109, 96 and 127 to 132, 109 and 118 thousand per core, and that of
+`write-only.json` from 39, 38 and 49 to 41, 34 and 47. At 1,840,000/s the generator fell seconds behind with both layouts, and most requests failed.
+
+With both roles, each step of a write waits for a turn that also serves clients, and each read for a turn that also applies. That gains at most 5% at saturation, and has the higher
+read latency. So the roles stay, and nodes of three to five cores get one more client loop. Only four cores were measured.
+
+On two cores, equal loops saturated at 261,000 per core against 239,000, with a write p50 / p99 of 8.0 / 22 ms against 7.2 / 17 at 920,000/s. On eight cores they reached
+97,000 against 92,000, but the generator had only eight CPUs and the nodes were partly idle. That compares nothing, so larger nodes keep their layout.
+
+## Why one-core nodes seem more efficient
+
+- **Idle cores.** In one series, one-core nodes served 263,000/s with 0.9 cores, and four-core nodes 189,000 per core with 3.0. Per used core the ratio is 0.86, and the profiles have the same shape.
+- **The machine.** Three one-core nodes leave most of the host idle. One such cluster served 275,000 per core. Four independent ones at once, on the twelve CPUs of three four-core nodes,
+  served 153,000, 158,000, 201,000 and 255,000. They share no memory, and their mean is below that of four-core nodes. Their generators competed with other work and the nodes
+  used only 0.8-1.0 cores, so this overstates the effect; per used core the mean is about 215,000. Shared caches and hyperthreads are the likely cause. The comparison needs a quiet machine.
+
+## Confining the other threads
+
+A pinned loop loses 7-14% of its time to threads of its own node, and the WAL thread waits behind loops. Commit 6d51aa1f confines all other threads to the CPUs without a loop, while those
+have idle time. With two client loops at 1,380,000/s, that lowered the median from 5.2 to 4.1 ms in one run, and from 6.7 to 5.6 in another, beside which three client loops had 3.8.
+Confining only flushes, merges and scans gave 4.7 in the first run.
+
+Both designs need the same core, so 5bc9d8ab removes the confinement. It may still help nodes of eight cores. The only run of those was invalid, because its generator fell behind.
+
+## What remains
+
+The p99 of the main job is not near 10 ms in any of these runs. Flushes still run on threads of their own, and now always share a CPU with a loop. Requests are not routed to the loop that owns their cell.
