@@ -110,7 +110,8 @@ func (s *readScript) runCommand(a scriptArguments) {
 	case "revoke":
 		s.group.setAdmissionState(admissionRevoked)
 	case "probe":
-		message := s.confirmer.responder.buildReply(s.group.host, readProbe{group: localGroupID, recipient: 1}.appendTo([]byte{1}))
+		probe := readProbe{group: localGroupID, recipient: 1}
+		message := s.confirmer.responder.buildReply(s.group.host, probe.appendTo([]byte{1}))
 		reply := decodeReadReply(codec.NewReader(message[1:]), 1)
 		s.recordEvent("term=%d read-index=%d generation=%d", reply.term, reply.readIndex, reply.generation)
 	case "apply":
