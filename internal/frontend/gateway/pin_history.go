@@ -17,7 +17,7 @@ const maxHistoryCheckCount = 64
 
 // CheckPinHistory fails as EXPIRED if a cell has collected the snapshot of request. The root knows that from its
 // floors, except for positions from before its recovery: the lost root may have deleted a pin or shortened a window.
-// Only those positions are read, with one row from each live voter, because replicas collect at different times.
+// Only those positions are read, with one row from each voter, because replicas collect at different times.
 func (g *Gateway) CheckPinHistory(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(error)) {
 	bounds := request.GetRange()
 	isValid := cutlinev1.ValidateBounds(bounds.GetPrefix(), bounds.GetStart(), bounds.GetEnd()) == nil
@@ -62,8 +62,7 @@ func (g *Gateway) checkSnapshotHistory(keys keyspace.Range, snapshot *cutlinev1.
 			if part.request.Position == 0 || part.request.Position >= recoveredAt {
 				continue
 			}
-			// The read without a required node fails if no replica is live.
-			for _, node := range append(g.listLiveVoters(part.request.Range.Start), 0) {
+			for _, node := range g.listVoterNodes(part.request.Range.Start) {
 				check.unread = append(check.unread, &pageRead{
 					gateway: g, request: part.request, requiredNode: node,
 					needsAdvance: snapshot.GetAsOf() != 0, deadline: deadline,
@@ -74,17 +73,17 @@ func (g *Gateway) checkSnapshotHistory(keys keyspace.Range, snapshot *cutlinev1.
 	})
 }
 
-func (g *Gateway) listLiveVoters(key []byte) []directory.NodeID {
-	nodes := directory.ListNodes(g.routes.Load().findRoute(key).cell.Membership.ListVoters())
-	return slices.DeleteFunc(nodes, func(node directory.NodeID) bool { return !g.config.Endpoint.IsLive(node) })
+func (g *Gateway) listVoterNodes(key []byte) []directory.NodeID {
+	return directory.ListNodes(g.routes.Load().findRoute(key).cell.Membership.ListVoters())
 }
 
-// retryExpiredRead reports whether r, which a replica has answered as EXPIRED, continues on another voter. A mirror, or
-// a voter that was down during CheckPinHistory, may have collected a snapshot that the others keep for its pin.
+// retryExpiredRead reports whether r, which a replica has answered as EXPIRED, continues on another voter. A mirror
+// may have collected a snapshot that the voters keep for its pin.
 func (r *pageRead) retryExpiredRead() bool {
 	recovery := r.gateway.routes.Load().directory.RootRecovery
 	if r.requiredNode == 0 && recovery != nil && r.request.Position < recovery.LostThrough {
-		r.untriedNodes = r.gateway.listLiveVoters(r.request.Range.Start)
+		isDown := func(node directory.NodeID) bool { return !r.gateway.config.Endpoint.IsLive(node) }
+		r.untriedNodes = slices.DeleteFunc(r.gateway.listVoterNodes(r.request.Range.Start), isDown)
 	}
 	if len(r.untriedNodes) == 0 {
 		return false

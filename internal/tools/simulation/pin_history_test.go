@@ -23,6 +23,8 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 	options.RegionCount, options.HasRecoveries = 2, true
 	runScenario(t, options, func(s *scenario) {
 		lostNodes, survivors := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		// Only the cells of the lost region learn of the deletion.
+		s.cell = s.Initial.Cells[0]
 		// Each call replaces the files that a later snapshot needs.
 		overwriteKey := func() {
 			for range 50 {
@@ -55,10 +57,8 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 			running.Root.DeletePin("deleted", nil, attemptTimeout, func(err error) { respond(struct{}{}, err) })
 		})
 		s.requireSuccess(err)
-		// Only the cells of the lost region learn of the deletion. One replica that has collected must prevent the pin.
-		s.cell = s.Initial.Cells[0]
+		// This replica keeps the history. The others must still prevent the pin.
 		lostNodes[1].Kill()
-		overwriteKey()
 		overwriteKey()
 		cutPower(lostNodes)
 		s.RecoverGroups(newRootRecovery(), survivors...)
