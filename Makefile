@@ -7,6 +7,7 @@ BUF_PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT ?= $(if $(shell command -v golangci-lint),golangci-lint,go run $(GOLANGCI_LINT_PACKAGE))
 BUF ?= $(if $(shell command -v buf),buf,go run $(BUF_PACKAGE))
 TEST_FLAGS ?=
+PROMISE_FLAGS ?=
 # A cluster has at least three servers, and the race detector makes each several times slower.
 RACE_CLUSTER_COUNT ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
 
@@ -30,7 +31,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
+.PHONY: test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -56,6 +57,11 @@ test-known-bugs: build
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
+
+# Records what clients observe during faults, and checks it against the promises; see docs/testing.md.
+test-promises: build
+	go build -o bin/promisecheck ./tests/promisecheck
+	bin/promisecheck -binary bin/cutline $(PROMISE_FLAGS)
 
 release:
 	@scripts/release.sh '$(RELEASE_DIRECTORY)' '$(VERSION)' $(PLATFORMS)

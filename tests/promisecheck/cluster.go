@@ -1,0 +1,350 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+const (
+	benchKeyCount   = "60000"
+	recoveryTimeout = 60 * time.Second
+)
+
+var regionNames = []string{"r00", "r01", "r02"}
+
+// Node is one `cutline server` process. Only one goroutine at a time may start or stop it.
+type Node struct {
+	name, region, zone, endpoint, listenAddress, peerAddress, sparePeerAddress, dataDirectory string
+
+	process        *os.Process
+	exited         chan struct{}
+	isExitExpected atomic.Bool
+	// store sends requests only to this node.
+	store      *client.Client
+	connection *grpc.ClientConn
+}
+
+// Cluster holds the nodes of all regions.
+type Cluster struct {
+	settings  *Settings
+	directory string
+	recorder  *Recorder
+	nodes     []*Node
+	// awaitsHealth suspends the background faults of proxy.
+	awaitsHealth atomic.Bool
+	proxy        Proxy
+	store        *client.Client
+}
+
+func createCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func createClient(endpoints []string, useGRPCStream bool) *client.Client {
+	store, err := client.New(
+		client.Config{Endpoints: endpoints, Timeout: 5 * time.Second, UseGRPCStream: useGRPCStream, TLS: clientTLSFiles},
+	)
+	if err != nil {
+		panic(fmt.Sprintf("create client for endpoints %v: %v", endpoints, err))
+	}
+	return store
+}
+
+func createCluster(settings *Settings, directory string, recorder *Recorder) *Cluster {
+	cluster := &Cluster{settings: settings, directory: directory, recorder: recorder}
+	for _, region := range regionNames {
+		for index := range settings.nodesPerRegion {
+			port := settings.basePort + 3*len(cluster.nodes)
+			name := fmt.Sprintf("%s-n%d", region, index)
+			node := &Node{
+				name:          name,
+				region:        region,
+				zone:          fmt.Sprintf("z%d", index%settings.replicaCount),
+				dataDirectory: filepath.Join(directory, name),
+				endpoint:      fmt.Sprintf("127.0.0.1:%d", port),
+				peerAddress:   fmt.Sprintf("127.0.0.1:%d", port+1),
+			}
+			node.listenAddress = node.endpoint
+			node.sparePeerAddress = fmt.Sprintf("%s:%d", serverHost, port+2)
+			if settings.useProxy {
+				node.endpoint = fmt.Sprintf("%s:%d", proxyHost, port)
+				cluster.proxy.listenForNode(node, fmt.Sprint(port), false)
+				cluster.proxy.listenForNode(node, fmt.Sprint(port+1), true)
+				cluster.proxy.listenForNode(node, fmt.Sprint(port+2), true)
+			}
+			node.store = createClient([]string{node.endpoint}, false)
+			node.connection = createConnection(node.endpoint)
+			cluster.nodes = append(cluster.nodes, node)
+		}
+	}
+	cluster.store = createClient(listEndpoints(cluster.nodes), false)
+	return cluster
+}
+
+func (c *Cluster) initializeNodes() error {
+	c.isolateNodes()
+	c.startNodes(c.nodes...)
+	command := createCommand(
+		context.Background(),
+		c.settings.binary,
+		"init",
+		"--timeout",
+		"60s",
+		"--endpoints",
+		strings.Join(
+			listEndpoints(c.nodes),
+			",",
+		),
+		"--workload",
+		"control-plane",
+		"--keys",
+		benchKeyCount,
+		"--retention",
+		c.settings.retention.String(),
+		"--replicas",
+		fmt.Sprint(c.settings.replicaCount),
+	)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("cutline init: %w: %s", err, output)
+	}
+	return nil
+}
+
+func listEndpoints(nodes []*Node) (endpoints []string) {
+	for _, node := range nodes {
+		endpoints = append(endpoints, node.endpoint)
+	}
+	return endpoints
+}
+
+func listNames(nodes []*Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.name)
+	}
+	return names
+}
+
+func (c *Cluster) listRegionNodes(region string) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *Node) bool { return node.region != region })
+}
+
+// listPreferredEndpoints returns the endpoints of the region of first, starting with that of first.
+func (c *Cluster) listPreferredEndpoints(first *Node) []string {
+	nodes := c.listRegionNodes(first.region)
+	index := slices.Index(nodes, first)
+	return listEndpoints(slices.Concat(nodes[index:], nodes[:index]))
+}
+
+// findNode returns the node with name, or nil.
+func (c *Cluster) findNode(name string) *Node {
+	for _, node := range c.nodes {
+		if node.name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+func (n *Node) isRunning() bool {
+	if n.process == nil {
+		return false
+	}
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// startNodes starts those of nodes that are not running.
+func (c *Cluster) startNodes(nodes ...*Node) {
+	for _, node := range nodes {
+		if node.isRunning() {
+			continue
+		}
+		command := c.buildServerCommand(context.Background(), node)
+		logFile, err := os.OpenFile(node.dataDirectory+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+		requireSuccess(err)
+		command.Stdout, command.Stderr = logFile, logFile
+		requireSuccess(command.Start())
+		exited := make(chan struct{})
+		node.process, node.exited = command.Process, exited
+		node.isExitExpected.Store(false)
+		go func() {
+			err := command.Wait()
+			_ = logFile.Close()
+			if !node.isExitExpected.Load() {
+				c.recorder.addViolation("process", "node %s exited unexpectedly: %v", node.name, err)
+			}
+			close(exited)
+		}()
+	}
+}
+
+func signalNodes(signal syscall.Signal, nodes ...*Node) {
+	for _, node := range nodes {
+		if node.isRunning() {
+			_ = node.process.Signal(signal) // An error means that the process has just exited.
+		}
+	}
+}
+
+// stopNodes sends signal to nodes, and waits until they have exited.
+func stopNodes(signal syscall.Signal, nodes ...*Node) {
+	for _, node := range nodes {
+		node.isExitExpected.Store(true)
+	}
+	signalNodes(signal, nodes...)
+	for _, node := range nodes {
+		if node.process != nil {
+			<-node.exited
+		}
+	}
+}
+
+// writeLinkFile makes node drop its traffic across the boundary of the nodes and regions in isolated.
+func writeLinkFile(node *Node, isolated []string) {
+	content, err := json.Marshal(map[string]any{"regions": regionNames, "isolated": isolated,
+		"round_trip_ms": [][]int{{0, 70, 80}, {70, 0, 140}, {80, 140, 0}}})
+	requireSuccess(err)
+	path := node.dataDirectory + ".links.json"
+	requireSuccess(os.WriteFile(path+".tmp", content, 0o644))
+	requireSuccess(os.Rename(path+".tmp", path))
+}
+
+// isolateNodes partitions the nodes and regions with names from the rest. Without names, it heals all links.
+func (c *Cluster) isolateNodes(names ...string) {
+	for _, node := range c.nodes {
+		writeLinkFile(node, names)
+	}
+}
+
+func getStatus(store *client.Client) (*cutlinev1.Status, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	return store.GetStatus(ctx)
+}
+
+// checkHealth returns nil if all nodes are live, all cells are healthy, and each node is safe to stop.
+func (c *Cluster) checkHealth() error {
+	results := make(chan error, len(c.nodes))
+	for _, node := range c.nodes {
+		go func() { results <- c.checkNodeHealth(node) }()
+	}
+	for range c.nodes {
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) checkNodeHealth(node *Node) error {
+	status, err := getStatus(node.store)
+	if err != nil {
+		return fmt.Errorf("status of %s: %w", node.name, err)
+	}
+	if len(status.Nodes) != len(c.nodes) {
+		return fmt.Errorf("%s lists %d nodes, expected %d", node.name, len(status.Nodes), len(c.nodes))
+	}
+	for _, peer := range status.Nodes {
+		if !peer.Live {
+			return fmt.Errorf("%s reports that %s is down", node.name, peer.Name)
+		}
+	}
+	for _, cell := range status.Cells {
+		zones := map[string]bool{}
+		for _, name := range cell.Replicas {
+			zones[c.findNode(name).region+c.findNode(name).zone] = true
+		}
+		if cell.State == cutlinev1.CellState_CELL_STATE_HEALTHY && len(zones) != c.settings.replicaCount {
+			c.recorder.addViolation("placement", "%s reports the healthy cell {%v} in %d zones", node.name, cell, len(zones))
+		}
+		// A move between regions is throttled under load, so the next fault does not wait for it.
+		isMoving := cell.State == cutlinev1.CellState_CELL_STATE_MOVING
+		if cell.State != cutlinev1.CellState_CELL_STATE_HEALTHY && !isMoving {
+			return fmt.Errorf("%s reports the cell {%v}", node.name, cell)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	response, err := node.store.CheckStop(ctx, node.name)
+	if err != nil {
+		return fmt.Errorf("check the stop of %s: %w", node.name, err)
+	}
+	if !response.Safe {
+		return fmt.Errorf("%s is not safe to stop: response {%.400v}", node.name, response.String())
+	}
+	return nil
+}
+
+// retryUntilSuccess calls attempt until it returns nil, or returns its last error after timeout.
+func retryUntilSuccess(timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(200 * time.Millisecond) {
+		if err := attempt(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// requireSuccess panics on an error of the test harness itself.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (c *Cluster) buildServerCommand(ctx context.Context, node *Node) *exec.Cmd {
+	others := slices.DeleteFunc(listEndpoints(c.nodes), func(endpoint string) bool { return endpoint == node.endpoint })
+	command := createCommand(
+		ctx,
+		c.settings.binary,
+		"server",
+		"--name",
+		node.name,
+		"--region",
+		node.region,
+		"--zone",
+		node.zone,
+		"--data-dir",
+		node.dataDirectory,
+		"--listen",
+		node.listenAddress,
+		"--peer-listen",
+		node.peerAddress,
+		"--join",
+		strings.Join(others, ","),
+		"--link-file",
+		node.dataDirectory+".links.json",
+		"--flush-size",
+		c.settings.flushSize,
+		"--replace-after",
+		c.settings.replaceAfter.String(),
+	)
+	command.Env = append(os.Environ(), "GOMAXPROCS="+c.chooseProcessorCount())
+	if c.settings.useProxy {
+		command.Args = append(command.Args, "--advertise-host", proxyHost)
+	}
+	if c.settings.useTLS {
+		prefix := filepath.Join(c.directory, "certs", "node-"+node.name)
+		command.Args = append(command.Args, "--tls-cert", prefix+".crt", "--tls-key", prefix+".key")
+	}
+	return command
+}

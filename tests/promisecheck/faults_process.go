@@ -1,0 +1,66 @@
+package main
+
+import (
+	"syscall"
+)
+
+func (i *Injector) pauseNodes(nodes ...*Node) {
+	i.splitCells(2)
+	i.sleepBetween(0, 100)
+	i.recorder.logEvent("  pause %v", listNames(nodes))
+	signalNodes(syscall.SIGSTOP, nodes...)
+	i.sleepBetween(1000, 6000)
+	for _, index := range i.random.Perm(len(nodes)) {
+		signalNodes(syscall.SIGCONT, nodes[index])
+		i.sleepBetween(0, 200)
+	}
+}
+
+// repeatShortPauses pauses the replicas of one cell in turn, each for about one election timeout.
+func (i *Injector) repeatShortPauses() {
+	nodes := i.chooseReplicas()
+	i.recorder.logEvent("  pause %v repeatedly", listNames(nodes))
+	for range 16 {
+		node := chooseElement(i.random, nodes)
+		signalNodes(syscall.SIGSTOP, node)
+		i.sleepBetween(150, 900)
+		signalNodes(syscall.SIGCONT, node)
+		i.sleepBetween(0, 100)
+	}
+}
+
+func (i *Injector) restartRegionGracefully() {
+	for _, node := range i.listRegionNodes(i.chooseRegion()) {
+		i.recorder.logEvent("  restart %s", node.name)
+		stopNodes(syscall.SIGTERM, node)
+		i.startNodes(node)
+		i.sleepBetween(0, 1000)
+	}
+}
+
+func (i *Injector) restartNodes(signal syscall.Signal, nodes ...*Node) {
+	i.recorder.logEvent("  send signal %d to %v", signal, listNames(nodes))
+	stopNodes(signal, nodes...)
+	i.sleepBetween(1500, 3000)
+	i.startNodes(nodes...)
+}
+
+func (i *Injector) pauseNode(node *Node) {
+	i.recorder.logEvent("  pause %s", node.name)
+	signalNodes(syscall.SIGSTOP, node)
+	i.sleepBetween(2000, 4000)
+	signalNodes(syscall.SIGCONT, node)
+}
+
+// repeatCrashes kills and at once restarts nodes of one region, during splits and their own recovery.
+func (i *Injector) repeatCrashes() {
+	nodes := i.listRegionNodes(i.chooseRegion())
+	i.recorder.logEvent("  crash %v repeatedly", listNames(nodes))
+	for range 16 {
+		i.sleepBetween(0, 700)
+		i.splitCells(i.random.IntN(2))
+		i.sleepBetween(0, 100)
+		stopNodes(syscall.SIGKILL, chooseElement(i.random, nodes), chooseElement(i.random, nodes))
+		i.startNodes(nodes...)
+	}
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+// tenantName is the principal of the open-loop clients under TLS.
+const tenantName = "tenant"
+
+// Revocation is an interval, in Unix microseconds, in which all nodes had confirmed that the tenant lacks Prefix.
+type Revocation struct {
+	Prefix             string
+	StartTime, EndTime int64
+}
+
+func (c *Cluster) createTenantClient(endpoints []string) *client.Client {
+	files := clientTLSFiles
+	if c.settings.useTLS {
+		path := filepath.Join(c.directory, "certs", "client-"+tenantName)
+		files.CertFile, files.KeyFile = path+".crt", path+".key"
+	}
+	store, err := client.New(client.Config{Endpoints: endpoints, TLS: files})
+	requireSuccess(err)
+	return store
+}
+
+// toggleGrant gives prefix to the tenant for up to 12 s and revokes it for 0.5 s, until ctx ends.
+func (c *Cluster) toggleGrant(ctx context.Context, random *rand.Rand, prefix string) {
+	// A grant with an unknown outcome could take effect after the next revocation, until its deadline.
+	var unknownUntil time.Time
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if _, err := c.store.SetGrant(ctx, tenantName, prefix, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE); err != nil {
+			unknownUntil = time.Now().Add(c.store.GetTimeout())
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(time.Until(unknownUntil), time.Duration(random.IntN(12000))*time.Millisecond)):
+		}
+		if pendingNodes, err := c.store.DeleteGrant(ctx, tenantName, prefix); err != nil || len(pendingNodes) > 0 {
+			continue
+		}
+		revocation := Revocation{Prefix: prefix, StartTime: time.Now().UnixMicro()}
+		time.Sleep(500 * time.Millisecond)
+		revocation.EndTime = time.Now().UnixMicro()
+		c.recorder.updateHistory(func(history *History) { history.Revocations = append(history.Revocations, revocation) })
+	}
+}
+
+// checkRevocations requires that no call of the tenant succeeds within a Revocation of its key.
+func (e *CallChecker) checkRevocations() {
+	for _, call := range e.Calls {
+		var key string
+		switch {
+		case call.Outcome != outcomeSucceeded:
+			continue
+		case len(call.Puts) > 0:
+			key = call.Puts[0].Key
+		case len(call.Reads) > 0 && call.Reads[0].IsCurrent: // The administrator reads the snapshots.
+			key = call.Reads[0].Keys.Start
+		}
+		for _, revocation := range e.base.Revocations {
+			isWithin := revocation.StartTime < call.CallTime && call.ReturnTime < revocation.EndTime
+			if isWithin && strings.HasPrefix(key, revocation.Prefix) {
+				e.addViolation("revocation", "%+v succeeded without a grant, during %+v", *call, revocation)
+			}
+		}
+	}
+	if !e.base.isQuiet {
+		fmt.Printf("revocations=%d\n", len(e.base.Revocations))
+	}
+}

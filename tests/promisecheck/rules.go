@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/muralto/cutline/client"
+)
+
+func (c *Cluster) createRules() error {
+	for _, shard := range shards {
+		err := retryUntilSuccess(30*time.Second, func() error {
+			return c.createShardRules(shard)
+		})
+		if err != nil {
+			return fmt.Errorf("set the rules of prefix %q: %w", shard.prefix, err)
+		}
+	}
+	if c.settings.usesRecovery {
+		if _, err := c.store.SetRule(context.Background(), "", client.RuleSettings{Mirrors: &regionNames}); err != nil {
+			return fmt.Errorf("mirror all keys: %w", err)
+		}
+		time.Sleep(5 * time.Second)
+	}
+	time.Sleep(2 * time.Second)
+	return retryUntilSuccess(recoveryTimeout, c.checkHealth)
+}
+
+// createShardRules places shard in each native key space.
+func (c *Cluster) createShardRules(shard Shard) error {
+	placement := client.RuleSettings{Region: &shard.region}
+	if mirrors := mirrorsByPrefix[shard.getSuffix()]; c.settings.useMirrors && mirrors != nil {
+		placement.Mirrors = &mirrors
+	}
+	crossCell, groups := placement, client.RuleSettings{GroupDepth: new(uint32(4))}
+	crossCell.CrossCell = true
+	var calls errgroup.Group
+	for prefix, settings := range map[string]client.RuleSettings{
+		shard.prefix:                            placement,
+		shard.prefix + "group/":                 groups,
+		leaseSpace.getShardPrefix(shard):        placement,
+		leaseSpace.getShardPrefix(shard) + "g/": groups,
+		transferSpace.getShardPrefix(shard):     crossCell,
+		openLoopSpace.getShardPrefix(shard):     placement,
+	} {
+		calls.Go(func() error {
+			_, err := c.store.SetRule(context.Background(), prefix, settings)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	// Direct routes need cells on several nodes of a zone, and local transfers need several cells.
+	routed, accounts := openLoopSpace.getShardPrefix(shard), transferSpace.getShardPrefix(shard)
+	for _, key := range []string{
+		formatKey(routed, openLoopKeysPerShard/3),
+		formatKey(routed, 2*openLoopKeysPerShard/3),
+		formatKey(accounts, accountsPerShard/2),
+	} {
+		calls.Go(func() error {
+			_, err := c.store.SplitCell(context.Background(), key)
+			return err
+		})
+	}
+	return calls.Wait()
+}
