@@ -224,6 +224,7 @@ func (i *instance) runNode(
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
 			streams := stream.NewGatewayServer(ready.Gateway, ready.Loops.Client, clock.System{}.GetElapsed)
+			streams.SetOverflowCount(ready.Loops.OverflowCount)
 			ready.Balancer.SetFrontEnd(streams)
 			api.SetStore(grpcapi.StoreBackend{
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,

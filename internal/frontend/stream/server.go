@@ -20,6 +20,10 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
+// An overflow loop gets streams once each other loop has overflowStreamCount. One request and one response on each
+// of that many connections take a loop about 2 ms.
+const overflowStreamCount = 96
+
 // errStopping is no refusal, because the requests in transit are dropped without a result.
 var errStopping = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node is stopping")
 
@@ -51,9 +55,11 @@ type Config struct {
 
 // Server holds the sessions of one node.
 type Server struct {
-	config   Config
-	loops    []*clientLoop
-	sessions sessionSet
+	config Config
+	loops  []*clientLoop
+	// primaryLoops is the start of loops that excludes the overflow loops.
+	primaryLoops []*clientLoop
+	sessions     sessionSet
 
 	isDraining, isStopping, isClosed atomic.Bool
 	// openedCount numbers the streams.
@@ -75,8 +81,12 @@ func NewServer(config Config) *Server {
 	for _, loop := range config.Loops {
 		s.loops = append(s.loops, newClientLoop(s, loop))
 	}
+	s.primaryLoops = s.loops
 	return s
 }
+
+// SetOverflowCount applies executor.LoopSet.OverflowCount. It precedes the first stream.
+func (s *Server) SetOverflowCount(loopCount int) { s.primaryLoops = s.loops[:len(s.loops)-loopCount] }
 
 // NewGatewayServer returns a Server whose operations backend executes on loops.
 func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapsed func() time.Duration) *Server {
@@ -127,20 +137,28 @@ func (s *Server) GetUnsentBytes() int64 { return s.unsentBytes.Load() }
 // registerStream returns the number of a new stream, and the loop on which it starts.
 func (s *Server) registerStream() (number uint16, initial *clientLoop) {
 	number = uint16(s.openedCount.Add(1))
-	return number, s.loops[int(number)%len(s.loops)]
+	return number, s.primaryLoops[int(number)%len(s.primaryLoops)]
 }
 
 // assignLoop adds a stream to the loop that has the fewest, which is preferred in case of a tie.
 func (s *Server) assignLoop(preferred *clientLoop) *clientLoop {
 	s.assignmentMutex.Lock()
 	defer s.assignmentMutex.Unlock()
+	selected := findLeastAssigned(s.primaryLoops, preferred)
+	if selected.assignedCount >= overflowStreamCount {
+		selected = findLeastAssigned(s.loops, selected)
+	}
+	selected.assignedCount++
+	return selected
+}
+
+func findLeastAssigned(candidates []*clientLoop, preferred *clientLoop) *clientLoop {
 	selected := preferred
-	for _, candidate := range s.loops {
+	for _, candidate := range candidates {
 		if candidate.assignedCount < selected.assignedCount {
 			selected = candidate
 		}
 	}
-	selected.assignedCount++
 	return selected
 }
 

@@ -12,8 +12,11 @@ const (
 	MaxClientLoopCount    = 32
 )
 
-// A node with at most smallNodeCoreCount cores has a loop on each.
-const smallNodeCoreCount = 4
+// Nodes within these numbers of cores have an overflow loop.
+const (
+	minOverflowCoreCount = 3
+	maxOverflowCoreCount = 5
+)
 
 // LoopSet holds the loops that carry the requests of one node. A loop may have both roles.
 type LoopSet struct {
@@ -21,18 +24,22 @@ type LoopSet struct {
 	Consensus []Loop
 	// Client loops serve client connections, reads and forwarded requests.
 	Client []Loop
+	// The last OverflowCount client loops share the core of background work, and get connections only once the others
+	// have many (journal/equal-loops.md).
+	OverflowCount int
 }
 
 // NewLoopSet creates the loops for coreCount cores: a consensus loop for every four and a client
-// loop for every two. Up to four cores, each core without a consensus loop gets a client loop, since it would
-// otherwise be idle half of the time (journal/equal-loops.md). One core gets a single loop.
+// loop for every two, which leaves a quarter for background work. One core gets a single loop.
 func NewLoopSet(factory Factory, coreCount int) LoopSet {
 	var loops LoopSet
 	for range min(max(1, coreCount/4), MaxConsensusLoopCount) {
 		loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
 	}
-	clientLoopCount := max(coreCount/2, min(coreCount, smallNodeCoreCount)-1)
-	for range min(clientLoopCount, MaxClientLoopCount) {
+	if coreCount >= minOverflowCoreCount && coreCount <= maxOverflowCoreCount {
+		loops.OverflowCount = 1
+	}
+	for range min(coreCount/2+loops.OverflowCount, MaxClientLoopCount) {
 		loops.Client = append(loops.Client, factory.NewLoop(ClientLoopName))
 	}
 	if len(loops.Client) == 0 {

@@ -3,6 +3,9 @@
 // The kernel tends to wake a thread on the CPU of its waker. Loops wake each other, so they would wait
 // behind each other for milliseconds while another CPU is idle. A pinned loop, however, cannot avoid
 // another process, and costs more per wake-up when it is idle (journal/loops.md).
+//
+// A pinned loop cannot avoid the other threads of its node either. They are therefore confined to the spare
+// CPUs, which have no loop, while those have time for them (journal/equal-loops.md).
 package pinning
 
 import "time"
@@ -15,17 +18,25 @@ const (
 	// They stay pinned until either value is worse by hysteresisFactor, in releaseSampleCount samples in a row.
 	hysteresisFactor   = 2
 	releaseSampleCount = 2
+	// The other threads are confined once the spare CPUs have been idle for confineIdleShare in confineSampleCount
+	// samples in a row. One sample below releaseIdleShare releases them.
+	confineIdleShare   = 0.35
+	confineSampleCount = 4
+	releaseIdleShare   = 0.08
 )
 
 // usage describes the CPUs of the node during one sampleInterval.
 type usage struct {
 	ownShare, foreignCores float64
+	spareIdleShare         float64
 }
 
-// policy decides whether the loops are pinned. It does no I/O.
+// policy decides whether the loops are pinned, and the other threads confined. It does no I/O.
 type policy struct {
 	isPinned       bool
 	badSampleCount int
+	// idleSampleCount stops at confineSampleCount.
+	idleSampleCount int
 }
 
 func (p *policy) recordUsage(sample usage) {
@@ -39,4 +50,15 @@ func (p *policy) recordUsage(sample usage) {
 		p.badSampleCount++
 		p.isPinned = p.isPinned && p.badSampleCount < releaseSampleCount
 	}
+	minIdleShare := confineIdleShare
+	if p.isConfined() {
+		minIdleShare = releaseIdleShare
+	}
+	if p.isPinned && sample.spareIdleShare >= minIdleShare {
+		p.idleSampleCount = min(p.idleSampleCount+1, confineSampleCount)
+	} else {
+		p.idleSampleCount = 0
+	}
 }
+
+func (p *policy) isConfined() bool { return p.idleSampleCount == confineSampleCount }

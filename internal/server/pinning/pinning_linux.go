@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,20 +13,22 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// A node with fewer than minCoreCount cores is never pinned.
-const minCoreCount = 3
-
 // ManageLoops pins and releases loops, which were created for coreCount cores, until ctx ends.
 func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, logger *slog.Logger) {
 	var threads []*loopThread
-	for _, loop := range slices.Concat(loops.Consensus, loops.Client) {
+	for _, loop := range slices.Concat(loops.Consensus, loops.Client[:len(loops.Client)-loops.OverflowCount]) {
 		threads = append(threads, &loopThread{loop: loop})
 	}
-	if coreCount < minCoreCount {
+	// The first CPUs stay free for the WAL, the runtime and background work.
+	spareCount := coreCount - len(threads)
+	if spareCount <= 0 {
 		return
 	}
-	// If the node has more CPUs than loops, the first ones stay free for the runtime and for background work.
-	spareCount := coreCount - len(threads)
+	// This thread is never confined, so that listAllowedCPUs returns the CPUs of the whole node.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	others := otherThreads{loops: threads}
+	defer others.releaseThreads()
 	var decision policy
 	var meter usageMeter
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
@@ -33,10 +36,16 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
 		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
-			sample = meter.measureUsage(cpus)
+			sample = meter.measureUsage(cpus, cpus[:spareCount])
 		}
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
+		// A larger node has busy peer loops among its other threads, and no gain has been measured for it.
+		if decision.isConfined() && spareCount == 1 {
+			others.confineThreads(cpus[:spareCount])
+		} else {
+			others.releaseThreads()
+		}
 		if decision.isPinned == wasPinned {
 			continue
 		}
@@ -56,8 +65,9 @@ func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSh
 
 // loopThread is the thread of a loop. Its methods run on that loop.
 type loopThread struct {
-	loop     executor.Loop
-	isLocked bool
+	loop executor.Loop
+	// lockedID is the ID of the thread to which the loop is locked, or 0. Any goroutine may read it.
+	lockedID atomic.Int64
 }
 
 // pinToCPU locks the thread first. The runtime then creates no thread from it, which would inherit the affinity.
@@ -76,21 +86,25 @@ func (t *loopThread) releaseToCPUs(cpus []int) {
 }
 
 func (t *loopThread) setLocked(isLocked bool) {
-	if isLocked && !t.isLocked {
+	wasLocked := t.lockedID.Load() != 0
+	if isLocked && !wasLocked {
 		runtime.LockOSThread()
-	} else if !isLocked && t.isLocked {
+		t.lockedID.Store(int64(unix.Gettid()))
+	} else if !isLocked && wasLocked {
+		t.lockedID.Store(0)
 		runtime.UnlockOSThread()
 	}
-	t.isLocked = isLocked
 }
 
 // setAffinity restricts the calling thread to cpus.
-func setAffinity(cpus ...int) error {
+func setAffinity(cpus ...int) error { return unix.SchedSetaffinity(0, buildMask(cpus)) }
+
+func buildMask(cpus []int) *unix.CPUSet {
 	var mask unix.CPUSet
 	for _, cpu := range cpus {
 		mask.Set(cpu)
 	}
-	return unix.SchedSetaffinity(0, &mask)
+	return &mask
 }
 
 // listAllowedCPUs returns the CPUs of the calling thread, or none after a failure.

@@ -11,14 +11,15 @@ import (
 type usageMeter struct {
 	readAt     time.Time
 	ownSeconds float64
-	// foreignSeconds is the user time of other processes, if hasForeignTime.
-	foreignSeconds float64
-	hasForeignTime bool
+	// If hasCPUTimes, foreignSeconds is the user time of other processes, and spareIdleSeconds is the mean idle
+	// time of the spare CPUs.
+	foreignSeconds, spareIdleSeconds float64
+	hasCPUTimes                      bool
 }
 
 // measureUsage returns the usage of cpus since the previous call. If that is unknown, or the node is idle,
 // the result is zero, which never pins.
-func (m *usageMeter) measureUsage(cpus []int) usage {
+func (m *usageMeter) measureUsage(cpus, spareCPUs []int) usage {
 	var resources unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &resources) // It fails only for invalid arguments.
 	ownTime := time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
@@ -27,27 +28,36 @@ func (m *usageMeter) measureUsage(cpus []int) usage {
 	elapsedSeconds := m.readAt.Sub(previous.readAt).Seconds()
 	ownShare := (m.ownSeconds - previous.ownSeconds) / elapsedSeconds / float64(len(cpus))
 	if ownShare >= minOwnShare/hysteresisFactor {
-		userSeconds, err := readUserSeconds(cpus)
+		userSeconds, idleSeconds, err := readCPUTimes(cpus, spareCPUs)
+		m.spareIdleSeconds = idleSeconds / float64(len(spareCPUs))
 		m.foreignSeconds = userSeconds - time.Duration(resources.Utime.Nano()).Seconds()
-		m.hasForeignTime = err == nil
+		m.hasCPUTimes = err == nil
 	}
-	if !m.hasForeignTime || !previous.hasForeignTime {
+	if !m.hasCPUTimes || !previous.hasCPUTimes {
 		return usage{}
 	}
-	return usage{ownShare: ownShare, foreignCores: (m.foreignSeconds - previous.foreignSeconds) / elapsedSeconds}
+	return usage{
+		ownShare:       ownShare,
+		foreignCores:   (m.foreignSeconds - previous.foreignSeconds) / elapsedSeconds,
+		spareIdleShare: (m.spareIdleSeconds - previous.spareIdleSeconds) / elapsedSeconds,
+	}
 }
 
-// readUserSeconds returns the user time of all processes on cpus. System time is left out, because kernels
-// differ in whether they charge the handling of packets to the interrupted process.
-func readUserSeconds(cpus []int) (totalSeconds float64, _ error) {
+// readCPUTimes returns the user time of all processes on cpus, and the idle time of spareCPUs. System time is left
+// out, because kernels differ in whether they charge the handling of packets to the interrupted process.
+func readCPUTimes(cpus, spareCPUs []int) (userSeconds, idleSeconds float64, _ error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	statistics, err := fileSystem.Stat()
 	for _, cpu := range cpus {
 		times := statistics.CPU[int64(cpu)]
-		totalSeconds += times.User + times.Nice
+		userSeconds += times.User + times.Nice
 	}
-	return totalSeconds, err
+	for _, cpu := range spareCPUs {
+		times := statistics.CPU[int64(cpu)]
+		idleSeconds += times.Idle + times.Iowait
+	}
+	return userSeconds, idleSeconds, err
 }
