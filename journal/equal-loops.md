@@ -46,8 +46,25 @@ A pinned loop loses 7-14% of its time to threads of its own node, and the WAL th
 have idle time. With two client loops at 1,380,000/s, that lowered the median from 5.2 to 4.1 ms in one run, and from 6.7 to 5.6 in another, beside which three client loops had 3.8.
 Confining only flushes, merges and scans gave 4.7 in the first run.
 
-Both designs need the same core, so 5bc9d8ab removes the confinement. It may still help nodes of eight cores. The only run of those was invalid, because its generator fell behind.
+The only run on eight cores was invalid, because its generator fell behind. Nodes with several spare CPUs therefore confine nothing.
+
+## The overflow loop
+
+Both designs need the same core. We first chose the third client loop, pinned, and removed the confinement (5bc9d8ab). That was wrong for the main job: once reads had become cheaper,
+writes were clearly faster with the spare core left to the WAL and the flushes. The third loop now gets connections only when the others have 96 each, and counts among the confined threads.
+That threshold was not varied.
+
+Write p50 / p99 in ms on the shared machine, with 0.1-3.6 CPUs of steal.
+
+| Design | 1,840,000/s | 460,000/s, one client per connection | 920,000/s, the same | Saturated, thousands/s per core |
+| --- | --- | --- | --- | --- |
+| Three pinned client loops | 11.1 / 37, 13.6 / 52, 12.6 / 43, 10.1 / 36 | 3.5 / 9.7 | 14.1 / 37 | 293 |
+| Two, and confinement | 5.5 / 25, 9.8 / 22, 14.4 / 44 | | | |
+| **Two, confinement and an overflow loop** | 6.2 / 29 | 4.6 / 18 | 10.2 / 33 | 295 |
+
+One-core nodes saturated at 372,000 in the series of the last row, a ratio of 0.79.
 
 ## What remains
 
-The p99 of the main job is not near 10 ms in any of these runs. Flushes still run on threads of their own, and now always share a CPU with a loop. Requests are not routed to the loop that owns their cell.
+The p99 of the main job is not near 10 ms in any of these runs. Flushes still run on threads of their own, and requests are not routed to the loop that owns their cell.
+A connection stays on the overflow loop until it closes.
