@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/muralto/cutline/client"
@@ -46,6 +47,7 @@ func (a *Actor) runWatch() {
 		subscription.FromRevision = a.chooseRecentTime()
 		options.FromRevision = new(subscription.FromRevision)
 	}
+	var hasLaggingStart bool
 	for _, store := range []*client.Client{a.store, chooseElement(a.random, a.nodes).store, a.store} {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(50+a.random.IntN(2000))*time.Millisecond)
 		for update, err := range store.Watch(ctx, subscription.Keys, options) {
@@ -54,6 +56,11 @@ func (a *Actor) runWatch() {
 					a.recorder.addViolation("api", "%s of %q failed: %v", subscription.Name, subscription.Keys, err)
 				}
 				break
+			}
+			if subscription.FromRevision == 0 && update.Revision == 0 {
+				// A range is lagging, so each range has its own start, which is no later than the present.
+				hasLaggingStart = true
+				subscription.FromRevision = time.Now().UnixMicro() + clockTolerance
 			}
 			if subscription.FromRevision == 0 {
 				subscription.FromRevision, subscription.FirstUpdateTime = update.Revision, time.Now().UnixMicro()
@@ -66,6 +73,9 @@ func (a *Actor) runWatch() {
 		}
 		cancel()
 	}
+	subscription.Events = slices.DeleteFunc(subscription.Events, func(event Event) bool {
+		return hasLaggingStart && event.Version.Revision <= subscription.FromRevision
+	})
 	if options.ResumeToken != nil {
 		a.addSubscription(a.space, subscription)
 	}

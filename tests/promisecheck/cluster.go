@@ -30,9 +30,10 @@ var regionNames = []string{"r00", "r01", "r02"}
 type Node struct {
 	name, region, zone, endpoint, listenAddress, peerAddress, sparePeerAddress, dataDirectory string
 
-	process        *os.Process
-	exited         chan struct{}
-	isExitExpected atomic.Bool
+	process         *os.Process
+	exited          chan struct{}
+	isExitExpected  atomic.Bool
+	hasReplacedDisk bool
 	// store sends requests only to this node.
 	store      *client.Client
 	connection *grpc.ClientConn

@@ -28,6 +28,7 @@ func copyDisks(nodes ...*Node) {
 
 // resetDisk removes the data directory of a stopped node, and restores its copy if useCopy is set.
 func resetDisk(node *Node, useCopy bool) {
+	node.hasReplacedDisk = true
 	requireSuccess(os.RemoveAll(node.dataDirectory))
 	if useCopy {
 		requireSuccess(os.Rename(node.dataDirectory+".copy", node.dataDirectory))
@@ -234,9 +235,17 @@ func (i *Injector) loseMajority(isWholeRegion bool) {
 	err := retryUntilSuccess(25*time.Second, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 		defer cancel()
-		response, err := store.Recover(ctx, &cutlinev1.RecoverRequest{
-			Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true, StoppedNodes: listNames(nodes),
+		request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}}
+		plan, err := store.Recover(ctx, request)
+		if err != nil {
+			return err
+		}
+		// A node that has returned with an empty disk is listed as silent while a group names its former disk.
+		request.StoppedNodes = slices.DeleteFunc(plan.SilentNodes, func(name string) bool {
+			return i.findNode(name).isRunning() && !i.findNode(name).hasReplacedDisk
 		})
+		request.AcceptDataLoss = true
+		response, err := store.Recover(ctx, request)
 		countByState := map[cutlinev1.RecoveryState]int{}
 		for _, group := range response.GetGroups() {
 			if countByState[group.State]++; group.State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE {

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Mutation corrupts a shallow copy of a valid History. It clones each slice that it changes.
@@ -198,22 +201,25 @@ var mutations = []Mutation{
 
 // testMutations returns an error unless each mutation that applies to the valid history is detected.
 func testMutations(history *History) (detectedCount int, _ error) {
+	var checks errgroup.Group
+	checks.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for _, mutation := range slices.Concat(mutations, callMutations, transferMutations) {
 		corrupted := *history
 		if !mutation.corrupt(&corrupted) {
 			fmt.Printf("the history has no element for mutation %q\n", mutation.name)
 			continue
 		}
-		checker := createChecker(&corrupted)
-		checker.isQuiet = true
-		violations := checker.runCheck(mutation.check)
-		if !slices.ContainsFunc(
-			violations,
-			func(violation Violation) bool { return strings.Contains(violation.Message, mutation.expectedMessage) },
-		) {
-			return detectedCount, fmt.Errorf("check %q did not detect mutation %q", mutation.check, mutation.name)
-		}
 		detectedCount++
+		checks.Go(func() error {
+			checker := createChecker(&corrupted)
+			checker.isQuiet = true
+			for _, violation := range checker.runCheck(mutation.check) {
+				if strings.Contains(violation.Message, mutation.expectedMessage) {
+					return nil
+				}
+			}
+			return fmt.Errorf("check %q did not detect mutation %q", mutation.check, mutation.name)
+		})
 	}
-	return detectedCount, nil
+	return detectedCount, checks.Wait()
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
 
@@ -17,6 +18,13 @@ func (c *Cluster) createRules() error {
 		})
 		if err != nil {
 			return fmt.Errorf("set the rules of prefix %q: %w", shard.prefix, err)
+		}
+	}
+	if c.settings.useTLS {
+		// A principal sees only the routes of its keys. This grant keeps direct routes active while others are revoked.
+		const level = cutlinev1.AccessLevel_ACCESS_LEVEL_READ
+		if _, err := c.store.SetGrant(context.Background(), tenantName, checkedKeys.Start, level); err != nil {
+			return fmt.Errorf("set the grant of %s: %w", tenantName, err)
 		}
 	}
 	if c.settings.usesRecovery {
