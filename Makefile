@@ -31,7 +31,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
+.PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -59,9 +59,19 @@ test-known-bugs: build
 	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
 
 # Records what clients observe during faults, and checks it against the promises; see docs/testing.md.
-test-promises: build
+test-promises: $(addprefix test-promises-,plain tls mirrors recover)
+
+test-promises-plain: PROMISE_MODE := -base-port 26000 -seed 1 -restore -procs 1,2,4,8 -bench-rate 20000
+test-promises-tls: PROMISE_MODE := -base-port 26100 -seed 2 -tls -nodes 6 -replicas 5 -replace-after 3s
+test-promises-mirrors: PROMISE_MODE := -base-port 26200 -seed 3 -mirrors -proxy -large-period 301 -flush-size 64KiB
+test-promises-recover: PROMISE_MODE := -base-port 26300 -seed 4 -recover -nodes 3 -fast-rate 500 \
+	-faults recover-disks,recover-region,crash-loop
+
+test-promises-%: build build-promisecheck
+	bin/promisecheck -binary bin/cutline $(PROMISE_MODE) $(PROMISE_FLAGS)
+
+build-promisecheck:
 	go build -o bin/promisecheck ./tests/promisecheck
-	bin/promisecheck -binary bin/cutline $(PROMISE_FLAGS)
 
 release:
 	@scripts/release.sh '$(RELEASE_DIRECTORY)' '$(VERSION)' $(PLATFORMS)

@@ -111,10 +111,8 @@ func (a *Actor) chooseKey() string {
 func (a *Actor) chooseRange() client.Range {
 	prefix := a.choosePrefix()
 	if a.space == transferSpace || a.space == openLoopSpace {
-		return chooseElement(
-			a.random,
-			[]client.Range{a.space.getKeys(), a.space.getKeys(), client.Prefix(prefix), getKeyRange(a.chooseKey())},
-		)
+		return chooseElement(a.random,
+			[]client.Range{a.space.getKeys(), a.space.getKeys(), client.Prefix(prefix), getKeyRange(a.chooseKey())})
 	}
 	return chooseElement(
 		a.random,
@@ -135,10 +133,8 @@ func (a *Actor) chooseRange() client.Range {
 
 // runCall records call with the result of send.
 func (a *Actor) runCall(call *Call, send func(context.Context, *Call) error) *Call {
-	ctx, cancel := context.WithTimeout(
-		context.Background(),
-		chooseElement(a.random, []time.Duration{150, 700, 2000, 4000, 4000})*time.Millisecond,
-	)
+	ctx, cancel := context.WithTimeout(context.Background(),
+		chooseElement(a.random, []time.Duration{150, 700, 2000, 4000, 4000})*time.Millisecond)
 	defer cancel()
 	call.ID, call.Node, call.IsEtcd = a.lastOperationID.Add(1), a.node.name, a.space == etcdSpace
 	call.CallTime = time.Now().UnixMicro()

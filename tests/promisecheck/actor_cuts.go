@@ -31,13 +31,8 @@ func (o *Observers) checkLaggingRanges(cut client.Cut) {
 			func(lagging client.RangePosition) bool { return lagging.Contains(keys.Start) },
 		)
 		if isLagging := cut.SealedAt-keys.Position > laggingThreshold; isLagging && !isNamed {
-			o.recorder.addViolation(
-				"cut_summary",
-				"cut %d, sealed at %d, does not name %+v as lagging",
-				cut.Number,
-				cut.SealedAt,
-				keys,
-			)
+			o.recorder.addViolation("cut_summary", "cut %d, sealed at %d, does not name %+v as lagging", cut.Number,
+				cut.SealedAt, keys)
 		}
 	}
 }
@@ -93,15 +88,8 @@ func (a *Actor) usePin() {
 		store := chooseElement(a.random, a.nodes).store
 		resolved, err := store.ResolveSnapshot(ctx, a.space.getKeys(), client.AtPin(name))
 		if exists && errors.Is(err, client.ErrNotFound) || err == nil && (!exists || resolved != snapshot) {
-			a.recorder.addViolation(
-				"pins",
-				"pin %q of %v resolves to %v, error %v; expected exists=%t",
-				name,
-				snapshot,
-				resolved,
-				err,
-				exists,
-			)
+			a.recorder.addViolation("pins", "pin %q of %v resolves to %v, error %v; expected exists=%t", name, snapshot,
+				resolved, err, exists)
 		}
 		pins, err := store.ListPins(ctx)
 		if err == nil && exists != slices.ContainsFunc(pins, func(pin client.Pin) bool { return pin.Name == name }) {

@@ -118,13 +118,8 @@ func (a *Actor) runEtcdWatch() {
 			switch {
 			case response.WatchId != int64(index+1) && response.WatchId != -1:
 			case response.Canceled:
-				a.recorder.addViolation(
-					"api",
-					"%s from revision %d was canceled: {%v}",
-					subscription.Name,
-					subscription.FromRevision,
-					response,
-				)
+				a.recorder.addViolation("api", "%s from revision %d was canceled: {%v}", subscription.Name,
+					subscription.FromRevision, response)
 			case response.Created:
 				if subscription.FromRevision == 0 {
 					subscription.FromRevision, subscription.FirstUpdateTime = response.Header.Revision, now

@@ -79,6 +79,10 @@ func (p Put) listOptions() []client.WriteOption {
 
 // runTransaction reads a group, deletes its keys 0 and 1 or 4 and 5, and puts two others like template.
 func (a *Actor) runTransaction(template Put) {
+	if a.space == leaseSpace && a.random.IntN(3) == 0 {
+		a.runCrossCellTransaction(template)
+		return
+	}
 	group, offset := a.chooseGroup(), 4*a.random.IntN(2)
 	keys, deleted := client.Prefix(group), client.Between(fmt.Sprint(group, offset), fmt.Sprint(group, offset+2))
 	call := &Call{Kind: "txn", Deletes: []client.Range{deleted}}
@@ -195,4 +199,34 @@ func (a *Actor) useBulkKeys() {
 		},
 	)
 	time.Sleep(700 * time.Millisecond)
+}
+
+// crossCellPrefixes are the shards of leaseSpace that are declared for transactions across cells.
+var crossCellPrefixes = []string{"px/a/", "px/m/"}
+
+// runCrossCellTransaction puts its home key like template, reads and deletes a range of another group, and puts a
+// third key. Its locks thus meet expiries, ends of leases, range deletes and batches of rows.
+func (a *Actor) runCrossCellTransaction(template Put) {
+	choosePrefix := func() string { return chooseElement(a.random, crossCellPrefixes) }
+	template.Key = formatKey(choosePrefix(), 2*a.random.IntN(10))
+	otherKey := chooseElement(a.random, []string{
+		formatKey(choosePrefix(), 1+2*a.random.IntN(10)),
+		fmt.Sprintf("%sz/%03d", choosePrefix(), a.random.IntN(bulkKeyCount)),
+	})
+	group := fmt.Sprintf("%sg/%d/", choosePrefix(), a.random.IntN(6))
+	keys, deleted := client.Prefix(group), client.Between(group+"1", group+"4")
+	call := &Call{Kind: "cross-cell-txn", Puts: []Put{template, {Key: otherKey}}, Deletes: []client.Range{deleted}}
+	a.runCall(call, func(ctx context.Context, call *Call) error {
+		result, err := a.store.Txn(ctx, client.Txn{HomeKey: template.Key, Then: []client.Op{
+			client.OpList(keys, 0),
+			client.OpDeleteRange(deleted),
+			client.OpPut(template.Key, call.formatValue(), template.listOptions()...),
+			client.OpPut(otherKey, call.formatValue()),
+		}})
+		if err == nil {
+			call.Revision, call.Count = result.Revision, int64(result.Results[1].Count)
+			call.Reads = []Read{{keys, call.Revision - 1, convertClientRows(result.Results[0].Rows), true}}
+		}
+		return err
+	})
 }

@@ -28,11 +28,7 @@ func (a *Actor) readSnapshot() {
 		if err != nil {
 			return err
 		}
-		for _, row := range rows {
-			// A row outside keys goes to the first read, which is then not exact.
-			index := max(0, slices.IndexFunc(reads, func(read Read) bool { return read.Keys.Contains(row.Key) }))
-			reads[index].Rows = append(reads[index].Rows, row)
-		}
+		assignRows(reads, rows)
 		call.Reads = reads
 		call.ReadsAllAccounts = keys == transferSpace.getKeys() && !snapshot.IsAsReported()
 		return nil
@@ -55,11 +51,7 @@ func (a *Actor) chooseSnapshot(ctx context.Context, keys client.Range, view stri
 	if view == "as-reported" {
 		snapshot, ranges = snapshot.AsReported(), cut.Ranges
 	}
-	var reads []Read
-	for _, part := range ranges {
-		reads = append(reads, Read{Keys: part.Intersect(keys), Revision: part.Position})
-	}
-	return snapshot, slices.DeleteFunc(reads, func(read Read) bool { return read.Keys.IsEmpty() }), err
+	return snapshot, buildReads(keys, ranges), err
 }
 
 func (a *Actor) getAtSnapshot(ctx context.Context, keys client.Range, snapshot client.Snapshot) ([]Version, error) {
@@ -87,4 +79,21 @@ func (a *Actor) scanAtSnapshot(ctx context.Context, keys client.Range, snapshot 
 			keys, snapshot, first, second, len(rows))
 	}
 	return rows, nil
+}
+
+// buildReads returns a Read without rows for each of ranges that overlaps keys.
+func buildReads(keys client.Range, ranges []client.RangePosition) []Read {
+	var reads []Read
+	for _, part := range ranges {
+		reads = append(reads, Read{Keys: part.Intersect(keys), Revision: part.Position})
+	}
+	return slices.DeleteFunc(reads, func(read Read) bool { return read.Keys.IsEmpty() })
+}
+
+func assignRows(reads []Read, rows []Version) {
+	for _, row := range rows {
+		// A row outside keys goes to the first read, which is then not exact.
+		index := max(0, slices.IndexFunc(reads, func(read Read) bool { return read.Keys.Contains(row.Key) }))
+		reads[index].Rows = append(reads[index].Rows, row)
+	}
 }

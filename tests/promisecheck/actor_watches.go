@@ -28,10 +28,8 @@ func (s *Subscription) addUpdate(update client.WatchUpdate) {
 
 // chooseRecentTime returns a time of the last 8 s, during the workload.
 func (a *Actor) chooseRecentTime() int64 {
-	return max(
-		a.workloadStartTime,
-		time.Now().UnixMicro()-a.random.Int64N(chooseElement(a.random, []int64{1000, 500_000, 8_000_000})),
-	)
+	return max(a.workloadStartTime,
+		time.Now().UnixMicro()-a.random.Int64N(chooseElement(a.random, []int64{1000, 500_000, 8_000_000})))
 }
 
 // runWatch runs one native watch, and resumes it twice on random nodes of any region.

@@ -20,28 +20,16 @@ func (e *CallChecker) checkReads() {
 					read.Revision,
 				); exists && read.IsCurrent &&
 					e.getObserveTime(next) < call.CallTime {
-					e.addViolation(
-						"linearizable",
-						"%s on %s at time %d is stale: revision %d lacks %+v",
-						call.Kind,
-						call.Node,
-						call.CallTime,
-						read.Revision,
-						next,
-					)
+					e.addViolation("linearizable", "%s on %s at time %d is stale: revision %d lacks %+v", call.Kind, call.Node,
+						call.CallTime, read.Revision, next)
 				}
 			}
+			if call.Kind == "restore" {
+				read.Rows, expected = selectRestoredFields(read.Rows), selectRestoredFields(expected)
+			}
 			if difference := describeDifference(read.Rows, applyMovedDeadlines(call, read, expected)); difference != "" {
-				e.addViolation(
-					"exact_read",
-					"%s of %q on %s at time %d, revision %d, is not exact: %s",
-					call.Kind,
-					read.Keys,
-					call.Node,
-					call.CallTime,
-					read.Revision,
-					difference,
-				)
+				e.addViolation("exact_read", "%s of %q on %s at time %d, revision %d, is not exact: %s", call.Kind, read.Keys,
+					call.Node, call.CallTime, read.Revision, difference)
 			}
 		}
 	}
@@ -84,15 +72,8 @@ func (e *CallChecker) checkSubscriptions() {
 		compareEvents = func(left, right Version) int { return cmp.Compare(logIndexes[left], logIndexes[right]) }
 	}
 	for _, s := range e.Subscriptions {
-		name := fmt.Sprintf(
-			"%s of %q from %d through %d (ordered=%t, first update at %d)",
-			s.Name,
-			s.Keys,
-			s.FromRevision,
-			s.ClosedRevision,
-			s.IsOrdered,
-			s.FirstUpdateTime,
-		)
+		name := fmt.Sprintf("%s of %q from %d through %d (ordered=%t, first update at %d)", s.Name, s.Keys,
+			s.FromRevision, s.ClosedRevision, s.IsOrdered, s.FirstUpdateTime)
 		lastRevisions, updateByTransaction := map[string]int64{}, map[KeyRevision]int{}
 		for index, event := range s.Events {
 			version := event.Version
@@ -135,13 +116,8 @@ func (e *CallChecker) checkSubscriptions() {
 				s.FromRevision,
 			); s.FirstUpdateTime != 0 &&
 				callTimes[KeyRevision{key, row.Revision}] > s.FirstUpdateTime {
-				e.addViolation(
-					"feed_complete",
-					"%s lacks %+v, which began at %d",
-					name,
-					row,
-					callTimes[KeyRevision{key, row.Revision}],
-				)
+				e.addViolation("feed_complete", "%s lacks %+v, which began at %d", name, row,
+					callTimes[KeyRevision{key, row.Revision}])
 			}
 		}
 	}

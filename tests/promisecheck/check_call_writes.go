@@ -50,12 +50,8 @@ func (e *CallChecker) checkPuts() {
 				e.addViolation("feed_content", "%+v wrote %+v, expected %+v", *call, version, expected)
 			}
 			if e.getObserveTime(version) < call.CallTime {
-				e.addViolation(
-					"linearizable",
-					"%+v is ordered before a version that was visible before the call %+v",
-					version,
-					*call,
-				)
+				e.addViolation("linearizable", "%+v is ordered before a version that was visible before the call %+v",
+					version, *call)
 			}
 		}
 	}
@@ -141,13 +137,8 @@ func (e *CallChecker) checkDeletes() {
 			case version.Expired && previous.ExpiresAt == 0 && previous.Lease == 0:
 				e.addViolation("no_early_expiry", "the permanent row %+v expired at %d", previous, version.Revision)
 			case version.Expired && deleteTime < max(previous.ExpiresAt, liveUntil):
-				e.addViolation(
-					"no_early_expiry",
-					"%+v expired early, at %d; its lease lasts until %d",
-					previous,
-					version.Revision,
-					liveUntil,
-				)
+				e.addViolation("no_early_expiry", "%+v expired early, at %d; its lease lasts until %d", previous,
+					version.Revision, liveUntil)
 			case version.Expired:
 				if previous.ExpiresAt != 0 {
 					delays = append(delays, (version.Revision-previous.ExpiresAt)/1000)
@@ -159,13 +150,8 @@ func (e *CallChecker) checkDeletes() {
 					(version.Revision <= call.ReturnTime+clockTolerance ||
 						call.Outcome == outcomeUnknown && version.Revision < call.CallTime+15e6)
 			}) && !e.isPartOfFailedRangeDelete(version):
-				e.addViolation(
-					"feed_content",
-					"no call requested the deletion of %+v at %d; calls of its lease: %s",
-					previous,
-					version.Revision,
-					formatCalls(e.callsByLease[previous.Lease], (*Call).isRevocation),
-				)
+				e.addViolation("feed_content", "no call requested the deletion of %+v at %d; calls of its lease: %s",
+					previous, version.Revision, formatCalls(e.callsByLease[previous.Lease], (*Call).isRevocation))
 			}
 		}
 		if last := versions[len(versions)-1]; last.ExpiresAt != 0 || last.Lease != 0 {
@@ -173,13 +159,8 @@ func (e *CallChecker) checkDeletes() {
 		}
 	}
 	if slices.Sort(delays); len(delays) > 0 && !e.base.isQuiet {
-		fmt.Printf(
-			"ttl_expiries=%d delay_ms: minimum=%d median=%d maximum=%d\n",
-			len(delays),
-			delays[0],
-			delays[len(delays)/2],
-			delays[len(delays)-1],
-		)
+		fmt.Printf("ttl_expiries=%d delay_ms: minimum=%d median=%d maximum=%d\n", len(delays), delays[0],
+			delays[len(delays)/2], delays[len(delays)-1])
 	}
 }
 

@@ -71,10 +71,8 @@ func (c *Checker) checkCalls(space KeySpace) {
 }
 
 func (e *CallChecker) addViolation(promise, format string, arguments ...any) {
-	e.base.violations = append(
-		e.base.violations,
-		Violation{promise, fmt.Sprintf("%.1500s", fmt.Sprintf(format, arguments...))},
-	)
+	e.base.violations = append(e.base.violations,
+		Violation{promise, fmt.Sprintf("%.1500s", fmt.Sprintf(format, arguments...))})
 }
 
 func (e *CallChecker) addObservation(key string, revision, time int64) {
@@ -167,13 +165,6 @@ func formatCalls(calls []*Call, isIncluded func(*Call) bool) (text string) {
 }
 
 func (c *Call) describeTimes() string {
-	return fmt.Sprintf(
-		"%s %v on %q, called at %d, returned at %d, with revision %d",
-		c.Kind,
-		c.Puts,
-		c.Node,
-		c.CallTime,
-		c.ReturnTime,
-		c.Revision,
-	)
+	return fmt.Sprintf("%s %v on %q, called at %d, returned at %d, with revision %d", c.Kind, c.Puts, c.Node,
+		c.CallTime, c.ReturnTime, c.Revision)
 }

@@ -51,14 +51,8 @@ func (e *CallChecker) checkMovedDeadlines() {
 				fault := e.findLastFault(call.ReturnTime)
 				shiftsByFault[fault] = append(shiftsByFault[fault], row.ExpiresAt-written.ExpiresAt)
 				if next, _ := e.findNextVersion(row.Key, row.Revision); next.Expired && next.Revision < row.ExpiresAt {
-					e.addViolation(
-						"moved-deadline",
-						"%+v expired at %d, before the moved deadline %d of %s",
-						written,
-						next.Revision,
-						row.ExpiresAt,
-						call.describeTimes(),
-					)
+					e.addViolation("moved-deadline", "%+v expired at %d, before the moved deadline %d of %s", written,
+						next.Revision, row.ExpiresAt, call.describeTimes())
 				}
 			}
 		}
@@ -69,13 +63,8 @@ func (e *CallChecker) checkMovedDeadlines() {
 	fmt.Printf("moved_deadlines=%d of %d deadlines in current reads\n", movedCount, deadlineCount)
 	for _, fault := range slices.Sorted(maps.Keys(shiftsByFault)) {
 		shifts := shiftsByFault[fault]
-		fmt.Printf(
-			"moved_deadlines after %-24s rows=%d shift_ms: minimum=%d maximum=%d\n",
-			fault,
-			len(shifts),
-			slices.Min(shifts)/1000,
-			slices.Max(shifts)/1000,
-		)
+		fmt.Printf("moved_deadlines after %-24s rows=%d shift_ms: minimum=%d maximum=%d\n", fault, len(shifts),
+			slices.Min(shifts)/1000, slices.Max(shifts)/1000)
 	}
 }
 

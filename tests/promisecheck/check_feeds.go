@@ -98,13 +98,8 @@ func (c *Checker) checkKeyHistories() {
 			version.Cut = 0
 			writer := c.writerByVersion[KeyRevision{version.Key, version.Revision}]
 			if index < len(history.Changes) && history.Changes[index] != version {
-				c.addViolation(
-					"the history at time %v has %+v at index %d, expected %+v",
-					history.CallTime,
-					history.Changes[index],
-					index,
-					version,
-				)
+				c.addViolation("the history at time %v has %+v at index %d, expected %+v", history.CallTime,
+					history.Changes[index], index, version)
 				break
 			}
 			if index >= len(history.Changes) && writer != nil && writer.Outcome == outcomeSucceeded &&
@@ -114,12 +109,8 @@ func (c *Checker) checkKeyHistories() {
 			}
 		}
 		if len(history.Changes) > len(c.versionsByKey[history.Key]) {
-			c.addViolation(
-				"the history of key %q has %d versions, expected at most %d",
-				history.Key,
-				len(history.Changes),
-				len(c.versionsByKey[history.Key]),
-			)
+			c.addViolation("the history of key %q has %d versions, expected at most %d", history.Key, len(history.Changes),
+				len(c.versionsByKey[history.Key]))
 		}
 	}
 }

@@ -57,14 +57,8 @@ func (e *CallChecker) checkLeases() {
 				continue
 			}
 			if endTime = min(endTime, call.ReturnTime); call.ReturnTime < min(liveUntil, revokeTime) {
-				e.addViolation(
-					"no_early_expiry",
-					"lease %d lasts until %d, but has ended in %+v; revocations: %s",
-					lease,
-					liveUntil,
-					*call,
-					formatCalls(calls, (*Call).isRevocation),
-				)
+				e.addViolation("no_early_expiry", "lease %d lasts until %d, but has ended in %+v; revocations: %s", lease,
+					liveUntil, *call, formatCalls(calls, (*Call).isRevocation))
 			}
 			for _, row := range rowsByLease[lease] {
 				if next, exists := e.findNextVersion(

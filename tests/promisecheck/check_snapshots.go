@@ -30,23 +30,13 @@ func (c *Checker) checkCuts() {
 			c.addViolation("the cut at index %d has number %d", index, cut.Number)
 		}
 		if cut.Watermark < previous.Watermark || cut.Watermark > slices.Min(cut.Positions) {
-			c.addViolation(
-				"cut %d has watermark %d after %d, with lowest position %d",
-				cut.Number,
-				cut.Watermark,
-				previous.Watermark,
-				slices.Min(cut.Positions),
-			)
+			c.addViolation("cut %d has watermark %d after %d, with lowest position %d", cut.Number, cut.Watermark,
+				previous.Watermark, slices.Min(cut.Positions))
 		}
 		for _, start := range slices.Concat(cut.Starts, previous.Starts) {
 			if key := max(start, checkedKeys.Start); cut.getPosition(key) < previous.getPosition(key) {
-				c.addViolation(
-					"the position of key %q decreases from %d to %d in cut %d",
-					key,
-					previous.getPosition(key),
-					cut.getPosition(key),
-					cut.Number,
-				)
+				c.addViolation("the position of key %q decreases from %d to %d in cut %d", key, previous.getPosition(key),
+					cut.getPosition(key), cut.Number)
 			}
 		}
 	}
@@ -76,10 +66,8 @@ func (c *Checker) checkCuts() {
 // findRow returns the row of key at position according to Log.
 func (c *Checker) findRow(key string, position int64) (row Row, isPresent bool) {
 	versions := c.versionsByKey[key]
-	row = getPreviousRow(
-		versions,
-		sort.Search(len(versions), func(index int) bool { return versions[index].Revision > position }),
-	)
+	row = getPreviousRow(versions,
+		sort.Search(len(versions), func(index int) bool { return versions[index].Revision > position }))
 	return row, row.Revision != 0
 }
 
@@ -184,13 +172,8 @@ func (c *Checker) checkCutQueries() {
 			c.addViolation("%+v differs from %+v", query, *cut)
 		}
 		if !isCorrect {
-			c.addViolation(
-				"%+v has seal time %d and watermark %d; the next cut has seal time %d",
-				query,
-				cut.SealedAt,
-				cut.Watermark,
-				c.getCut(query.Cut+1).SealedAt,
-			)
+			c.addViolation("%+v has seal time %d and watermark %d; the next cut has seal time %d", query, cut.SealedAt,
+				cut.Watermark, c.getCut(query.Cut+1).SealedAt)
 		}
 	}
 }

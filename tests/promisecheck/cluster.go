@@ -59,8 +59,7 @@ func createCommand(ctx context.Context, path string, arguments ...string) *exec.
 
 func createClient(endpoints []string, useGRPCStream bool) *client.Client {
 	store, err := client.New(
-		client.Config{Endpoints: endpoints, Timeout: 5 * time.Second, UseGRPCStream: useGRPCStream, TLS: clientTLSFiles},
-	)
+		client.Config{Endpoints: endpoints, Timeout: 5 * time.Second, UseGRPCStream: useGRPCStream, TLS: clientTLSFiles})
 	if err != nil {
 		panic(fmt.Sprintf("create client for endpoints %v: %v", endpoints, err))
 	}
@@ -98,31 +97,19 @@ func createCluster(settings *Settings, directory string, recorder *Recorder) *Cl
 	return cluster
 }
 
-func (c *Cluster) initializeNodes() error {
+func (c *Cluster) initializeNodes(flags ...string) error {
 	c.isolateNodes()
 	c.startNodes(c.nodes...)
-	command := createCommand(
-		context.Background(),
-		c.settings.binary,
-		"init",
-		"--timeout",
-		"60s",
-		"--endpoints",
-		strings.Join(
-			listEndpoints(c.nodes),
-			",",
-		),
-		"--workload",
-		"control-plane",
-		"--keys",
-		benchKeyCount,
-		"--retention",
-		c.settings.retention.String(),
-		"--replicas",
-		fmt.Sprint(c.settings.replicaCount),
-	)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("cutline init: %w: %s", err, output)
+	return c.runCutline(context.Background(), "init", append(flags,
+		"--timeout", "60s", "--workload", "control-plane", "--keys", benchKeyCount,
+		"--retention", c.settings.retention.String(), "--replicas", fmt.Sprint(c.settings.replicaCount))...)
+}
+
+// runCutline runs a subcommand with the endpoints of all nodes.
+func (c *Cluster) runCutline(ctx context.Context, subcommand string, arguments ...string) error {
+	arguments = append([]string{subcommand, "--endpoints", strings.Join(listEndpoints(c.nodes), ",")}, arguments...)
+	if output, err := createCommand(ctx, c.settings.binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("cutline %s: %w: %s", subcommand, err, output)
 	}
 	return nil
 }
@@ -220,10 +207,14 @@ func stopNodes(signal syscall.Signal, nodes ...*Node) {
 	}
 }
 
+// roundTripMilliseconds is the value of -round-trip-ms.
+var roundTripMilliseconds int
+
 // writeLinkFile makes node drop its traffic across the boundary of the nodes and regions in isolated.
 func writeLinkFile(node *Node, isolated []string) {
+	near, middle, far := roundTripMilliseconds, roundTripMilliseconds*8/7, 2*roundTripMilliseconds
 	content, err := json.Marshal(map[string]any{"regions": regionNames, "isolated": isolated,
-		"round_trip_ms": [][]int{{0, 70, 80}, {70, 0, 140}, {80, 140, 0}}})
+		"round_trip_ms": [][]int{{0, near, middle}, {near, 0, far}, {middle, far, 0}}})
 	requireSuccess(err)
 	path := node.dataDirectory + ".links.json"
 	requireSuccess(os.WriteFile(path+".tmp", content, 0o644))
@@ -314,31 +305,10 @@ func requireSuccess(err error) {
 
 func (c *Cluster) buildServerCommand(ctx context.Context, node *Node) *exec.Cmd {
 	others := slices.DeleteFunc(listEndpoints(c.nodes), func(endpoint string) bool { return endpoint == node.endpoint })
-	command := createCommand(
-		ctx,
-		c.settings.binary,
-		"server",
-		"--name",
-		node.name,
-		"--region",
-		node.region,
-		"--zone",
-		node.zone,
-		"--data-dir",
-		node.dataDirectory,
-		"--listen",
-		node.listenAddress,
-		"--peer-listen",
-		node.peerAddress,
-		"--join",
-		strings.Join(others, ","),
-		"--link-file",
-		node.dataDirectory+".links.json",
-		"--flush-size",
-		c.settings.flushSize,
-		"--replace-after",
-		c.settings.replaceAfter.String(),
-	)
+	command := createCommand(ctx, c.settings.binary, "server", "--name", node.name, "--region", node.region, "--zone",
+		node.zone, "--data-dir", node.dataDirectory, "--listen", node.listenAddress, "--peer-listen", node.peerAddress,
+		"--join", strings.Join(others, ","), "--link-file", node.dataDirectory+".links.json", "--flush-size",
+		c.settings.flushSize, "--replace-after", c.settings.replaceAfter.String())
 	command.Env = append(os.Environ(), "GOMAXPROCS="+c.chooseProcessorCount())
 	if c.settings.useProxy {
 		command.Args = append(command.Args, "--advertise-host", proxyHost)

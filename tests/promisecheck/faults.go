@@ -93,13 +93,8 @@ func (i *Injector) injectFaults(ctx context.Context, faultNames []string) {
 			episode.EndTime = i.recorder.getElapsed()
 			i.recorder.updateHistory(func(history *History) { history.Episodes = append(history.Episodes, episode) })
 			if err != nil {
-				i.recorder.addViolation(
-					"recovery",
-					"the cluster is unhealthy %v after the end of fault %s: %v",
-					recoveryTimeout,
-					episode.Fault,
-					err,
-				)
+				i.recorder.addViolation("recovery", "the cluster is unhealthy %v after the end of fault %s: %v",
+					recoveryTimeout, episode.Fault, err)
 				return
 			}
 		}
@@ -108,8 +103,7 @@ func (i *Injector) injectFaults(ctx context.Context, faultNames []string) {
 
 func (i *Injector) sleepBetween(minimumMilliseconds, maximumMilliseconds int) {
 	time.Sleep(
-		time.Duration(minimumMilliseconds+i.random.IntN(maximumMilliseconds-minimumMilliseconds)) * time.Millisecond,
-	)
+		time.Duration(minimumMilliseconds+i.random.IntN(maximumMilliseconds-minimumMilliseconds)) * time.Millisecond)
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {

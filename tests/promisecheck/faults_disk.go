@@ -149,28 +149,11 @@ func (i *Injector) rollBackCluster() {
 func (i *Injector) delayDiskCalls(node *Node) *exec.Cmd {
 	const calls = "pwrite64,fsync,fdatasync,renameat,unlinkat"
 	delay := chooseElement(i.random, []int{20, 100, 400, 900, 2500})
-	injection := fmt.Sprintf(
-		"inject=%s:%s=%dms:when=1+%d",
-		calls,
-		chooseElement(i.random, []string{"delay_enter", "delay_enter", "delay_exit"}),
-		delay,
-		1+i.random.IntN(6),
-	)
+	injection := fmt.Sprintf("inject=%s:%s=%dms:when=1+%d", calls,
+		chooseElement(i.random, []string{"delay_enter", "delay_enter", "delay_exit"}), delay, 1+i.random.IntN(6))
 	i.recorder.logEvent("  %s: %s", node.name, injection)
-	command := createCommand(
-		context.Background(),
-		"strace",
-		"-f",
-		"-qq",
-		"-o",
-		"/dev/null",
-		"-e",
-		"trace="+calls,
-		"-e",
-		injection,
-		"-p",
-		fmt.Sprint(node.process.Pid),
-	)
+	command := createCommand(context.Background(), "strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace="+calls, "-e",
+		injection, "-p", fmt.Sprint(node.process.Pid))
 	requireSuccess(command.Start())
 	return command
 }
@@ -227,9 +210,7 @@ func (i *Injector) loseMajority(isWholeRegion bool) {
 	stopNodes(syscall.SIGKILL, nodes...)
 	i.isolateNodes()
 	store := createClient(
-		listEndpoints(slices.DeleteFunc(slices.Clone(i.nodes), func(node *Node) bool { return !node.isRunning() })),
-		false,
-	)
+		listEndpoints(slices.DeleteFunc(slices.Clone(i.nodes), func(node *Node) bool { return !node.isRunning() })), false)
 	defer func() { _ = store.Close() }()
 	time.Sleep(time.Second)
 	err := retryUntilSuccess(25*time.Second, func() error {

@@ -58,14 +58,8 @@ func setAffinity(processID int, cpus *unix.CPUSet) {
 			numbers = append(numbers, strconv.Itoa(cpu))
 		}
 	}
-	command := exec.Command(
-		"taskset",
-		"--all-tasks",
-		"--cpu-list",
-		"--pid",
-		strings.Join(numbers, ","),
-		strconv.Itoa(processID),
-	)
+	command := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(numbers, ","),
+		strconv.Itoa(processID))
 	if err := command.Run(); err != nil {
 		fmt.Printf("set the affinity of process %d to CPUs %v: %v\n", processID, numbers, err)
 	}

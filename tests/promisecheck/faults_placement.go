@@ -51,12 +51,8 @@ func (i *Injector) decommissionNode(isInterrupted bool) {
 		for range 5 {
 			i.splitCells(1)
 			i.sleepBetween(100, 1200)
-			stopNodes(
-				syscall.SIGKILL,
-				chooseElement(i.random, others),
-				chooseElement(i.random, others),
-				chooseElement(i.random, others),
-			)
+			stopNodes(syscall.SIGKILL, chooseElement(i.random, others), chooseElement(i.random, others),
+				chooseElement(i.random, others))
 			i.startNodes(others...)
 		}
 	}

@@ -198,12 +198,8 @@ func (r *Recorder) updateHistory(update func(*History)) {
 }
 
 func (r *Recorder) logEvent(format string, arguments ...any) {
-	fmt.Printf(
-		"%s %6.1fs %s\n",
-		time.Now().UTC().Format("15:04:05.000"),
-		r.getElapsed().Seconds(),
-		fmt.Sprintf(format, arguments...),
-	)
+	fmt.Printf("%s %6.1fs %s\n", time.Now().UTC().Format("15:04:05.000"), r.getElapsed().Seconds(),
+		fmt.Sprintf(format, arguments...))
 }
 
 func (r *Recorder) addViolation(check, format string, arguments ...any) {

@@ -29,6 +29,7 @@ type Settings struct {
 	basePort, benchRate, fastRate          int
 	keepDirectory, useTLS, useMirrors      bool
 	skipMutations, useProxy, usesRecovery  bool
+	usesRestore                            bool
 	nodesPerRegion, replicaCount           int
 	processorCounts                        string
 }
@@ -42,61 +43,35 @@ func parseFlags() *Settings {
 	flag.StringVar(&settings.binary, "binary", "", "path of the cutline binary")
 	flag.DurationVar(&settings.duration, "duration", 120*time.Second, "time during which faults start")
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the faults and the workload")
-	flag.StringVar(
-		&settings.faults,
-		"faults",
-		strings.Join(defaultFaults, ","),
-		"comma-separated fault names; "+rollbackFault+" must cause a violation",
-	)
+	flag.StringVar(&settings.faults, "faults", strings.Join(defaultFaults, ","),
+		"comma-separated fault names; "+rollbackFault+" must cause a violation")
 	flag.IntVar(&settings.basePort, "base-port", 11000, "first of 100 consecutive loopback ports")
 	flag.IntVar(&settings.benchRate, "bench-rate", 0, "requests per second of the background cutline bench; 0 disables it")
 	flag.StringVar(&settings.flushSize, "flush-size", "1MiB", "--flush-size of the servers")
 	flag.DurationVar(&settings.replaceAfter, "replace-after", 5*time.Minute, "--replace-after of the servers")
-	flag.DurationVar(
-		&settings.retention,
-		"retention",
-		defaultRetention,
-		"retention window; below the default, history is collected during the run",
-	)
-	flag.BoolVar(
-		&settings.keepDirectory,
-		"keep",
-		false,
-		"keep the temporary directory, which otherwise remains only after a failure",
-	)
+	flag.DurationVar(&settings.retention, "retention", defaultRetention,
+		"retention window; below the default, history is collected during the run")
+	flag.BoolVar(&settings.keepDirectory, "keep", false,
+		"keep the temporary directory, which otherwise remains only after a failure")
 	flag.StringVar(&settings.historyFile, "history", "", "check this saved history.gob instead of running a cluster")
 	flag.IntVar(&settings.nodesPerRegion, "nodes", 4, "nodes in each region")
 	flag.IntVar(&settings.replicaCount, "replicas", 3, "replicas of each cell, and zones of each region: 3 or 5")
-	flag.StringVar(
-		&settings.processorCounts,
-		"procs",
-		"2",
-		"comma-separated GOMAXPROCS values; each start of a node takes a random one",
-	)
+	flag.StringVar(&settings.processorCounts, "procs", "2",
+		"comma-separated GOMAXPROCS values; each start of a node takes a random one")
 	flag.BoolVar(&settings.useTLS, "tls", false, "use mutual TLS")
 	flag.BoolVar(&settings.useMirrors, "mirrors", false, "mirror three of the shards, and read from the mirrors")
 	flag.BoolVar(&settings.skipMutations, "skip-mutations", false, "do not test the checks after a pass")
 	flag.IntVar(&settings.fastRate, "fast-rate", 5000, "operations per second of the fast client of each region")
-	flag.Int64Var(
-		&largeValuePeriod,
-		"large-period",
-		0,
-		"one value in this many has 20 to 900 KiB; 0 disables large values",
-	)
-	flag.IntVar(&workersPerNode, "workers", 3, "workers for each node")
-	flag.BoolVar(
-		&settings.useProxy,
-		"proxy",
-		false,
-		"relay all connections through "+proxyHost+", and disturb single connections throughout",
-	)
-	flag.BoolVar(
-		&settings.usesRecovery,
-		"recover",
-		false,
-		"mirror all keys and omit the continuous feeds, as the faults "+strings.Join(recoveryFaults, " and ")+" need",
-	)
+	flag.Int64Var(&largeValuePeriod, "large-period", 0,
+		"one value in this many has 20 to 900 KiB; 0 disables large values")
+	flag.IntVar(&workersPerNode, "workers", 2, "workers for each node")
+	flag.BoolVar(&settings.useProxy, "proxy", false,
+		"relay all connections through "+proxyHost+", and disturb single connections throughout")
+	flag.BoolVar(&settings.usesRecovery, "recover", false,
+		"mirror all keys and omit the continuous feeds, as the faults "+strings.Join(recoveryFaults, " and ")+" need")
 	flag.IntVar(&maxPrintedViolations, "max-printed", 12, "maximum number of printed violations of each check")
+	flag.BoolVar(&settings.usesRestore, "restore", false, "back up during the faults, and restore into a new cluster")
+	flag.IntVar(&roundTripMilliseconds, "round-trip-ms", 70, "shortest round trip between regions")
 	flag.Parse()
 	return settings
 }
@@ -117,6 +92,9 @@ func runCommand(settings *Settings) (exitCode int, verdict string) {
 	}
 	if _, err := os.Stat(settings.binary); err != nil {
 		return exitError, fmt.Sprintf("ERROR: -binary %q: %v", settings.binary, err)
+	}
+	if settings.usesRestore && (settings.useTLS || settings.usesRecovery) {
+		return exitError, "ERROR: -restore excludes -tls and -recover"
 	}
 	for name := range strings.SplitSeq(settings.faults, ",") {
 		if faultsByName[name] == nil {
@@ -159,13 +137,8 @@ func checkHistory(history *History, skipMutations bool) (exitCode int, verdict s
 			}
 		}
 	}
-	summary := fmt.Sprintf(
-		"%d operations, %d cuts, %d scans, %d faults",
-		len(history.Operations),
-		len(history.Cuts),
-		len(history.Snapshots),
-		len(history.Episodes),
-	)
+	summary := fmt.Sprintf("%d operations, %d cuts, %d scans, %d faults", len(history.Operations), len(history.Cuts),
+		len(history.Snapshots), len(history.Episodes))
 	if len(violations) > 0 {
 		return exitViolation, fmt.Sprintf("FAIL: violations %v in %s", printViolations(violations), summary)
 	}

@@ -92,11 +92,8 @@ var callMutations = []Mutation{
 	{"repeated expiry", "leases", "follows", func(history *History) bool {
 		index := slices.IndexFunc(history.Spaces[leaseSpace].Log, func(version Version) bool { return version.Expired })
 		if index >= 0 {
-			history.Spaces[leaseSpace].Log = slices.Insert(
-				slices.Clone(history.Spaces[leaseSpace].Log),
-				index,
-				history.Spaces[leaseSpace].Log[index],
-			)
+			history.Spaces[leaseSpace].Log = slices.Insert(slices.Clone(history.Spaces[leaseSpace].Log), index,
+				history.Spaces[leaseSpace].Log[index])
 		}
 		return index >= 0
 	}},

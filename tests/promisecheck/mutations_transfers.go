@@ -10,6 +10,7 @@ var transferMutations = []Mutation{
 			return call.ReadsAllAccounts && removeReadRow(call)
 		})},
 	{"transfer against real time", "transfers", "is serialized before", mutateCall(transferSpace, "transfer", delayCall)},
+	{"missing row in a restore", "transfers", "not exact", mutateCall(transferSpace, "restore", removeReadRow)},
 	{"transfer in two cuts", "transfers", "at the end of cut", func(history *History) bool {
 		return mutateElement(&history.Spaces[transferSpace].LogCuts, func(cut *uint64) bool { *cut = 0; return true })
 	}},

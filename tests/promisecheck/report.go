@@ -65,15 +65,8 @@ func printOutages(history *History) {
 		}
 		outages[episode.Fault] = longest
 	}
-	fmt.Printf(
-		"%-20s %8s %14s %16s %9s %10s\n",
-		"fault",
-		"episodes",
-		"fixed_outage_s",
-		"movable_outage_s",
-		"cut_gap_s",
-		"episode_s",
-	)
+	fmt.Printf("%-20s %8s %14s %16s %9s %10s\n", "fault", "episodes", "fixed_outage_s", "movable_outage_s", "cut_gap_s",
+		"episode_s")
 	for _, fault := range slices.Sorted(maps.Keys(outages)) {
 		longest := outages[fault]
 		fmt.Printf("%-20s %8d %14.2f %16.2f %9.2f %10.1f\n", fault, longest.episodeCount,
@@ -163,12 +156,6 @@ func printCallCounts(space KeySpace, history *CallHistory) {
 	for _, subscription := range history.Subscriptions {
 		eventCount += len(subscription.Events)
 	}
-	fmt.Printf(
-		"%-10v calls=%d changes=%d watches=%d watch_events=%d\n",
-		space,
-		len(history.Calls),
-		len(history.Log),
-		len(history.Subscriptions),
-		eventCount,
-	)
+	fmt.Printf("%-10v calls=%d changes=%d watches=%d watch_events=%d\n", space, len(history.Calls), len(history.Log),
+		len(history.Subscriptions), eventCount)
 }

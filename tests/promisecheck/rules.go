@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,11 +46,13 @@ func (c *Cluster) createShardRules(shard Shard) error {
 	}
 	crossCell, groups := placement, client.RuleSettings{GroupDepth: new(uint32(4))}
 	crossCell.CrossCell = true
+	leases := placement
+	leases.CrossCell = slices.Contains(crossCellPrefixes, leaseSpace.getShardPrefix(shard))
 	var calls errgroup.Group
 	for prefix, settings := range map[string]client.RuleSettings{
 		shard.prefix:                            placement,
 		shard.prefix + "group/":                 groups,
-		leaseSpace.getShardPrefix(shard):        placement,
+		leaseSpace.getShardPrefix(shard):        leases,
 		leaseSpace.getShardPrefix(shard) + "g/": groups,
 		transferSpace.getShardPrefix(shard):     crossCell,
 		openLoopSpace.getShardPrefix(shard):     placement,

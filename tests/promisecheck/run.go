@@ -49,6 +49,10 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	if settings.benchRate > 0 {
 		bench.Go(func() { cluster.runBench(streamContext) })
 	}
+	backups := make(chan *Backup, 1)
+	if settings.usesRestore {
+		go func() { backups <- cluster.takeBackup(streamContext) }()
+	}
 	time.Sleep(5 * time.Second)
 
 	interruptContext, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -84,6 +88,11 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	}
 	stopStreams()
 	bench.Wait()
+	if settings.usesRestore {
+		if err := observers.restoreBackup(<-backups); err != nil {
+			recorder.addViolation("restore", "%v", err)
+		}
+	}
 	recorder.logEvent("checking the history")
 	return &recorder.history, nil
 }

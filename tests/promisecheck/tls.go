@@ -93,13 +93,8 @@ func (c *Cluster) renewRevokedCertificate(node *Node) {
 	output, err := c.buildServerCommand(ctx, node).CombinedOutput()
 	match := incarnationPattern.FindSubmatch(output)
 	if match == nil {
-		c.recorder.addViolation(
-			"revocation",
-			"the join of the decommissioned node %s was not refused: %v: %s",
-			node.name,
-			err,
-			output,
-		)
+		c.recorder.addViolation("revocation", "the join of the decommissioned node %s was not refused: %v: %s", node.name,
+			err, output)
 		return
 	}
 	requireSuccess(exec.Command(c.settings.binary, "certs", "--dir", filepath.Join(c.directory, "certs"),

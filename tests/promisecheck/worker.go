@@ -149,10 +149,8 @@ func (w *Worker) runRandomOperation() {
 	switch choice := w.random.IntN(100); {
 	case choice < 20:
 		operation.Kind, send = "get", w.sendGet
-		operation.Group = chooseElement(
-			w.random,
-			[]string{register, register, counter, prefix + chooseElement(w.random, probeSuffixes)},
-		)
+		operation.Group = chooseElement(w.random,
+			[]string{register, register, counter, prefix + chooseElement(w.random, probeSuffixes)})
 	case choice < 25:
 		operation.Kind, send = "replica-get", w.sendGet
 	case choice < 28:
@@ -312,10 +310,8 @@ func (w *Worker) sendTransaction(ctx context.Context, operation *Operation) erro
 		case writeDelete:
 			transaction.Then = append(transaction.Then, client.OpDelete(write.Key))
 		case writeIncrement:
-			transaction.Then = append(
-				transaction.Then,
-				client.OpIncrement(write.Key, write.Delta, client.WithMin(-write.Bound), client.WithMax(write.Bound)),
-			)
+			transaction.Then = append(transaction.Then,
+				client.OpIncrement(write.Key, write.Delta, client.WithMin(-write.Bound), client.WithMax(write.Bound)))
 		}
 	}
 	var options []client.WriteOption

@@ -126,17 +126,13 @@ func sendAttempt(ctx context.Context, node *Node, transport string, request *cut
 		result.Row, result.Revision = response.GetRow(), response.GetRevision()
 	case request.Type == cutlinev1.OperationType_OPERATION_TYPE_PUT:
 		var response *cutlinev1.WriteResponse
-		response, err = stub.Put(
-			ctx,
-			&cutlinev1.PutRequest{Key: request.Key, Value: request.Value, IfRevision: request.IfRevision, Options: options},
-		)
+		response, err = stub.Put(ctx,
+			&cutlinev1.PutRequest{Key: request.Key, Value: request.Value, IfRevision: request.IfRevision, Options: options})
 		result.Revision = response.GetRevision()
 	case request.Type == cutlinev1.OperationType_OPERATION_TYPE_DELETE:
 		var response *cutlinev1.WriteResponse
-		response, err = stub.Delete(
-			ctx,
-			&cutlinev1.DeleteRequest{Key: request.Key, IfRevision: request.IfRevision, Options: options},
-		)
+		response, err = stub.Delete(ctx,
+			&cutlinev1.DeleteRequest{Key: request.Key, IfRevision: request.IfRevision, Options: options})
 		result.Revision = response.GetRevision()
 	default:
 		var response *cutlinev1.IncrementResponse
@@ -204,14 +200,8 @@ func (w *Worker) sendDuplicates(ctx context.Context, operation *Operation) error
 	}
 	compareResult := func(result *cutlinev1.Result) {
 		if isDefinite(result) && describeResult(result) != describeResult(results[index]) {
-			w.recorder.addViolation(
-				"retries",
-				"attempts of operation %d on key %q have the results {%v} and {%v}",
-				request.Id,
-				request.Key,
-				results[index],
-				result,
-			)
+			w.recorder.addViolation("retries", "attempts of operation %d on key %q have the results {%v} and {%v}",
+				request.Id, request.Key, results[index], result)
 		}
 	}
 	for _, result := range results {
