@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -106,7 +107,9 @@ func (w *Worker) submitOperation(ctx context.Context, operation *Operation) erro
 }
 
 // sendAttempt returns an OUTCOME_UNKNOWN result for an error without the Error detail.
-func sendAttempt(ctx context.Context, node *Node, transport string, request *cutlinev1.Operation) *cutlinev1.Result {
+func (w *Worker) sendAttempt(ctx context.Context, node *Node, transport string, request *cutlinev1.Operation) *cutlinev1.Result {
+	// With -restore, a late attempt can reach the new cluster, which must refuse it.
+	ctx = metadata.AppendToOutgoingContext(ctx, "cutline-cluster-id", w.Cluster.store.GetClusterID())
 	stub, result := cutlinev1.NewStoreClient(node.connection), &cutlinev1.Result{}
 	options := &cutlinev1.WriteOptions{
 		AfterRevision: request.AfterRevision,
@@ -178,7 +181,7 @@ func describeResult(result *cutlinev1.Result) string {
 func (w *Worker) sendDuplicates(ctx context.Context, operation *Operation) error {
 	request := w.buildRequest(operation)
 	if len(operation.Writes) == 0 {
-		err := storeResult(operation, sendAttempt(ctx, w.node, operation.Transport, request))
+		err := storeResult(operation, w.sendAttempt(ctx, w.node, operation.Transport, request))
 		return err
 	}
 	request.RequestId, request.Deadline = make([]byte, 16), time.Now().Add(25*time.Second).UnixMicro()
@@ -188,7 +191,7 @@ func (w *Worker) sendDuplicates(ctx context.Context, operation *Operation) error
 	results := make([]*cutlinev1.Result, len(nodes))
 	var attempts sync.WaitGroup
 	for index, node := range nodes {
-		attempts.Go(func() { results[index] = sendAttempt(ctx, node, operation.Transport, request) })
+		attempts.Go(func() { results[index] = w.sendAttempt(ctx, node, operation.Transport, request) })
 	}
 	attempts.Wait()
 	index := slices.IndexFunc(results, isDefinite)
@@ -212,7 +215,7 @@ func (w *Worker) sendDuplicates(ctx context.Context, operation *Operation) error
 			lateContext, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 			defer cancel()
 			// After its deadline, the attempt only must not take effect again.
-			if result := sendAttempt(
+			if result := w.sendAttempt(
 				lateContext,
 				node,
 				transport,
