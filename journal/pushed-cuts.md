@@ -46,3 +46,9 @@ prefetch, and a get that misses memory, or reaches a replica just before it appl
 
 `cut-readers` with 108 nodes in six regions, 2,400 cells and 216 readers of all ranges, one run: lag p99 613 ms before the readers started and 451 ms
 with them, at 1,378 answers/s and 59 cuts/s. Nothing ran on real machines.
+
+## The age of a directory update
+
+At first a source passed on its state for 2.25 s after its own last answer, so each level behind a source without the root delayed an unconfirmed revocation
+by that much. An answer now carries the time since the root gave it, and every node asks the root at the same age. The root holds a call for 650 ms instead of
+1 s to stay within it, which costs an idle node 1.4 calls a second instead of 1.

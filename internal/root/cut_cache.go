@@ -258,13 +258,14 @@ func (c *cutCache) fetchBatch(key fetchKey, timeout time.Duration, done func(fet
 	}
 	tree := &c.client.tree
 	tree.updatePlan()
+	maxSourceWait := min(timeout/2, sourceTimeout)
 	switch {
 	case key.mode == fetchNumber:
 		// A source rarely has the same old cut.
 		tree.callRoot(callFetchCuts, fetch.encodeRequest(), c.getElapsed()+timeout, handleResponse)
 	case key.mode == fetchFrom && tree.isTop:
-		tree.callUpstream(callFeedTree, fetch.encodeRequest(), timeout, handleResponse)
+		tree.callUpstream(callFeedTree, fetch.encodeRequest(), maxSourceWait, timeout, handleResponse)
 	default:
-		tree.callUpstream(callFetchCuts, fetch.encodeRequest(), timeout, handleResponse)
+		tree.callUpstream(callFetchCuts, fetch.encodeRequest(), maxSourceWait, timeout, handleResponse)
 	}
 }

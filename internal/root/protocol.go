@@ -69,8 +69,10 @@ type response struct {
 	isProvisional bool
 	// isPending marks the end of the wait for a future cut on a replica that is receiving cuts.
 	isPending bool
-	err       *cutlinev1.Error
-	body      []byte
+	// isFromSource is not encoded. It marks the answer of a source in the tree.
+	isFromSource bool
+	err          *cutlinev1.Error
+	body         []byte
 }
 
 // reasonShift puts the reason of an error above the 32 bits of its code, which are all that 14cca3b reads.

@@ -73,9 +73,9 @@ func (t *sourceTree) excludeSource(source directory.NodeID) {
 }
 
 // callUpstream sends a root call without effects to the source of this node. Unless that has a final answer, it sends
-// the call to the root, so a source can cost time but never causes an error. done runs on the TreeLoop.
+// the call to the root, so a source can cost maxSourceWait but never causes an error. done runs on the TreeLoop.
 func (t *sourceTree) callUpstream(
-	header byte, argument []byte, timeout time.Duration, done func(*response, *cutlinev1.Error),
+	header byte, argument []byte, maxSourceWait, timeout time.Duration, done func(*response, *cutlinev1.Error),
 ) {
 	config := &t.client.config
 	deadline := config.Clock.GetElapsed() + timeout
@@ -92,6 +92,7 @@ func (t *sourceTree) callUpstream(
 		if err != nil {
 			t.excludeSource(source)
 		} else if received.err == nil && !received.isProvisional {
+			received.isFromSource = true
 			done(received, nil)
 			return
 		}
@@ -109,7 +110,7 @@ func (t *sourceTree) callUpstream(
 		})
 	}
 	request := append(codec.AppendUint([]byte{header}, getEpochStart(t.cluster)), argument...)
-	config.Endpoint.Call(source, peer.MethodTree, request, min(timeout/2, sourceTimeout), func(body []byte, err error) {
+	config.Endpoint.Call(source, peer.MethodTree, request, maxSourceWait, func(body []byte, err error) {
 		config.TreeLoop.Post(func() { handleResponse(body, err) })
 	})
 }

@@ -21,6 +21,10 @@ const (
 	// minSyncInterval, plus syncIntervalPerCell for each cell.
 	minSyncInterval     = 50 * time.Millisecond
 	syncIntervalPerCell = 200 * time.Microsecond
+	// A root replica holds a sync for at most maxSyncHold. A source refuses its children syncRefusalLead before a poll
+	// interval has passed since the last answer of the root. Both and minSyncInterval add up to less than pollInterval.
+	maxSyncHold     = 650 * time.Millisecond
+	syncRefusalLead = 150 * time.Millisecond
 )
 
 // SyncHandler receives the directory if it is newer than that of the node, else nil, and the retention for the cells
@@ -30,7 +34,7 @@ type SyncHandler func(*directory.Directory, *cut.Retention, error)
 // syncRequest is the argument of callSync.
 type syncRequest struct {
 	knownVersion, retentionIndex, baseVersion uint64
-	// awaitsChange delays the answer for up to maxWait until there is a newer directory. It needs
+	// awaitsChange delays the answer for up to maxSyncHold until there is a newer directory. It needs
 	// directory.FeatureLevelPushedCuts.
 	awaitsChange bool
 }
@@ -98,6 +102,8 @@ func (c *Client) decodeSyncResult(body []byte, base *directory.Directory) (resul
 type heldSync struct {
 	syncRequest
 	incoming *request
+	// encodedAge is nil on a root replica.
+	encodedAge []byte
 }
 
 // heldSyncs belongs to one loop.
@@ -107,10 +113,10 @@ type heldSyncs struct {
 	answer func(*heldSync)
 }
 
-// holdSync answers held at the next answerAll, or after maxWait.
-func (h *heldSyncs) holdSync(held *heldSync, postAfter func(time.Duration, func())) {
+// holdSync answers held at the next answerAll, or after timeout.
+func (h *heldSyncs) holdSync(held *heldSync, timeout time.Duration, postAfter func(time.Duration, func())) {
 	h.requests = append(h.requests, held)
-	postAfter(maxWait, func() {
+	postAfter(timeout, func() {
 		if index := slices.Index(h.requests, held); index >= 0 {
 			h.requests = slices.Delete(h.requests, index, index+1)
 			h.answer(held)
@@ -134,13 +140,13 @@ func (h *heldSync) sendUpdate(updates *directory.UpdateIndex, current *directory
 		// Without this version in the index, the next answer would be the whole directory.
 		updates.Encode(current, current.Version)
 	}
-	h.incoming.sendBody(append(codec.AppendBytes(nil, encodedDirectory), retention...))
+	h.incoming.sendBody(append(codec.AppendBytes(h.encodedAge, encodedDirectory), retention...))
 }
 
 func (m *machine) serveSync(incoming *request, argument []byte) {
 	held := &heldSync{syncRequest: decodeSyncRequest(argument), incoming: incoming}
 	if held.awaitsChange && held.retentionIndex != 0 && m.state.Directory.Version <= held.knownVersion && m.isCurrent() {
-		m.heldSyncs.holdSync(held, m.group.GetLoop().PostAfter)
+		m.heldSyncs.holdSync(held, maxSyncHold, m.group.GetLoop().PostAfter)
 	} else {
 		m.answerSync(held)
 	}
@@ -158,16 +164,20 @@ func (m *machine) answerSync(held *heldSync) {
 
 // directoryRelay receives the directory and the retention from the source of a node, and passes them to its children.
 // It belongs to ClientConfig.TreeLoop.
+//
+// The answer of a source starts with the time since a root replica gave it. A node asks a root replica itself once that
+// time reaches the poll interval, so sources that have lost the root hide a revocation no longer than polling would.
+// Without the age, each level of the tree would add that interval.
 type directoryRelay struct {
 	client *Client
 	handle SyncHandler
 	// latest has both its fields once a sync has succeeded, and encodeRetention encodes its retention once.
 	latest          syncResult
 	encodeRetention func() []byte
-	// currentUntil is the elapsed time from which children must ask the root, because the next sync is overdue.
-	currentUntil time.Duration
-	children     heldSyncs
-	updates      directory.UpdateIndex
+	// answeredAt is the elapsed time at which a root replica gave latest. From currentUntil, children must ask the root.
+	answeredAt, currentUntil time.Duration
+	children                 heldSyncs
+	updates                  directory.UpdateIndex
 }
 
 // FollowDirectory calls handle with each new directory, and otherwise about once a second. It may be called once.
@@ -185,29 +195,36 @@ func (r *directoryRelay) getPollInterval() time.Duration {
 func (r *directoryRelay) startSync() {
 	client := r.client
 	known, base := client.getRetention(), client.config.GetDirectory()
+	usesTree, remaining := client.usesTree(), r.currentUntil-client.config.Clock.GetElapsed()
 	request := syncRequest{
 		knownVersion: base.Version, retentionIndex: known.RootIndex, baseVersion: base.Version,
-		awaitsChange: client.usesTree(),
+		awaitsChange: usesTree && remaining > maxSyncHold,
 	}
 	handleResponse := func(received *response, failure *cutlinev1.Error) {
 		var result syncResult
 		var err error = failure
+		var age time.Duration
 		if failure == nil {
-			result, err = client.decodeSyncResult(received.body, base)
+			reader := codec.NewReader(received.body)
+			if received.isFromSource {
+				age = time.Duration(reader.ReadInt())
+			}
+			result, err = client.decodeSyncResult(reader.ReadRest(), base)
 		}
 		result.retention = cmp.Or(result.retention, known)
 		r.handle(result.directory, result.retention, err)
 		delay := r.getPollInterval()
 		if err == nil && !received.isProvisional {
-			r.publishResult(syncResult{directory: cmp.Or(result.directory, base), retention: result.retention})
-			if request.awaitsChange {
+			r.publishResult(syncResult{directory: cmp.Or(result.directory, base), retention: result.retention}, age)
+			if usesTree {
 				delay = min(delay, getSyncDelay(result.directory))
 			}
 		}
 		client.config.TreeLoop.PostAfter(delay, r.startSync)
 	}
 	const timeout = 5 * time.Second
-	client.tree.callUpstream(callSync, request.encodeRequest(), timeout, handleResponse)
+	maxSourceWait := min(max(remaining, 0)+syncRefusalLead, sourceTimeout)
+	client.tree.callUpstream(callSync, request.encodeRequest(), maxSourceWait, timeout, handleResponse)
 }
 
 // getSyncDelay returns the time until the next sync after one that has returned received, which may be nil.
@@ -218,9 +235,10 @@ func getSyncDelay(received *directory.Directory) time.Duration {
 	return minSyncInterval + time.Duration(len(received.Cells))*syncIntervalPerCell
 }
 
-func (r *directoryRelay) publishResult(result syncResult) {
+func (r *directoryRelay) publishResult(result syncResult, age time.Duration) {
 	r.client.remoteSyncAt.Store(0)
-	r.currentUntil = r.client.config.Clock.GetElapsed() + sourceTimeout + r.getPollInterval()
+	r.answeredAt = max(r.answeredAt, r.client.config.Clock.GetElapsed()-age)
+	r.currentUntil = r.answeredAt + r.getPollInterval() - syncRefusalLead
 	if result.retention != r.latest.retention {
 		r.encodeRetention = sync.OnceValue(func() []byte { return result.retention.AppendTo(nil) })
 	}
@@ -231,10 +249,11 @@ func (r *directoryRelay) publishResult(result syncResult) {
 func (r *directoryRelay) serveChild(incoming *request, argument []byte) {
 	config := &r.client.config
 	held := &heldSync{syncRequest: decodeSyncRequest(argument), incoming: incoming}
-	if config.Clock.GetElapsed() >= r.currentUntil || r.hasNewerState(held) {
+	remaining := r.currentUntil - config.Clock.GetElapsed()
+	if remaining <= 0 || !held.awaitsChange || r.hasNewerState(held) {
 		r.answerChild(held)
 	} else {
-		r.children.holdSync(held, config.TreeLoop.PostAfter)
+		r.children.holdSync(held, min(remaining, maxWait), config.TreeLoop.PostAfter)
 	}
 }
 
@@ -244,12 +263,14 @@ func (r *directoryRelay) hasNewerState(held *heldSync) bool {
 
 func (r *directoryRelay) answerChild(held *heldSync) {
 	config := &r.client.config
-	if config.Clock.GetElapsed() >= r.currentUntil {
+	now := config.Clock.GetElapsed()
+	if now >= r.currentUntil {
 		// Otherwise a source without a link to the root would hide each revocation from its children.
 		held.incoming.response.isProvisional = true
 		held.incoming.sendBody(nil)
 		return
 	}
+	held.encodedAge = codec.AppendInt(nil, int64(now-r.answeredAt))
 	latest, encodeRetention := r.latest, r.encodeRetention
 	config.DirectoryWorkers.Post(func() {
 		var retention []byte

@@ -45,9 +45,12 @@ func hasGrant(checked *Node) bool {
 	return principal != nil && len(principal.Grants) > 0
 }
 
+// startAndWait returns at the event that makes started run, before it can have received a directory.
 func startAndWait(c *Cluster, started *Node) {
 	started.Start()
-	c.WaitUntil(time.Second, started.Identity.Name+" runs", func() bool { return started.GetRunning() != nil })
+	if !c.Scheduler.RunUntil(time.Second, func() bool { return started.GetRunning() != nil }) {
+		c.Failf("%s does not run after 1 s", started.Identity.Name)
+	}
 }
 
 func TestConfirmedRevocationSurvivesPowerLoss(t *testing.T) {

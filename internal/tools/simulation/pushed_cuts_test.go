@@ -6,8 +6,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/root/aggregator"
+	"github.com/muralto/cutline/internal/root/state"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -18,12 +20,6 @@ var pushOptions = scenarioOptions{seedCount: 2, meanDelay: 200 * time.Millisecon
 
 func selectCutNumber(number uint64) *cutlinev1.GetCutRequest {
 	return &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: number}}
-}
-
-func (s *scenario) requestCut(gateway *Node, request *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error) {
-	return awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.Cut, error)) {
-		running.Root.GetCut(request, attemptTimeout, respond)
-	})
 }
 
 // cutFollower waits for each cut in turn, until its node or a request fails.
@@ -137,6 +133,40 @@ func TestGetsAtACutSeeReplacedAndDeletedKeys(t *testing.T) {
 		for _, key := range slices.Repeat(keys, 4) {
 			read := Await(s.Cluster, func(done func(*checker.SnapshotRead)) { client.GetAtSnapshot(target, []byte(key), done) })
 			s.require(read.Outcome == checker.OutcomeOK, "the get of %q failed: %s", key, read.Error)
+		}
+	})
+}
+
+// Root.ChangeAccess omits the confirmation, which would make each node fetch the revocation from the root.
+func TestUnconfirmedRevocationPassesFailedSourcesWithinASecond(t *testing.T) {
+	runScenario(t, pushOptions, func(s *scenario) {
+		s.Scheduler.RunFor(6 * time.Second)
+		replicas := s.ListReplicaNodes(rootID)
+		others := excludeNodes(s.Nodes, replicas...)
+		top := others[slices.IndexFunc(others, func(member *Node) bool {
+			sources, _ := aggregator.ListSources(member.GetRunning().GetDirectory(), member.GetID(), 5)
+			return len(sources) == 0
+		})]
+		readers := excludeNodes(others, top)
+		for round := range 8 {
+			s.updateGrant(replicas[0], "carol", "revoked", cutlinev1.AccessLevel_ACCESS_LEVEL_READ)
+			s.Scheduler.RunFor(time.Duration(round) * 130 * time.Millisecond)
+			// The source either still answers its children, or is silent.
+			s.blockLinks([]*Node{top}, [][]*Node{replicas, excludeNodes(s.Nodes, top)}[round%2])
+			revocation := &cutlinev1.Grant{Principal: "carol", Prefix: []byte("revoked")}
+			change := state.AccessChange{
+				AuthorID: directory.AdminPrincipalID,
+				Request:  &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{revocation}},
+			}
+			_, err := awaitRequest(s, replicas[0], func(running *node.Node, respond func(uint64, error)) {
+				running.Root.ChangeAccess(change, attemptTimeout, respond)
+			})
+			s.requireSuccess(err)
+			s.stepUntil(1100*time.Millisecond, "each node with a link to the root has the revocation", func() bool {
+				return !slices.ContainsFunc(readers, func(reader *Node) bool { return listGrants(reader) != "" })
+			})
+			s.Heal()
+			s.Scheduler.RunFor(7 * time.Second)
 		}
 	})
 }
