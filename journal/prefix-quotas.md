@@ -22,3 +22,20 @@ The size is that of the table's slots. The memory of a table also depends on its
 
 A leader looks up the row before it refuses a write. Such a write still adds history, so it needs disk space on a majority. The flag in pings
 therefore tells a full disk from full memory. 14cca3b reads both values as full, and its own flag counts as a full disk.
+
+## Measurements
+
+Three nodes on one shared machine, keys of 16 bytes.
+
+| Value bytes | 0 | 16 | 100 | 1,000 | 4,096 | 70,000 | 1,048,576 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Counted bytes per row | 48 | 64 | 144 | 1,088 | 4,352 | 73,728 | 1,114,112 |
+
+With 24,000 to 34,000 new rows/s, a quota of 20 MiB was exceeded by 0.10, 0.11, 0.01, 0.05 and 0.04 s of the writes. With one accountant paused at two
+thirds of the quota, it was 0.09, 0.07 and 0.16 s.
+
+## Bugs that the measurements found
+
+- A parent counted the rows of its child until it had purged them. After a split of a million rows, a prefix at 76% of its quota refused writes for 2.3 s,
+  and an almost empty one for 3.3 s. The parent now subtracts the size of the child.
+- A node without quotas looked for one once a second. After `--wait`, a first quota of 100 KiB admitted 11 MB. A new directory now starts the round.

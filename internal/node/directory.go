@@ -78,6 +78,7 @@ func (n *Node) setDirectory(current *directory.Directory) {
 		// The source of a recovered cell waits for this.
 		n.diskLoop.Post(n.updateDisk)
 	}
+	n.quotas.UpdateLimits()
 	n.requestReinstatement()
 }
 

@@ -8,11 +8,13 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// quotaState is safe for concurrent use.
+// The atomic fields of quotaState are safe for concurrent use.
 type quotaState struct {
-	// recordBytes is as of the last tick.
-	recordBytes atomic.Int64
-	refusal     atomic.Pointer[cutlinev1.Error]
+	// size is as of the last tick or split, and lacks IsLeader.
+	size    atomic.Pointer[CellSize]
+	refusal atomic.Pointer[cutlinev1.Error]
+	// unpurgedBytes is the size of the records in the table that belong to children, which count them too.
+	unpurgedBytes int64
 }
 
 // CellSize is what a replica counts against the quotas of its keys.
@@ -23,13 +25,19 @@ type CellSize struct {
 	IsLeader  bool
 }
 
+func (r *replica) publishSize() {
+	keys, sizeBytes := r.cell.GetRange(), r.cell.GetRecordBytes()-r.quota.unpurgedBytes
+	if last := r.quota.size.Load(); last == nil || last.SizeBytes != sizeBytes || !last.Range.Equal(keys) {
+		r.quota.size.Store(&CellSize{ID: r.id, Range: keys, SizeBytes: sizeBytes})
+	}
+}
+
 // ListSizes returns the size of each replica, by cell ID.
 func (m *Manager) ListSizes() (sizes []CellSize) {
 	for _, hosted := range m.registry.Load().sorted {
-		sizes = append(sizes, CellSize{
-			ID: hosted.id, Range: m.GetRange(hosted.id),
-			SizeBytes: hosted.quota.recordBytes.Load(), IsLeader: hosted.group.IsLeader(),
-		})
+		size := *hosted.quota.size.Load()
+		size.IsLeader = hosted.group.IsLeader()
+		sizes = append(sizes, size)
 	}
 	return sizes
 }

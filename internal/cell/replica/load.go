@@ -136,6 +136,7 @@ func (r *replica) measureLoad(now time.Duration) {
 		ReadRate: float64(window.readSampleCount*readSampleStride) / seconds, WriteRate: float64(window.writeSampleCount*writeSampleStride) / seconds,
 	}
 	load.TransientBytes = max(0, r.cell.GetMemoryBytes()-load.TableBytes) + int64(r.history.GetUnflushedBytes())
+	load.TransientBytes += r.history.GetVersionIndexBytes()
 	s.last.Store(load)
 	var key []byte
 	if r.group.IsLeader() && r.isDominant(load) {

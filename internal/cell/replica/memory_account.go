@@ -21,9 +21,10 @@ type memoryAccount struct {
 func (r *replica) publishMemoryBytes() {
 	unflushedBytes, totalBytes := 0, int64(0)
 	if !r.isClosed.Load() {
-		r.quota.recordBytes.Store(r.cell.GetRecordBytes())
+		r.publishSize()
 		unflushedBytes = r.history.GetUnflushedBytes()
 		totalBytes = r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(unflushedBytes)
+		totalBytes += r.history.GetVersionIndexBytes()
 	}
 	r.publishUnflushedBytes(unflushedBytes)
 	r.manager.memoryAccount.totalBytes.Add(totalBytes - r.memoryBytes.Swap(totalBytes))

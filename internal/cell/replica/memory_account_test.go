@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // newBudgetFixture returns a fixture whose flush size is never reached.
@@ -31,6 +32,27 @@ func TestMemoryPressureStartsAFlush(t *testing.T) {
 	f.replica.Close()
 	if account := &f.manager.memoryAccount; account.totalBytes.Load() != 0 || account.unflushedBytes.Load() != 0 {
 		t.Fatal("a closed replica remains in the memory account")
+	}
+}
+
+func TestVersionIndexCountsAgainstTheBudgetUntilTheFlush(t *testing.T) {
+	const versionCount = 500
+	f := newBudgetFixture(t, 1<<30)
+	position := f.commitWrite(f.newPut("key", "")).Revision
+	for range versionCount {
+		f.commitWrite(f.newPut("key", ""))
+	}
+	f.advanceTime(0)
+	initialBytes := f.manager.GetMemoryBytes()
+	_, err := f.readPage(PageRequest{Cell: testCellID, Range: keyspace.NewKeyRange([]byte("key")), Position: position})
+	f.requireSuccess(err)
+	f.advanceTime(0)
+	if addedBytes := f.manager.GetMemoryBytes() - initialBytes; addedBytes < 32*versionCount {
+		t.Fatalf("the index of %d versions adds %d bytes to the memory account", versionCount, addedBytes)
+	}
+	f.writeCheckpoint()
+	if indexBytes := f.replica.history.GetVersionIndexBytes(); indexBytes != 0 {
+		t.Fatalf("the index has %d bytes after the flush", indexBytes)
 	}
 }
 

@@ -183,6 +183,8 @@ func (r *replica) copyForChild() {
 	r.split.children[0], r.split.children = nil, r.split.children[1:]
 	created := r.manager.newReplica(child.id, child.history, child.divider.Finish())
 	created.expiry.timing.previousLeader = r.expiry.timing.previousLeader
+	r.quota.unpurgedBytes += created.cell.GetRecordBytes()
+	r.publishSize()
 	r.manager.unstartedChildren.Store(child.id, created)
 	child.group.Install(created, child.store, func(group *multiraft.Group) { created.group = group })
 }
@@ -211,7 +213,9 @@ func (r *replica) runSplitStep(now time.Duration) (mayHaveMore bool) {
 	case len(s.children) > 0:
 		r.copyForChild()
 	case s.isPurging:
+		ownedBytes := r.cell.GetRecordBytes() - r.quota.unpurgedBytes
 		s.isPurging = r.purgeBatches()
+		r.quota.unpurgedBytes = max(r.cell.GetRecordBytes()-ownedBytes, 0)
 	case s.prepared == nil:
 		return false
 	case s.prepared.CopyBatch():

@@ -22,9 +22,7 @@ import (
 
 const (
 	roundInterval = 100 * time.Millisecond
-	// idleRoundInterval applies while no rule has a quota.
-	idleRoundInterval = time.Second
-	callTimeout       = time.Second
+	callTimeout   = time.Second
 )
 
 // Config holds the dependencies of a Service.
@@ -41,6 +39,9 @@ type Service struct {
 	config Config
 	// The remaining fields belong to Config.Loop.
 	ledger ledger
+	limits limits
+	// isMeasuring is set while a round is running or scheduled.
+	isMeasuring bool
 	// usedBytes holds the last known total of each prefix with local replicas.
 	usedBytes map[string]int64
 }
@@ -51,7 +52,7 @@ func Start(config Config) *Service {
 	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetElapsed())) })
 	})
-	config.Loop.Post(s.runRound)
+	config.Loop.Post(s.UpdateLimits)
 	return s
 }
 
@@ -88,17 +89,31 @@ func (l limits) listPrefixes(keys keyspace.Range) (prefixes []string) {
 	return prefixes
 }
 
+// UpdateLimits follows each change of the directory, on Config.Loop.
+func (s *Service) UpdateLimits() {
+	current := s.config.GetDirectory()
+	// A backup can hold more than its quota, and must still be restored whole.
+	if current.IsRestoring() {
+		return
+	}
+	s.limits = collectLimits(current.Rules)
+	if s.isMeasuring {
+		s.config.Replicas.SetQuotaErrors(s.checkQuotas)
+	} else {
+		s.runRound()
+	}
+}
+
 func (s *Service) runRound() {
 	s.ledger.expireSizes(s.config.GetElapsed())
-	current := collectLimits(s.config.GetDirectory().Rules)
-	// A backup can hold more than its quota, and must still be restored whole.
-	if len(current.bytesByPrefix) == 0 && len(s.usedBytes) == 0 || s.config.GetDirectory().IsRestoring() {
-		s.config.Loop.PostAfter(idleRoundInterval, s.runRound)
+	s.isMeasuring = len(s.limits.bytesByPrefix) > 0
+	if !s.isMeasuring {
+		s.usedBytes = nil
 		return
 	}
 	ledCells := make(map[string][]replica.CellSize)
 	for _, cell := range s.config.Replicas.ListSizes() {
-		for _, prefix := range current.listPrefixes(cell.Range) {
+		for _, prefix := range s.limits.listPrefixes(cell.Range) {
 			// A follower asks for the total too, so that it knows a full prefix before it is elected.
 			cells := ledCells[prefix]
 			if cell.IsLeader {
@@ -114,14 +129,14 @@ func (s *Service) runRound() {
 			}
 		}
 		s.usedBytes = usedBytes
-		s.config.Replicas.SetQuotaErrors(func(keys keyspace.Range) *cutlinev1.Error { return s.checkQuotas(current, keys) })
+		s.config.Replicas.SetQuotaErrors(s.checkQuotas)
 		s.config.Loop.PostAfter(roundInterval, s.runRound)
 	})
 }
 
-func (s *Service) checkQuotas(current limits, keys keyspace.Range) *cutlinev1.Error {
-	for _, prefix := range current.listPrefixes(keys) {
-		if usedBytes, quotaBytes := s.usedBytes[prefix], current.bytesByPrefix[prefix]; usedBytes >= quotaBytes {
+func (s *Service) checkQuotas(keys keyspace.Range) *cutlinev1.Error {
+	for _, prefix := range s.limits.listPrefixes(keys) {
+		if usedBytes, quotaBytes := s.usedBytes[prefix], s.limits.bytesByPrefix[prefix]; usedBytes >= quotaBytes {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 				"the prefix %q has reached its quota of %d bytes; delete keys, or raise it with `cutline rule set --quota`",
 				prefix, quotaBytes)

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"hash/maphash"
 	"sync"
+	"unsafe"
 )
 
 // maxIndexedVersionCount bounds the versions that one FindRecentVersion adds to an index, so that it takes about as
 // long as a read of a View at most.
 const maxIndexedVersionCount = 512
+
+// hashEntryBytes is the size of an entry of newestByHash at the lowest load of a map, 7/16.
+const hashEntryBytes = 40
 
 // LookupResult is the result of FindRecentVersion.
 type LookupResult int
@@ -79,6 +83,28 @@ func (h *History) FindRecentVersion(key []byte, position int64, buffer []byte) (
 		return buffer, LookupUnknown
 	}
 	return buffer, LookupUnchanged
+}
+
+// GetVersionIndexBytes returns the memory that FindRecentVersion holds until the next flush. It belongs to the event
+// loop.
+func (h *History) GetVersionIndexBytes() int64 {
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	byteCount := h.active.getVersionIndexBytes()
+	for index := range h.sealed {
+		byteCount += h.sealed[index].getVersionIndexBytes()
+	}
+	return int64(byteCount)
+}
+
+func (s *segment) getVersionIndexBytes() int {
+	if s.size == 0 {
+		return 0
+	}
+	index := &s.index.byKey
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	return cap(index.versions)*int(unsafe.Sizeof(indexedVersion{})) + len(index.newestByHash)*hashEntryBytes
 }
 
 // findVersion returns a found of depth 0 if prefix has no version at or below position for hash.

@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -44,5 +47,67 @@ func TestQuotaHoldsWithoutRootAndAfterElection(t *testing.T) {
 		s.waitForHealth()
 		s.setQuota(prefix, 0)
 		s.waitForPut(failoverTimeout, prefix+"last", leader)
+	})
+}
+
+// startLimitedPrefix returns a prefix with its own cell, rowCount rows and no quota.
+func (s *scenario) startLimitedPrefix(rowCount int) string {
+	prefix := formatKey(s.cell, "limited/")
+	s.setQuota(prefix, 1<<30)
+	s.WaitUntil(RecoveryTimeout, "the prefix has a cell", func() bool {
+		return s.FindCell([]byte(prefix)).Range.Equal(keyspace.NewPrefixRange([]byte(prefix)))
+	})
+	s.setQuota(prefix, 0)
+	for index := range rowCount {
+		s.waitForPut(failoverTimeout, fmt.Sprint(prefix, index), s.Nodes[0])
+	}
+	s.Scheduler.RunFor(2 * time.Second)
+	return prefix
+}
+
+func TestSplitCountsNoRowTwiceAgainstAQuota(t *testing.T) {
+	runScenario(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+		prefix := s.startLimitedPrefix(30)
+		leader, _ := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		sumSizes := func() (totalBytes int64, cellCount int) {
+			for _, cell := range leader.GetRunning().Replicas.ListSizes() {
+				if strings.HasPrefix(string(cell.Range.Start), prefix) {
+					totalBytes += cell.SizeBytes
+					cellCount++
+				}
+			}
+			return totalBytes, cellCount
+		}
+		expectedBytes, _ := sumSizes()
+		s.setQuota(prefix+"1", 1<<30)
+		s.stepUntil(RecoveryTimeout, "the cell has split twice", func() bool {
+			totalBytes, cellCount := sumSizes()
+			s.require(totalBytes <= expectedBytes, "the cells have %d bytes; expected %d", totalBytes, expectedBytes)
+			return cellCount == 3
+		})
+		s.Scheduler.RunFor(2 * time.Second)
+		totalBytes, _ := sumSizes()
+		s.require(totalBytes == expectedBytes, "the purged cells have %d bytes; expected %d", totalBytes, expectedBytes)
+	})
+}
+
+func TestChangedQuotaAppliesWithItsDirectory(t *testing.T) {
+	runScenario(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+		prefix := s.startLimitedPrefix(1)
+		leader, _ := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		putUnderQuota := func(quotaBytes int64) *checker.Operation {
+			s.setQuota(prefix, quotaBytes)
+			s.stepUntil(RecoveryTimeout, "the leader has the quota", func() bool {
+				return slices.ContainsFunc(leader.GetRunning().GetDirectory().Rules, func(rule directory.Rule) bool {
+					return rule.QuotaBytes == quotaBytes
+				})
+			})
+			// The first total needs a round trip within the region.
+			s.Scheduler.RunFor(10 * time.Millisecond)
+			return s.putKey(prefix+"new", leader)
+		}
+		refused := putUnderQuota(1)
+		s.require(strings.Contains(refused.Error, "quota"), "the put beyond the quota has the result %+v", refused)
+		s.requireAcknowledged(putUnderQuota(1 << 30))
 	})
 }
