@@ -61,10 +61,10 @@ test-known-bugs: build
 # Records what clients observe during faults, and checks it against the promises; see docs/testing.md.
 test-promises: $(addprefix test-promises-,plain tls mirrors recover)
 
-test-promises-plain: PROMISE_MODE := -base-port 26000 -seed 1 -restore -procs 1,2,4,8 -bench-rate 20000
-test-promises-tls: PROMISE_MODE := -base-port 26100 -seed 2 -tls -nodes 6 -replicas 5 -replace-after 3s
-test-promises-mirrors: PROMISE_MODE := -base-port 26200 -seed 3 -mirrors -proxy -large-period 301 -flush-size 64KiB
-test-promises-recover: PROMISE_MODE := -base-port 26300 -seed 4 -recover -nodes 3 -fast-rate 500 \
+test-promises-plain: PROMISE_MODE := -seed 1 -restore -procs 1,2,4,8 -bench-rate 20000
+test-promises-tls: PROMISE_MODE := -seed 2 -tls -nodes 6 -replicas 5 -replace-after 3s
+test-promises-mirrors: PROMISE_MODE := -seed 3 -mirrors -proxy -large-period 301 -flush-size 64KiB
+test-promises-recover: PROMISE_MODE := -seed 4 -recover -nodes 3 -fast-rate 500 \
 	-faults recover-disks,recover-region,crash-loop
 
 test-promises-%: build build-promisecheck

@@ -55,7 +55,9 @@ func listSteps(space KeySpace, nodeIndex int) []func(*Actor) {
 	case etcdSpace:
 		return []func(*Actor){(*Actor).useLease, (*Actor).useEtcdKeys, (*Actor).runEtcdWatch}
 	case transferSpace:
-		return []func(*Actor){(*Actor).runTransfer, (*Actor).readAccounts, (*Actor).readSnapshot, (*Actor).runWatch}
+		return []func(*Actor){
+			(*Actor).runTransfer, (*Actor).readAccounts, (*Actor).readPresentAccounts, (*Actor).readSnapshot, (*Actor).runWatch,
+		}
 	case openLoopSpace:
 		return []func(*Actor){(*Actor).readSnapshot}
 	}

@@ -117,3 +117,18 @@ func convertGets(keys []string, result client.TxnResult, revision int64) (reads 
 	}
 	return reads
 }
+
+// readPresentAccounts reads local accounts as of the present time, when their transfers are still open.
+func (a *Actor) readPresentAccounts() {
+	kind, keys, readRows := "get-as-of-now", getKeyRange(a.chooseAccounts()[0]), a.getAtSnapshot
+	if a.random.IntN(2) == 0 {
+		kind, readRows = "scan-as-of-now", a.scanAtSnapshot
+	}
+	a.runCall(&Call{Kind: kind}, func(ctx context.Context, call *Call) error {
+		rows, err := readRows(ctx, keys, client.AsOf(call.CallTime))
+		if err == nil {
+			call.Reads = []Read{{Keys: keys, Revision: call.CallTime, Rows: rows}}
+		}
+		return err
+	})
+}

@@ -45,7 +45,7 @@ func parseFlags() *Settings {
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the faults and the workload")
 	flag.StringVar(&settings.faults, "faults", strings.Join(defaultFaults, ","),
 		"comma-separated fault names; "+rollbackFault+" must cause a violation")
-	flag.IntVar(&settings.basePort, "base-port", 11000, "first of 100 consecutive loopback ports")
+	flag.IntVar(&settings.basePort, "base-port", 26000, "first of 1,000 loopback ports, of which a run takes 100")
 	flag.IntVar(&settings.benchRate, "bench-rate", 0, "requests per second of the background cutline bench; 0 disables it")
 	flag.StringVar(&settings.flushSize, "flush-size", "1MiB", "--flush-size of the servers")
 	flag.DurationVar(&settings.replaceAfter, "replace-after", 5*time.Minute, "--replace-after of the servers")

@@ -17,6 +17,12 @@ import (
 
 // recordHistory runs a cluster in directory with the workload and the faults of settings.
 func recordHistory(settings *Settings, directory string) (*History, error) {
+	firstPort, releasePorts, err := reservePortBlock(settings.basePort)
+	if err != nil {
+		return nil, err
+	}
+	defer releasePorts()
+	settings.basePort = firstPort
 	recorder := createRecorder()
 	recorder.history.UsesRecovery = settings.usesRecovery
 	recorder.logEvent("starting the cluster in %s", directory)

@@ -107,7 +107,9 @@ func (w *Worker) submitOperation(ctx context.Context, operation *Operation) erro
 }
 
 // sendAttempt returns an OUTCOME_UNKNOWN result for an error without the Error detail.
-func (w *Worker) sendAttempt(ctx context.Context, node *Node, transport string, request *cutlinev1.Operation) *cutlinev1.Result {
+func (w *Worker) sendAttempt(
+	ctx context.Context, node *Node, transport string, request *cutlinev1.Operation,
+) *cutlinev1.Result {
 	// With -restore, a late attempt can reach the new cluster, which must refuse it.
 	ctx = metadata.AppendToOutgoingContext(ctx, "cutline-cluster-id", w.Cluster.store.GetClusterID())
 	stub, result := cutlinev1.NewStoreClient(node.connection), &cutlinev1.Result{}
