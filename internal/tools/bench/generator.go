@@ -96,6 +96,12 @@ func (g *generator) countConnections() int {
 	return getShare(g.clientCount, g.run.options.Workload.ClientsPerConnection, 0)
 }
 
+// getTurnArrivalLimit returns the number of arrivals that one worker may issue in one turn of its pacer.
+func (g *generator) getTurnArrivalLimit() int {
+	workerShare := turnArrivalsPerConnection * len(g.connections) / len(g.workers)
+	return min(max(workerShare, minTurnArrivalLimit), maxTurnArrivalLimit)
+}
+
 func (g *generator) openConnections() error {
 	groupCount := g.countConnections()
 	for group := range groupCount {

@@ -16,9 +16,12 @@ const (
 	// An arrival that a worker reaches later than maxSendDelay fails. Otherwise a generator that lacks CPU time would
 	// fall behind until no request had the time to succeed.
 	maxSendDelay = requestTimeout / 2
-	// maxTurnArrivalCount bounds the arrivals of a worker in one turn, so that a late pacer still reads responses.
-	// It covers the longest turns, in which every connection has a full buffer of them.
-	maxTurnArrivalCount = 8192
+	// A worker issues up to turnArrivalsPerConnection arrivals for each of its connections in one turn, within the
+	// next two bounds. A turn reads each connection once. A late pacer that issued more would accumulate outstanding
+	// requests, whose cache misses and timeouts would keep it late forever (journal/generator-loops.md).
+	turnArrivalsPerConnection = 128
+	minTurnArrivalLimit       = 64
+	maxTurnArrivalLimit       = 1024
 	// Drawing up to maxDrawnCount requests before sending them lets their cache misses overlap.
 	maxDrawnCount = 32
 )
@@ -87,9 +90,10 @@ func (w *worker) drawFirstArrivals() {
 // granularity does not limit the rate.
 func (w *worker) issueDueArrivals(turnStart time.Duration) (nextArrival time.Duration, arrivalCount int) {
 	run, classes := w.generator.run, w.generator.classes
+	arrivalLimit := w.generator.getTurnArrivalLimit()
 	for ; ; arrivalCount++ {
 		nextArrival = slices.Min(w.arrivals)
-		if nextArrival > turnStart || nextArrival >= run.end || arrivalCount == maxTurnArrivalCount {
+		if nextArrival > turnStart || nextArrival >= run.end || arrivalCount == arrivalLimit {
 			break
 		}
 		index := slices.Index(w.arrivals, nextArrival)
