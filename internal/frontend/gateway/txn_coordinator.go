@@ -17,6 +17,10 @@ const (
 	// Above maxRepeatedBytes, a transaction gets no further attempt. Those of an unreachable cell would otherwise keep
 	// all of maxCoordinatedBytes until their timeouts.
 	maxRepeatedBytes = maxCoordinatedBytes / 2
+	// maxVoteBytes bounds the votes that the coordinators of one loop hold. A request of a few bytes can get megabytes of
+	// them, and keeps them until its slowest cell answers. An attempt with up to smallVoteBytes is exempt.
+	maxVoteBytes   = 16 << 20
+	smallVoteBytes = 2 << 10
 	// The delay before another attempt is random. Its limit doubles from minAttemptDelay to maxAttemptDelay.
 	minAttemptDelay = 2 * time.Millisecond
 	maxAttemptDelay = 256 * time.Millisecond
@@ -65,6 +69,8 @@ type coordinatedAttempt struct {
 	// lockedKeys has the key of each part that may hold an intent.
 	lockedKeys  [][]byte
 	highestVote int64
+	// voteBytes is the size of coordinator.decide.Votes.
+	voteBytes int
 	// failure is why the attempt cannot commit, or nil. isFinal is set if another attempt should not follow.
 	failure *cutlinev1.Error
 	isFinal bool
@@ -172,16 +178,19 @@ func (t *coordinator) prepareParts() {
 func (t *coordinator) sendDecide() {
 	value := t.decide.Encode()
 	if len(value) > cutlinev1.MaxCommitStepBytes {
-		const format = "the home's part and the results of both branches in the other groups have %d bytes; the limit is %d"
-		t.attempt.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			format, len(value), cutlinev1.MaxTxnBytes)
-		t.attempt.isFinal = true
+		t.attempt.recordFailure(newDecideSizeError(len(value)))
 		t.abortAttempt()
 		return
 	}
 	t.startPhase(phaseDeciding, 1)
 	t.attempt.home.startDecide(t.front.now)
 	t.startStep(cutlinev1.OperationDecide, 0, value, max(t.floor, t.attempt.highestVote))
+}
+
+func newDecideSizeError(sizeBytes int) *cutlinev1.Error {
+	const format = "the home's part and the results of both branches in the other groups have at least %d bytes; " +
+		"the limit is %d"
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, sizeBytes, cutlinev1.MaxTxnBytes)
 }
 
 // FinishOperation implements Receiver for the step of the part at index tag.
@@ -194,6 +203,9 @@ func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
 		t.recordVote(int(tag), result)
 	case result.Error != nil:
 		attempt.recordFailure(result.Error)
+	}
+	if attempt.failure != nil {
+		t.releaseVotes()
 	}
 	attempt.pendingCount--
 	if attempt.pendingCount == 0 {
@@ -220,7 +232,33 @@ func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 		return
 	}
 	attempt.highestVote = max(attempt.highestVote, vote.Revision)
-	t.decide.Votes[partIndex-1] = bytes.Clone(result.Row.Value)
+	t.storeVote(partIndex, result.Row.Value)
+}
+
+// storeVote copies encoded, or fails the attempt if that exceeds a limit.
+func (t *coordinator) storeVote(partIndex int, encoded []byte) {
+	attempt, txns := &t.attempt, &t.front.txns
+	attemptBytes := attempt.voteBytes + len(encoded)
+	switch {
+	case attempt.failure != nil:
+	case attemptBytes > cutlinev1.MaxCommitStepBytes:
+		attempt.recordFailure(newDecideSizeError(attemptBytes))
+	case attemptBytes > smallVoteBytes && txns.voteBytes+len(encoded) > maxVoteBytes:
+		const format = "transactions across key groups hold %d bytes of votes on this node; the limit is %d"
+		const code = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+		attempt.recordFailure(cutlinev1.Errorf(code, format, txns.voteBytes, maxVoteBytes))
+	default:
+		t.decide.Votes[partIndex-1] = bytes.Clone(encoded)
+		attempt.voteBytes = attemptBytes
+		txns.voteBytes += len(encoded)
+	}
+}
+
+// releaseVotes requires that the attempt sends no further Decide.
+func (t *coordinator) releaseVotes() {
+	clear(t.decide.Votes)
+	t.front.txns.voteBytes -= t.attempt.voteBytes
+	t.attempt.voteBytes = 0
 }
 
 func newConflictError(key []byte) *cutlinev1.Error {
@@ -289,6 +327,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 
 // abortAttempt requires that no Decide of the attempt can have an effect, or be reported to the client.
 func (t *coordinator) abortAttempt() {
+	t.releaseVotes()
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
 	if t.attempt.isFinal || t.front.txns.sizeBytes > maxRepeatedBytes || !t.scheduleRetry(t.startAttempt) {
 		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
@@ -316,6 +355,7 @@ func (t *coordinator) scheduleRetry(task func()) bool {
 }
 
 func (t *coordinator) finishCall(result *cutlinev1.Result) {
+	t.releaseVotes()
 	t.front.txns.sizeBytes -= t.call.getSizeBytes()
 	t.call.finishCall(result, multiraft.LeaderClaim{})
 }

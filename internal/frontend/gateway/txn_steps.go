@@ -22,6 +22,8 @@ const (
 type coordination struct {
 	// sizeBytes is the size of the calls that have a coordinator.
 	sizeBytes int
+	// voteBytes is the sum of coordinatedAttempt.voteBytes.
+	voteBytes int
 	homes     map[directory.GroupID]*homeCell
 }
 

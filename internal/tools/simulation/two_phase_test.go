@@ -285,3 +285,35 @@ func TestTwoPhaseServesOtherHomesWhileOneIsUnreachable(t *testing.T) {
 		}
 	})
 }
+
+// The request of a transaction does not show the size of its votes, which wait for those of its slowest part.
+func TestTwoPhaseBoundsVotesWhileOnePartIsUnreachable(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		const txnCount = 200
+		gateway, largeKey, unreachableKey := s.partNodes[0], s.partKey+"-large", s.homeKey
+		put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, largeKey)
+		put.Value = make([]byte, 512<<10)
+		s.require(s.executeUnrecorded(gateway, put, 5*time.Second).Error == nil, "the put failed")
+		reads := []client.Op{client.OpGet(s.partKey), client.OpGet(largeKey), client.OpGet(unreachableKey)}
+		blocked, _ := client.Txn{Then: reads}.BuildOperation()
+		s.partitionNodes(s.homeNodes...)
+		refusedCount := 0
+		for range txnCount {
+			startUnrecorded(gateway, blocked, 2*time.Second, func(result *cutlinev1.Result) {
+				if strings.Contains(result.Error.GetMessage(), "bytes of votes") {
+					refusedCount++
+				}
+			})
+			s.Scheduler.RunFor(2 * time.Millisecond)
+		}
+		result := s.executeUnrecorded(gateway, buildIncrements(s.partKey+"1", s.partKey+"2"), time.Second)
+		s.require(result.Error == nil, "a transaction with small votes ended with %v", result.Error)
+		s.Scheduler.RunFor(3 * time.Second)
+		s.require(refusedCount > 0, "none of %d transactions was refused for its votes", txnCount)
+
+		s.Network.Heal()
+		s.WaitUntil(failoverTimeout, "a transaction with a large vote succeeds", func() bool {
+			return s.executeUnrecorded(gateway, blocked, 2*time.Second).Error == nil
+		})
+	})
+}
