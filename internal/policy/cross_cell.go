@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"bytes"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -23,13 +25,31 @@ func UpdateCrossCell(cluster *directory.Directory, rules []directory.Rule, updat
 		return nil
 	}
 	if !update.DeclaresCrossCell {
-		return nil
+		return checkWholeGroups(&next, update.Prefix)
 	}
 	if len(update.Prefix) > maxCrossCellPrefixBytes {
 		return newInvalid("prefix has %d bytes; the limit for cross_cell is %d", len(update.Prefix), maxCrossCellPrefixBytes)
 	}
 	if rule := &rules[next.FindRuleIndex(update.Prefix)]; rule.CrossCell == nil {
 		rule.CrossCell = &directory.CrossCellDeclaration{RevisionFloor: horizon}
+	}
+	return checkWholeGroups(&next, update.Prefix)
+}
+
+// checkWholeGroups returns an INVALID error if the rule of changedPrefix leaves a key group declared only in part. A cut
+// reads declared keys at its horizon and others at their reported position, so it would divide the transactions of that
+// group. The error names no key outside changedPrefix, which the caller may not be allowed to read.
+func checkWholeGroups(cluster *directory.Directory, changedPrefix []byte) error {
+	groups := directory.CollectKeyGroups(cluster.Rules)
+	for _, rule := range cluster.Rules {
+		if rule.CrossCell == nil || !bytes.HasPrefix(rule.Prefix, changedPrefix) || !groups.IsInsideGroup(rule.Prefix) {
+			continue
+		}
+		group := groups.FindGroup(rule.Prefix)
+		if _, isDeclared := cluster.FindCrossCellFloor(group); !isDeclared {
+			return newInvalid("the cross-cell prefix %q would hold only a part of the key group %q; "+
+				"run `cutline rule set %[2]q --cross-cell` first", rule.Prefix, group.Start)
+		}
 	}
 	return nil
 }

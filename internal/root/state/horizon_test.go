@@ -140,3 +140,30 @@ func checkSegments(t *testing.T, cuts []*cut.Cut) {
 		assertEqual(t, "the last cut of the segment", decoded, expected)
 	}
 }
+
+// A cut would read one part of such a group at its horizon, and the other at the reported position.
+func TestCrossCellDeclarationDividesNoKeyGroup(t *testing.T) {
+	declarePrefix := func(prefix string) policy.RuleUpdate {
+		return policy.RuleUpdate{Prefix: []byte(prefix), DeclaresCrossCell: true}
+	}
+	groups := policy.RuleUpdate{Prefix: []byte("t/"), GroupDepth: new(uint32(2))}
+	declaredGroups := groups
+	declaredGroups.DeclaresCrossCell = true
+	namespacePrefix := "~cutline/etcd/r00/0123456789abcdef/"
+	for name, test := range map[string]struct {
+		first, second policy.RuleUpdate
+		isValid       bool
+	}{
+		"a declaration inside a group":          {groups, declarePrefix("t/1/vm/"), false},
+		"a group around a declaration":          {declarePrefix("t/1/vm/"), groups, false},
+		"a declaration inside a namespace":      {groups, declarePrefix(namespacePrefix + "keys/a"), false},
+		"a declaration of one group":            {groups, declarePrefix("t/1/"), true},
+		"a declared group around a declaration": {declarePrefix("t/1/vm/"), declaredGroups, true},
+		"a declaration inside a declared group": {declaredGroups, declarePrefix("t/1/vm/"), true},
+	} {
+		root := newHorizonState()
+		assertEqual(t, "the code of the first rule", applyNewChange(t, root, 1, newRuleChange(test.first)), codeOK)
+		code := applyNewChange(t, root, 1, newRuleChange(test.second))
+		assertEqual(t, "the validity of "+name, code == codeOK, test.isValid)
+	}
+}
