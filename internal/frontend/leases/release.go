@@ -144,7 +144,8 @@ func (r *release) executeOperation(operation *cutlinev1.Operation, done func(*cu
 	}
 	finishOperation := r.service.limiter.startOperation(operation.Key, r.weight)
 	r.service.executeOperation(operation, func(result *cutlinev1.Result) {
-		finishOperation(result.Error != nil)
+		// A cell that reports a locked key has answered, and can release the keys of other leases.
+		finishOperation(result.Error != nil && !result.Error.IsKeyLocked())
 		done(result)
 	})
 }

@@ -260,7 +260,9 @@ func TestTwoPhaseWorksOnEachNodeDirectlyAfterDeclaration(t *testing.T) {
 func TestTwoPhaseRetryOnOutdatedNodeSettlesNothing(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
 		outdated := s.partNodes[2]
-		s.blockLinks([]*Node{outdated}, s.ListReplicaNodes(rootID))
+		// The nodes of a region pass the directory to each other, so none of them may hear from the root.
+		isCoordinator := func(member *Node) bool { return member == s.coordinator }
+		s.blockLinks(s.partNodes, slices.DeleteFunc(slices.Concat(s.ListRegionNodes(0), s.homeNodes), isCoordinator))
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes[0]).DeclareCrossCell("r01/new/", done) }))
 		request, _ := client.Txn{Then: []client.Op{client.OpPut("r01/new/a", nil), client.OpIncrement(s.homeKey, 1)}}.BuildOperation()
 		s.NewClient("scenario").prepareOperation(request)
@@ -315,5 +317,34 @@ func TestTwoPhaseBoundsVotesWhileOnePartIsUnreachable(t *testing.T) {
 		s.WaitUntil(failoverTimeout, "a transaction with a large vote succeeds", func() bool {
 			return s.executeUnrecorded(gateway, blocked, 2*time.Second).Error == nil
 		})
+	})
+}
+
+// The release of a lease waits for a key in doubt. That must not look like the failure of its cell.
+func TestLeasedKeyInDoubtDelaysNoOtherLease(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		const ttl = 2 * time.Second
+		store := s.newLeaseStore(s.partNodes...)
+		putLeasedKey := func(key string) {
+			_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), Value: []byte("0"), Lease: store.requireLease(ttl)})
+			s.requireSuccess(err)
+		}
+		putLeasedKey(s.partKey)
+		s.startTransfer(false)
+		s.partitionNodes(s.homeNodes...)
+		s.Scheduler.RunFor(4 * ttl)
+		var keys []string
+		for index := range 20 {
+			keys = append(keys, fmt.Sprint(s.partKey, index))
+			putLeasedKey(keys[index])
+		}
+		s.Scheduler.RunFor(ttl + 1500*time.Millisecond)
+		s.require(s.countIntents() > 0, "no key is in doubt")
+		remaining := slices.DeleteFunc(keys, store.isAbsent)
+		s.require(len(remaining) == 0, "keys %q remain after the end of their leases", remaining)
+		s.Network.Heal()
+		s.WaitUntil(failoverTimeout, "no key is in doubt", func() bool { return s.countIntents() == 0 })
+		s.Scheduler.RunFor(3 * ttl)
+		s.require(store.isAbsent(s.partKey), "key %q remains after the end of its lease", s.partKey)
 	})
 }
