@@ -39,3 +39,4 @@ thirds of the quota, it was 0.09, 0.07 and 0.16 s.
 - A parent counted the rows of its child until it had purged them. After a split of a million rows, a prefix at 76% of its quota refused writes for 2.3 s,
   and an almost empty one for 3.3 s. The parent now subtracts the size of the child.
 - A node without quotas looked for one once a second. After `--wait`, a first quota of 100 KiB admitted 11 MB. A new directory now starts the round.
+  That left 6 MB in two of three runs on a cluster that had just started, so a change of a quota also waits for the nodes, as that of a grant does.

@@ -31,7 +31,9 @@ One-core nodes on one shared machine, data in memory, runs of 1.5 to 3 s. Every 
 | | 12 | 12.6 | 7.1 | 7.8 | 140 |
 
 **Reads still do not grow with the nodes.** The guess that the root alone caused the fall was wrong: scans at a time need no cut, and fall as much.
-The remote page read is the suspect, or the shared generator. Neither was profiled.
+In a profiled run (28,900 scans/s on 3 nodes, 15,400 on 12), the limit was the throttle of background work. The sampled node of the 12 had waiting pages for 80 to 90%
+of the time, at a limit of 4 to 15 MB/s, while nodes were 60 to 85% busy. A page counts as at least 4 KiB, and a remote one counts on both nodes; three of four
+are remote there. Frames to peers took 24% of that node's CPU, and reading the pages 7%. Sending a small scan straight to a replica would halve its charge. It was not built.
 
 `make bench-cut-gets`, gets at a cut over current gets, beside 20,000 writes/s per core:
 

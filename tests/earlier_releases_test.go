@@ -127,6 +127,21 @@ func TestEarlierReleaseWithoutLockQueueServesWaiters(t *testing.T) {
 	c.startLockWaiters("lock", c.listLockClients(6), 3)()
 }
 
+func TestEarlierReleaseServesGetsAtASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease), UsesTLS: true})
+	tenant := c.newPrincipal("tenant", c.ListEndpoints(), "s/", "read")
+	revision, err := c.client.Put(t.Context(), formatSnapshotKey(0), []byte("value"))
+	requireNoError(t, err)
+	containing, err := c.client.FindCut(t.Context(), revision)
+	requireNoError(t, err)
+	for _, store := range []*client.Client{c.client, tenant.Client} {
+		for _, snapshot := range []client.Snapshot{client.AsOf(revision), client.AtCut(containing.Number)} {
+			requireEqual(t, "the row count", compareGetsWithScan(t, store, snapshot), 1)
+		}
+	}
+}
+
 func TestEarlierReleaseClients(t *testing.T) {
 	t.Parallel()
 	getReleasePath(t, previousRelease)

@@ -32,12 +32,28 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 			return
 		}
 		update.QuotaBytes = request.QuotaBytes
+		done = n.addConfirmation(n.clock.GetElapsed()+timeout, done)
 	}
 	if request.Mirrors != nil {
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
 	}
 	n.updateRule(authorID, update, timeout, done)
+}
+
+// addConfirmation delays a success until the reachable nodes have the rule. A node whose last sync has failed would
+// otherwise enforce the previous quota until its next poll.
+func (n *Node) addConfirmation(deadline time.Duration, done func(*cutlinev1.Rule, error)) func(*cutlinev1.Rule, error) {
+	return func(rule *cutlinev1.Rule, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		// The rule is committed, so a silent node must not use up the timeout of the request.
+		now := n.clock.GetElapsed()
+		timeout := min(confirmationTimeout, (deadline-now)/2)
+		n.confirmOnAllNodes(n.GetDirectory().Version, now+timeout, func([]string) { done(rule, nil) })
+	}
 }
 
 // DeleteRule removes the rule of prefix. done runs once, on any goroutine.

@@ -19,7 +19,7 @@ func (s *scenario) setQuota(prefix string, quotaBytes int64) {
 	Request(s.Nodes[0], RecoveryTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
 		running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte(prefix), QuotaBytes: &quotaBytes}, RecoveryTimeout, respond)
 	}, func(_ *cutlinev1.Rule, err error) { isDone = err == nil })
-	s.WaitUntil(RecoveryTimeout, "the quota is set", func() bool { return isDone })
+	s.stepUntil(RecoveryTimeout, "the quota is set", func() bool { return isDone })
 }
 
 func TestQuotaHoldsWithoutRootAndAfterElection(t *testing.T) {
@@ -91,17 +91,18 @@ func TestSplitCountsNoRowTwiceAgainstAQuota(t *testing.T) {
 	})
 }
 
-func TestChangedQuotaAppliesWithItsDirectory(t *testing.T) {
+func TestChangedQuotaAppliesOnceItIsSet(t *testing.T) {
 	runScenario(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
 		prefix := s.startLimitedPrefix(1)
 		leader, _ := s.getRoles(s.FindCell([]byte(prefix)).ID)
 		putUnderQuota := func(quotaBytes int64) *checker.Operation {
 			s.setQuota(prefix, quotaBytes)
-			s.stepUntil(RecoveryTimeout, "the leader has the quota", func() bool {
-				return slices.ContainsFunc(leader.GetRunning().GetDirectory().Rules, func(rule directory.Rule) bool {
+			for _, member := range s.Nodes {
+				hasQuota := slices.ContainsFunc(member.GetRunning().GetDirectory().Rules, func(rule directory.Rule) bool {
 					return rule.QuotaBytes == quotaBytes
 				})
-			})
+				s.require(hasQuota, "%s lacks the quota of %d bytes", member.Identity.Name, quotaBytes)
+			}
 			// The first total needs a round trip within the region.
 			s.Scheduler.RunFor(10 * time.Millisecond)
 			return s.putKey(prefix+"new", leader)
