@@ -16,7 +16,7 @@ import (
 // ManageLoops pins and releases loops, which were created for coreCount cores, until ctx ends.
 func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, logger *slog.Logger) {
 	var threads []*loopThread
-	for _, loop := range slices.Concat(loops.Consensus, loops.Client[:len(loops.Client)-loops.OverflowCount]) {
+	for _, loop := range listPinnableLoops(loops) {
 		threads = append(threads, &loopThread{loop: loop})
 	}
 	// The first CPUs stay free for the WAL, the runtime and background work.
@@ -35,7 +35,7 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		cpus := listAllowedCPUs()
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
-		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
+		if len(cpus) == coreCount && !hasSharingLoop(loops) {
 			sample = meter.measureUsage(cpus, cpus[:spareCount])
 		}
 		wasPinned := decision.isPinned
@@ -60,8 +60,17 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 	}
 }
 
-// isSharing reports whether loop yields to other goroutines in each turn, which is slow on a locked thread.
-func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSharing() }
+func listPinnableLoops(loops executor.LoopSet) []executor.Loop {
+	return slices.Concat(loops.Consensus, loops.Client[:len(loops.Client)-loops.OverflowCount])
+}
+
+// hasSharingLoop reports whether a pinnable loop yields to other goroutines in each turn, which is slow on a locked
+// thread. An overflow loop does not count: without connections, it shares from its first unary call on.
+func hasSharingLoop(loops executor.LoopSet) bool {
+	return slices.ContainsFunc(listPinnableLoops(loops), func(loop executor.Loop) bool {
+		return loop.(*executor.EventLoop).IsSharing()
+	})
+}
 
 // loopThread is the thread of a loop. Its methods run on that loop.
 type loopThread struct {
