@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -166,11 +167,22 @@ func TestStaleRouteIsResolvedWithoutRoot(t *testing.T) {
 
 // The victim leads the root.
 func TestDeadNodeIsReplacedAndReturns(t *testing.T) {
+	checkReplacementAndReturn(t, func(s *scenario) *Node { return s.Nodes[0] })
+}
+
+func TestDeadBalancerIsReplacedAndReturns(t *testing.T) {
+	checkReplacementAndReturn(t, func(s *scenario) *Node {
+		balancerID := placement.ListBalancerCandidates(s.Nodes[0].GetRunning().GetDirectory(), formatRegion(0))[0]
+		return s.Nodes[slices.IndexFunc(s.Nodes, func(member *Node) bool { return member.GetID() == balancerID })]
+	})
+}
+
+func checkReplacementAndReturn(t *testing.T, selectVictim func(*scenario) *Node) {
 	options := spareZoneOptions
 	options.CellsPerRegion, options.Tuning.Balancer.ReplacementDelay = 6, 10*time.Second
 	runScenario(t, options, func(s *scenario) {
 		s.pinWrite(s.cell)
-		victim := s.Nodes[0]
+		victim := selectVictim(s)
 		countReplicas := func() int {
 			return len(slices.DeleteFunc(s.ListGroups(), func(group directory.GroupID) bool { return !s.GetMembership(group).HasNode(victim.GetID()) }))
 		}
