@@ -71,6 +71,13 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 		return Rule{}, err
 	}
 	storeMaximum(&c.directoryVersion, int64(message.DirectoryVersion))
+	const ignoredFormat = "a node of an earlier release has ignored %s, and applied the other settings; upgrade all nodes"
+	switch {
+	case request.CrossCell && !message.CrossCell:
+		return Rule{}, newInvalidError(ignoredFormat, "cross_cell")
+	case request.GetQuotaBytes() != 0 && message.QuotaBytes == 0:
+		return Rule{}, newInvalidError(ignoredFormat, "quota_bytes")
+	}
 	return convertRule(message), nil
 }
 

@@ -121,6 +121,14 @@ func TestEarlierReleaseSharesLocksWithUpgradedNode(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseConfirmsNoIgnoredRuleSetting(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease)})
+	c.runCommand("rule", "set", "a/", "--cross-cell").requireMessage(t, 2, "has ignored cross_cell")
+	c.runCommand("rule", "set", "a/", "--quota", "1GiB").requireMessage(t, 2, "has ignored quota_bytes")
+	c.runCommand("rule", "set", "a/", "--quota", "0").requireExitCode(t, 0)
+}
+
 func TestEarlierReleaseWithoutLockQueueServesWaiters(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease)})
