@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync"
+
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -53,4 +55,42 @@ func (r *replica) CancelPrefetch() {
 	}
 }
 
-var _ multiraft.PausableMachine = (*replica)(nil)
+// stateBatch is the applyBatch of one goroutine that shares the apply of a loop.
+type stateBatch struct {
+	applyBatch
+	members []*replica
+}
+
+var stateBatchPool = sync.Pool{New: func() any { return new(stateBatch) }}
+
+// AnnounceState implements multiraft.BatchedMachine.
+func (r *replica) AnnounceState(previous multiraft.StateBatch, data []byte) multiraft.StateBatch {
+	batch, exists := previous.(*stateBatch)
+	if !exists {
+		batch = stateBatchPool.Get().(*stateBatch)
+	}
+	if r.stateBatch == nil {
+		r.stateBatch = batch
+		batch.members = append(batch.members, r)
+	}
+	batch.announceEntry(r, data)
+	return batch
+}
+
+// ReleaseEntries implements multiraft.StateBatch.
+func (b *stateBatch) ReleaseEntries() {
+	b.entries.DropEntries()
+	for _, member := range b.members {
+		member.stateBatch = nil
+	}
+	clear(b.members)
+	clear(b.announced)
+	b.members = b.members[:0]
+	b.announced = b.announced[:0]
+	stateBatchPool.Put(b)
+}
+
+var (
+	_ multiraft.PausableMachine = (*replica)(nil)
+	_ multiraft.BatchedMachine  = (*replica)(nil)
+)

@@ -78,6 +78,8 @@ type replica struct {
 
 	writes writeQueue
 	txns   txnState
+	// stateBatch is set from AnnounceState until the release of that batch.
+	stateBatch *stateBatch
 	// startRootIndex is the RootIndex of the node's retention at Start.
 	startRootIndex uint64
 	// changeReads wait for a higher position.
@@ -218,7 +220,12 @@ func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 }
 
 // ApplyState implements multiraft.ParallelMachine.
-func (r *replica) ApplyState(data []byte) error { return r.applyState(data, nil) }
+func (r *replica) ApplyState(data []byte) error {
+	if r.stateBatch == nil {
+		return r.applyState(data, nil)
+	}
+	return r.applyState(data, r.stateBatch.takeEntry(r, data))
+}
 
 // applyState is ApplyState. decoded is the entry in data, or nil.
 func (r *replica) applyState(data []byte, decoded *cell.DecodedEntry) error {

@@ -13,6 +13,9 @@ import (
 // fsync, so its latency does not depend on the scheduling of a worker.
 const defaultParallelApplyBytes = 512 << 10
 
+// maxClaimedBytes bounds the jobs that one goroutine claims together. They take about 0.1 ms.
+const maxClaimedBytes = 12 << 10
+
 // ApplyScope is the unsynchronized state that the apply of an entry may access. Each includes the previous one.
 type ApplyScope int
 
@@ -37,7 +40,19 @@ type ParallelMachine interface {
 	FinishApply(data []byte)
 }
 
-// parallelApplier lets a worker share the apply of a loop that has a backlog (journal/saturation.md).
+// BatchedMachine is a ParallelMachine whose cache misses in ApplyState can overlap with those of other Machines.
+type BatchedMachine interface {
+	// AnnounceState is Machine.Prefetch for a following ApplyState on the same goroutine. It adds data to batch, or
+	// to a new batch if batch is nil, and returns the batch that holds data.
+	AnnounceState(batch StateBatch, data []byte) StateBatch
+}
+
+// StateBatch holds announced entries. Until ReleaseEntries, the ApplyState of one may read the Machines of all.
+type StateBatch interface {
+	ReleaseEntries()
+}
+
+// parallelApplier lets workers share the apply of a loop that has a backlog (journal/saturation.md).
 //
 // A Machine has no lock against its own loop. If the loop ran a tick, a message or a split while the worker
 // changed that Machine, it could store a checkpoint whose state is ahead of its index, and a restart would apply
@@ -62,6 +77,8 @@ type applyJob struct {
 	pausable  PausableMachine
 	entries   []raftpb.Entry
 	byteCount int
+	// batched is machine, or nil if the entries are not announced. A large job overlaps its own cache misses.
+	batched BatchedMachine
 	// appliedCount is the number of entries for which ApplyState has succeeded.
 	appliedCount int
 }
@@ -82,7 +99,7 @@ func (a *parallelApplier) applyBacklog(groups []*Group, config *Config) {
 		a.addGroup(group)
 	}
 	a.publishJobs()
-	if len(a.jobs) > 0 {
+	for range min(len(a.jobs), max(1, config.ApplyWorkersPerLoop)) {
 		config.ApplyWorkers.Post(a.runTask)
 	}
 	applyGroups(a.loopGroups)
@@ -131,6 +148,9 @@ func (a *parallelApplier) addGroup(group *Group) {
 	case ScopeMachine:
 		job := applyJob{group: group, machine: machine, entries: entries, byteCount: countUnappliedBytes(group)}
 		job.pausable = group.getPausableMachine()
+		if job.byteCount <= maxClaimedBytes {
+			job.batched, _ = machine.(BatchedMachine)
+		}
 		a.jobs = append(a.jobs, job)
 	case ScopeLoop:
 		a.loopGroups = append(a.loopGroups, group)
@@ -148,22 +168,47 @@ func (a *parallelApplier) publishJobs() {
 
 // runJobs is safe for concurrent use.
 func (a *parallelApplier) runJobs() {
-	for job := a.claimJob(); job != nil; job = a.claimJob() {
-		job.applyState()
-		a.unfinished.Done()
+	for jobs := a.claimJobs(); len(jobs) > 0; jobs = a.claimJobs() {
+		batch := announceJobs(jobs)
+		for index := range jobs {
+			jobs[index].applyState()
+		}
+		// The loop may use the Machines of batch as soon as their jobs count as finished.
+		if batch != nil {
+			batch.ReleaseEntries()
+		}
+		a.unfinished.Add(-len(jobs))
 	}
 }
 
-// claimJob returns nil if all jobs have been claimed.
-func (a *parallelApplier) claimJob() *applyJob {
+// claimJobs returns the next job, and further batched ones up to maxClaimedBytes in total. It returns none if all
+// have been claimed.
+func (a *parallelApplier) claimJobs() []applyJob {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.unclaimed) == 0 {
-		return nil
+	jobCount := 0
+	for byteCount := 0; jobCount < len(a.unclaimed); jobCount++ {
+		job := &a.unclaimed[jobCount]
+		byteCount += job.byteCount
+		if jobCount > 0 && (job.batched == nil || byteCount > maxClaimedBytes) {
+			break
+		}
 	}
-	job := &a.unclaimed[0]
-	a.unclaimed = a.unclaimed[1:]
-	return job
+	claimed := a.unclaimed[:jobCount]
+	a.unclaimed = a.unclaimed[jobCount:]
+	return claimed
+}
+
+// announceJobs returns nil if it has announced nothing.
+func announceJobs(jobs []applyJob) (batch StateBatch) {
+	for index := range jobs {
+		if job := &jobs[index]; job.batched != nil {
+			for entryIndex := range job.entries {
+				batch = job.batched.AnnounceState(batch, job.entries[entryIndex].Data)
+			}
+		}
+	}
+	return batch
 }
 
 // applyState stops at a flush backlog, and at an error. finishJob then repeats that entry, and reports the error.
