@@ -41,9 +41,8 @@ const (
 	defaultLogTargetBytes = 1 << 30
 	// Background work always gets backgroundFloorPerCore bytes per second for each core.
 	backgroundFloorPerCore = 512 << 10
-	// From minApplyWorkerCoreCount cores, applyWorkersPerLoop workers share the backlog of each consensus loop.
+	// From minApplyWorkerCoreCount cores, a worker shares the backlog of each consensus loop.
 	minApplyWorkerCoreCount = 3
-	applyWorkersPerLoop     = 2
 	// stallTimeout is how long a WAL write may take before the node gives up its
 	// leaderships and appears down to its peers.
 	stallTimeout = 2 * time.Second
@@ -279,7 +278,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.endpoint.Serve(peer.MethodTree, n.Root.ServeChild)
 	var applyWorkers executor.Executor
 	if config.CoreCount >= minApplyWorkerCoreCount {
-		applyWorkers = executors.NewExecutor("apply", applyWorkersPerLoop*len(n.Loops.Consensus))
+		applyWorkers = executors.NewExecutor("apply", len(n.Loops.Consensus))
 	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
 		Background: n.Background,
@@ -300,8 +299,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
-		ApplyWorkersPerLoop: applyWorkersPerLoop,
-		IsEligible:          n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
 	}, records)
 	if err != nil {

@@ -28,10 +28,15 @@ type eventLoop struct {
 	entryBuffer []byte
 	results     cell.ResultBuffer
 	applyBatch
+	// resultChannels holds the channels that have unreturned results.
+	resultChannels []*writeChannel
+	returnTask     func()
 }
 
 func newEventLoop(loopExecutor executor.Loop, manager *Manager) *eventLoop {
-	return &eventLoop{executor: loopExecutor, clock: manager.config.Clock}
+	created := &eventLoop{executor: loopExecutor, clock: manager.config.Clock}
+	created.returnTask = created.returnResults
+	return created
 }
 
 // acceptWrites passes the writes of a Writer to their replicas.

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/table"
@@ -51,11 +52,10 @@ func (r *writeResult) prefetchAttempt(batch *cpucache.Batch) {
 
 // writeChannel connects a Writer to one consensus loop.
 type writeChannel struct {
-	loop       *eventLoop
-	writes     *executor.Queue[routedWrite]
-	results    *executor.Queue[writeResult]
-	returnTask func()
-	_          cpu.CacheLinePad
+	loop    *eventLoop
+	writes  *executor.Queue[routedWrite]
+	results *executor.Queue[writeResult]
+	_       cpu.CacheLinePad
 
 	// unsubmitted belongs to the Writer.
 	unsubmitted []routedWrite
@@ -103,7 +103,6 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 		writes:  executor.NewQueue(loop.executor, loop.acceptWrites),
 		results: executor.NewQueue(w.owner, w.deliverResults),
 	}
-	channel.returnTask = channel.returnResults
 	w.channels = append(w.channels, channel)
 	return channel
 }
@@ -142,8 +141,11 @@ func (c *writeChannel) submitWrites() {
 
 // addResult runs on the consensus loop, and copies result for the handler of attempt.
 func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
+	if len(c.loop.resultChannels) == 0 {
+		c.loop.executor.Defer(c.loop.returnTask)
+	}
 	if len(c.unreturned) == 0 {
-		c.loop.executor.Defer(c.returnTask)
+		c.loop.resultChannels = append(c.loop.resultChannels, c)
 	}
 	added := writeResult{
 		done: attempt.Done, operation: attempt.Operation, revision: result.Revision, counter: result.Counter,
@@ -155,8 +157,16 @@ func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
 }
 
 // returnResults needs no bound of its own, because each result belongs to an admitted write.
-func (c *writeChannel) returnResults() {
-	c.results.AddItems(c.unreturned, math.MaxInt)
-	clear(c.unreturned)
-	c.unreturned = c.unreturned[:0]
+func (l *eventLoop) returnResults() {
+	for _, channel := range l.resultChannels {
+		channel.results.AddItems(channel.unreturned, math.MaxInt)
+		clear(channel.unreturned)
+		channel.unreturned = channel.unreturned[:0]
+	}
+	l.resultChannels = l.resultChannels[:0]
 }
+
+// ReturnResults implements multiraft.RespondingMachine, for all replicas of the loop.
+func (r *replica) ReturnResults() { r.loop.returnResults() }
+
+var _ multiraft.RespondingMachine = (*replica)(nil)

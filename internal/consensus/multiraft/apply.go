@@ -16,6 +16,25 @@ const (
 	entryOverheadBytes = 128
 )
 
+// RespondingMachine is a Machine that collects the results of its own proposals during Apply.
+type RespondingMachine interface {
+	// ReturnResults lets a leader pass them on before the end of a long turn. It follows the publication of the
+	// applied index. The Machine must also return its results without this call.
+	ReturnResults()
+}
+
+// moveLeadersFirst reorders groups. Callers wait for the results of leaders, and most entries are those of followers.
+func moveLeadersFirst(groups []*Group) {
+	leaderCount := 0
+	for index, group := range groups {
+		if group.leader == group.replicaID {
+			groups[index] = groups[leaderCount]
+			groups[leaderCount] = group
+			leaderCount++
+		}
+	}
+}
+
 // applyGroups applies the committed entries of groups. An entry has few commands, so it announces those of several
 // groups before it applies any, which lets their cache misses overlap.
 func applyGroups(groups []*Group) {
@@ -29,6 +48,7 @@ func applyGroups(groups []*Group) {
 		}
 		for _, group := range groups[:groupCount] {
 			group.cancelPausedEntries()
+			group.returnResults()
 		}
 		groups = groups[groupCount:]
 	}
@@ -69,6 +89,15 @@ func (g *Group) cancelPausedEntries() {
 	}
 	if pausable, isPausable := g.machine.(PausableMachine); isPausable {
 		pausable.CancelPrefetch()
+	}
+}
+
+func (g *Group) returnResults() {
+	if g.leader != g.replicaID {
+		return
+	}
+	if responding, hasResults := g.machine.(RespondingMachine); hasResults {
+		responding.ReturnResults()
 	}
 }
 

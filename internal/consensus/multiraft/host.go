@@ -53,8 +53,6 @@ type Config struct {
 	// entries in one turn; 0 selects the default.
 	ApplyWorkers       executor.Executor
 	ParallelApplyBytes int
-	// ApplyWorkersPerLoop is the number of ApplyWorkers that one loop uses at once; 0 selects 1.
-	ApplyWorkersPerLoop int
 	// GetOptions, if set, returns the options of a group.
 	GetOptions func(directory.GroupID) GroupOptions
 	// Background paces the copies of checkpoints for moves, at both ends.

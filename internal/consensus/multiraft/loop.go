@@ -190,6 +190,7 @@ func (l *loop) flushGroups() {
 		l.sendOutboxes()
 		l.submitBatch()
 		l.applier.applyBacklog(groups, &l.host.config)
+		moveLeadersFirst(groups)
 		applyGroups(groups)
 		l.spareDirty = groups
 	}

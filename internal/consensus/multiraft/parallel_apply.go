@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// defaultParallelApplyBytes takes a loop over 1 ms to apply. A loop that keeps up has less even after a slow
-// fsync, so its latency does not depend on the scheduling of a worker.
-const defaultParallelApplyBytes = 512 << 10
+// defaultParallelApplyBytes takes a loop about 1 ms to apply in entries of a few writes. A lower value
+// delayed reads (journal/write-results.md).
+const defaultParallelApplyBytes = 96 << 10
 
 // maxClaimedBytes bounds the jobs that one goroutine claims together. They take about 0.1 ms.
 const maxClaimedBytes = 12 << 10
@@ -52,7 +52,7 @@ type StateBatch interface {
 	ReleaseEntries()
 }
 
-// parallelApplier lets workers share the apply of a loop that has a backlog (journal/saturation.md).
+// parallelApplier lets a worker share the apply of a loop that has a backlog (journal/saturation.md).
 //
 // A Machine has no lock against its own loop. If the loop ran a tick, a message or a split while the worker
 // changed that Machine, it could store a checkpoint whose state is ahead of its index, and a restart would apply
@@ -99,7 +99,7 @@ func (a *parallelApplier) applyBacklog(groups []*Group, config *Config) {
 		a.addGroup(group)
 	}
 	a.publishJobs()
-	for range min(len(a.jobs), max(1, config.ApplyWorkersPerLoop)) {
+	if len(a.jobs) > 0 {
 		config.ApplyWorkers.Post(a.runTask)
 	}
 	applyGroups(a.loopGroups)
