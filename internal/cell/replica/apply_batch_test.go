@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 )
@@ -21,7 +20,8 @@ func TestEntryOfReleasedBatchIsAppliedWithoutIt(t *testing.T) {
 		t.Helper()
 		calls := f.submitOperations(newGet("key"))
 		f.finishConfirmations(nil)
-		f.checkCodes(cutlinev1.ErrorCode(0), calls...)
+		f.runTasks()
+		f.checkCodes(succeeded, calls...)
 		if value := string(calls[0].result.GetRow().GetValue()); value != expected {
 			t.Fatalf("the value is %q, expected %q", value, expected)
 		}
