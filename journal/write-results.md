@@ -28,7 +28,8 @@ Each figure has about 1,500 writes, so a p99 is uncertain. The even runs used pr
 The threshold of 24 KiB raised the median read in all six runs, by up to 26%. Over all variants, clients saw a write p99 of 19-55 ms and a read p99 of 13-42 ms.
 
 The measured prototype returned results at the first follower, or once 64 were waiting. **The final form and the combination have no valid measurement.** Their runs were
-on overloaded machines, where the generator fell seconds behind. The one that finished had a mean write of 12.6 ms before, 14.1 with early results and 14.4 with both, and medians of 9.1, 8.8 and 8.8.
+on overloaded machines, where the p99 of the send delay was 47 ms or more. Five such runs at 1.2-1.84M requests/s show no gain. Their median writes were 9.1, 5.3, 10.5, 8.6 and 10.3 ms
+before; 8.8, 5.6, 11.9, 9.6 and 8.0 with early results; and 8.8, 6.4, 10.3, 8.3 and 10.2 with both changes. With both, the median read was 2-28% higher in each.
 
 ## What failed
 
