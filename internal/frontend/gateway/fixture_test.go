@@ -34,6 +34,7 @@ type fixture struct {
 	front     *FrontEnd
 	scheduler *environment.Scheduler
 	network   refusingNetwork
+	peers     []*peer.Endpoint
 	// answer returns the result of an attempt on a peer, or nil for no reply.
 	answer     func(attemptIndex int) *cutlinev1.Result
 	leaderHint directory.NodeID
@@ -79,6 +80,7 @@ func newFixture(t testing.TB, followers ...directory.NodeID) *fixture {
 			f.createGateway(t, endpoint, config, cluster)
 		} else {
 			f.scriptPeer(node.ID, endpoint.GetPort(peer.RoleClient, 0))
+			f.peers = append(f.peers, endpoint)
 		}
 		endpoint.Start()
 	}

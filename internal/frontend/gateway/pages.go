@@ -21,7 +21,7 @@ type pageRead struct {
 	gateway      *Gateway
 	request      replica.PageRequest
 	requiredNode directory.NodeID
-	// untriedNodes belongs to retryExpiredRead.
+	// untriedNodes are the voters that remain after requiredNode, once retryExpiredRead has set that.
 	untriedNodes []directory.NodeID
 	// needsAdvance is set for a time, which an idle cell may not have reached.
 	needsAdvance bool
@@ -96,6 +96,7 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 		advance := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: r.request.Range.Start, AfterRevision: r.request.Position}
 		g.executeOperation(advance, 0, remaining, func(*cutlinev1.Result) {})
 	}
+	r.rotateVoters()
 	g.config.Loop.PostAfter(delay, r.startAttempt)
 }
 

@@ -94,6 +94,16 @@ func (r *pageRead) retryExpiredRead() bool {
 	return true
 }
 
+// rotateVoters makes the next attempt of r use the first of untriedNodes. A voter that is live but cannot read,
+// as during its copy, would otherwise fail a read that another voter can serve.
+func (r *pageRead) rotateVoters() {
+	if len(r.untriedNodes) > 0 {
+		failedNode := r.requiredNode
+		r.requiredNode = r.untriedNodes[0]
+		r.untriedNodes = append(r.untriedNodes[1:], failedNode)
+	}
+}
+
 // historyCheck reads the first row of each segment. A replica checks the history of the whole range of a page before
 // it reads a row. It runs on Config.Loop.
 type historyCheck struct {
