@@ -30,12 +30,40 @@ The last row also had faster nodes. The target was half the CPU time, and the qu
 | That, with pinned threads | 8.5, 8.4, 8.3 | 6.1, 2.6, 2.8 | Dropped: on a busy shared machine it fell 1.8 s behind |
 
 On the shared machine, waking for each response cost 8.6 cores instead of 7.7. A first limit of 256 arrivals for each worker and turn failed after a pause of the nodes: turns were long,
-and 387,000 arrivals were dropped as late. The limit is 8,192.
+and 387,000 arrivals were dropped as late. The limit became 8,192, which [was worse](#a-stall-that-sustained-itself).
 
 **What remains.** System calls take a quarter. Drawing, decoding and checking take roughly 30%, so about 4.5 cores is the estimated floor of this design. Most of the rest is cache misses on the
 requests in flight, whose number grows with the latency. No garbage collection occurred in a run. At load averages near 40, the send delay had a p99 of 38-175 ms: a pacer that loses its CPU delays all its connections.
 
 **Frames.** With a send interval of 1 ms instead of the window, one run had 2.6 times the TCP segments, and the saturated nodes used the same CPU time. That says nothing about nodes with spare capacity.
+
+## A stall that sustained itself
+
+In the full peak, 7 of 36 generators had millions of timeouts. The worst served a third of their 640,000 requests/s for minutes, at twice their usual CPU time and with a send delay of 2.5 s.
+
+A late pacer issued up to 8,192 arrivals for each worker in a turn, but read each socket once. Outstanding requests accumulated, and each step of a request missed the cache. That lowered the
+capacity below the rate, so the pacer stayed late. Its clients took their own long turns for slow nodes, and shed requests.
+
+The generator had two CPUs, 11 workers and 500,000 requests/s of the main job, on three nodes of three cores. The table has the goodput in the first three seconds after a pause, in thousands/s,
+from one run each.
+
+| Paused | Connections | Limit for each worker | Goodput |
+| --- | --- | --- | --- |
+| The generator, 3 s | 87 | 8,192 | 441, 318, 333; below 470 and with errors in all nine seconds |
+| The generator, 2 s | 87 | 1,024 | 721, 736, 765 |
+| | 87 | 256 | 721, 746, 742 |
+| | 87 | 64 | 734, 624, 679 |
+| | 3 | 512 | 469, 269 |
+| | 3 | 64 | 885, 764 |
+| The nodes, 2 s | 87 | 8,192 | 338, 380, 434; 29,000 errors |
+| | 87 | 256 | 800, 717, 485; no error |
+
+No fixed limit suits every number of connections. It is now 128 for each connection, and from 64 to 1,024 for each worker.
+
+With that limit, 450,000 requests/s ran on nine one-core nodes. After 3 s beside twelve busy processes, the goodput was 690-730 until the backlog had ended, without an error; the old limit had a million.
+After a pause of the nodes for 3 s it was 0, 526, 750, 653 and then 455-600, with 32 errors. Seven seconds later the p99 was still 1.4 s, and falling. The full peak was not repeated for this entry.
+
+We had suspected the direct routes, which a client that catches up may start to use. But the collapse also occurred on three nodes.
 
 ## Blocking calls
 
