@@ -64,6 +64,23 @@ Write p50 / p99 in ms on the shared machine, with 0.1-3.6 CPUs of steal.
 
 One-core nodes saturated at 372,000 in the series of the last row, a ratio of 0.79.
 
+An overflow loop without connections gets only unary calls, and so shares its Go processor from the first one on. At first, that ended the pinning of all loops for good.
+
+## Bursts while threads are confined
+
+Three nodes of four cores served 700,000 requests/s of the main job with TLS. Each burst began while the threads were confined, and ended the confinement within 1.5 s.
+The table has the p99 of the main job in the worst second of a burst, in ms, from three alternating runs on a quiet machine. No request of the main job failed.
+
+| Burst | dceeeacf | Confinement |
+| --- | --- | --- |
+| TLS handshakes of 192 clients | 94, 39, 28 | 139, 119, 131 |
+| Unary gets of 192 callers | 13, 15, 8 | 13, 22, 9 |
+| The same with etcd | 16, 14, 11 | 14, 25, 12 |
+| Three full scans | 18, 14, 11 | 20, 16, 9 |
+| 8,000 outstanding writes | 82, 45, 39 | 51, 39, 51 |
+
+Handshakes are the cost of confinement: until a whole sample shows the spare CPU busy, they share it with the WAL. A shorter sample would probably also react to single flushes, and was not tried.
+
 ## What remains
 
 The p99 of the main job is not near 10 ms in any of these runs. Flushes still run on threads of their own, and requests are not routed to the loop that owns their cell.

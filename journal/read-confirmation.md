@@ -66,6 +66,8 @@ take about 160 ns with all data in the cache. That is about 250 ns, against 1,00
 misses on calls, sessions and the headers of cells, and the 13% of requests that are writes. The next step would be a get without a call, which
 [one-call-path.md](one-call-path.md) removed for simplicity. The profile suggests about 120 ns.
 
+A pass also revisits the reads of a stalled cell. With 16,384 of them, it takes 0.1 ms.
+
 ## Wrong guesses
 
 - A varint encoder without branches was no faster than the generated one: 79 against 77 ns. Only the case of exactly eight bytes gains.
