@@ -12,6 +12,11 @@ const (
 	// targetPageDelay is how much longer than the shortest round trip a page may take without shrinking its window.
 	targetPageDelay     = 100 * time.Millisecond
 	maxPageWindowGrowth = 2
+	// The target delay of a scan is 1/scanTimeoutDivisor of its timeout.
+	scanTimeoutDivisor  = 4
+	maxScanWindowGrowth = 8
+	// minScanPageBytes is the size of a page on an unmeasured link. On a fast one, the fourth page has 1 MiB.
+	minScanPageBytes = 8 << 10
 	// pageWindowIdleTimeout discards the measurements, because the link or its route may have changed.
 	pageWindowIdleTimeout = 10 * time.Second
 )
@@ -27,16 +32,28 @@ type PageWindow struct {
 	startedAt time.Duration
 }
 
-// StartPage returns the share of a new page, or 0. The caller must call FinishPage once.
+// StartPage returns the share of a new page of a feed, or 0. The caller must call FinishPage once.
 func (w *PageWindow) StartPage(roundTrip, now time.Duration) (shareBytes int) {
+	return w.acquireShare(minPageWindowBytes, roundTrip, now)
+}
+
+// StartScanPage returns the largest size of a new page of a scan. The caller must call FinishScanPage once.
+// Scans and feeds have different target delays, so they must not use the same PageWindow.
+func (w *PageWindow) StartScanPage(roundTrip, now time.Duration) (maxBytes int) {
+	return max(w.acquireShare(0, roundTrip, now), minScanPageBytes)
+}
+
+func (w *PageWindow) acquireShare(minWindowBytes int, roundTrip, now time.Duration) (shareBytes int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.minRoundTrip == 0 || now-w.startedAt > pageWindowIdleTimeout {
-		w.windowBytes, w.minRoundTrip = 0, roundTrip
+		w.windowBytes = 0
+		w.minRoundTrip = roundTrip
 	}
-	w.minRoundTrip, w.startedAt = min(w.minRoundTrip, roundTrip), now
+	w.minRoundTrip = min(w.minRoundTrip, roundTrip)
+	w.startedAt = now
 	w.pendingCount++
-	if w.windowBytes < minPageWindowBytes {
+	if w.windowBytes < minWindowBytes {
 		return 0
 	}
 	return w.windowBytes / w.pendingCount
@@ -46,9 +63,24 @@ func (w *PageWindow) StartPage(roundTrip, now time.Duration) (shareBytes int) {
 func (w *PageWindow) FinishPage(byteCount int, duration time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delay := max(duration-w.minRoundTrip, targetPageDelay/maxPageWindowGrowth)
-	estimatedBytes := int(min(float64(byteCount*w.pendingCount)*targetPageDelay.Seconds()/delay.Seconds(), maxPageWindowBytes))
-	if delay > targetPageDelay {
+	w.releaseShare(byteCount*w.pendingCount, duration, targetPageDelay, maxPageWindowGrowth)
+}
+
+// FinishScanPage is FinishPage for a scan, which fails if one page takes longer than timeout. The first
+// response of a burst has had the link to itself, so its rate must not be multiplied by the number of pending pages.
+func (w *PageWindow) FinishScanPage(byteCount int, duration, timeout time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	targetDelay := max(timeout/scanTimeoutDivisor, targetPageDelay)
+	w.releaseShare(byteCount, duration, targetDelay, maxScanWindowGrowth*w.pendingCount)
+}
+
+// releaseShare requires the mutex. The link has delivered byteCount bytes within duration.
+func (w *PageWindow) releaseShare(byteCount int, duration, targetDelay time.Duration, maxGrowth int) {
+	delay := max(duration-w.minRoundTrip, targetDelay/time.Duration(maxGrowth))
+	bytesPerSecond := float64(byteCount) / delay.Seconds()
+	estimatedBytes := int(min(bytesPerSecond*targetDelay.Seconds(), maxPageWindowBytes))
+	if delay > targetDelay {
 		w.windowBytes = min(w.windowBytes, estimatedBytes)
 	} else {
 		w.windowBytes = max(w.windowBytes, estimatedBytes)

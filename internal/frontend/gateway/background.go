@@ -53,7 +53,7 @@ func (g *Gateway) getRemoteRoundTrip(node directory.NodeID) time.Duration {
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
 // readThrottledPage reads a page as background work, unless it is a single key.
-// Its size does not grow with the round trip: nothing would shrink it on a link that is slower than the rate.
+// Its size does not grow with the round trip, because it would queue on a link that is slower than the rate.
 func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
 	if request.IsSingleKey() {
 		readPage(request, done)
@@ -77,6 +77,23 @@ func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSo
 	if refusal != nil {
 		done(nil, refusal)
 	}
+}
+
+// limitRemoteScanPage lowers request.MaxBytes to what the link from a source in another region delivers well within
+// timeout. The background rate follows regional latencies, and may exceed that link many times. The caller must call
+// finishPage once, with the size of the response.
+func (g *Gateway) limitRemoteScanPage(
+	source directory.NodeID, request *replica.PageRequest, timeout time.Duration,
+) (finishPage func(byteCount int)) {
+	roundTrip := g.getRemoteRoundTrip(source)
+	if roundTrip == 0 || request.DigestOnly || request.IsSingleKey() {
+		return func(int) {}
+	}
+	stored, _ := g.scanWindows.LoadOrStore(source, new(flow.PageWindow))
+	window := stored.(*flow.PageWindow)
+	startedAt := g.config.Clock.GetElapsed()
+	request.MaxBytes = min(request.MaxBytes, window.StartScanPage(roundTrip, startedAt))
+	return func(byteCount int) { window.FinishScanPage(byteCount, g.config.Clock.GetElapsed()-startedAt, timeout) }
 }
 
 // changeSource reads a page of changes from a local replica or from a peer.

@@ -91,6 +91,8 @@ type Gateway struct {
 	remotePageCount atomic.Int64
 	// pageWindows maps the directory.NodeID of each source of those pages to its *flow.PageWindow.
 	pageWindows sync.Map
+	// scanWindows is pageWindows for the pages of scans.
+	scanWindows sync.Map
 
 	admission nodeAdmission
 

@@ -63,9 +63,11 @@ func (r *pageRead) startAttempt() {
 func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageRequest, done func(*replica.Page, error)) {
 	config := &r.gateway.config
 	timeout := min(pageCallTimeout, r.deadline-config.Clock.GetElapsed())
+	finishPage := r.gateway.limitRemoteScanPage(target, &request, timeout)
 	finishRead := r.gateway.slowSources.TrackCall(target, 0)
 	config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(request), timeout, func(response []byte, err error) {
 		finishRead(err)
+		finishPage(len(response))
 		if err != nil {
 			done(nil, err)
 			return
