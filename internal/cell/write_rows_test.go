@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -100,6 +101,10 @@ func TestShuffledRowsCauseNoGarbage(t *testing.T) {
 		}
 		entries = entries[1:]
 	})
+	info, hasInfo := debug.ReadBuildInfo()
+	if hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("with -race, sync.Pool.Put drops a quarter of its items, so the allocation count is random")
+	}
 	if allocationCount > 10 {
 		t.Fatalf("a batch of %d rows causes %v allocations; expected at most 10", batchRowCount, allocationCount)
 	}
