@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root"
 )
 
 const (
@@ -46,7 +47,7 @@ func (n *Node) startRecoveryService() {
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
-		SetHeldPins: n.rootService.SetHeldPins, InspectPins: n.rootService.InspectPins,
+		SetHeldPins: n.rootService.SetHeldPins, InspectPins: n.InspectPins,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
@@ -198,3 +199,6 @@ func (n *Node) planGrowth(id directory.GroupID, current directory.Membership) []
 		return n.endpoint.IsResponsive(node) && !n.endpoint.IsPeerFull(node)
 	})
 }
+
+// InspectPins is root.Service.InspectPins for the root replica of this node.
+func (n *Node) InspectPins(done func(root.PinLog)) { n.rootService.InspectPins(done) }

@@ -20,9 +20,11 @@ func (s *scenario) planPinLoss(gateways ...*Node) (loss *cutlinev1.PinLoss) {
 		return loss != nil
 	})
 	// Whether the plan also names pins of the load depends on the seed.
-	loss.Pins = slices.DeleteFunc(loss.Pins, func(name string) bool { return strings.HasPrefix(name, "pin-") })
+	loss.Pins = slices.DeleteFunc(loss.Pins, isPinOfLoad)
 	return loss
 }
+
+func isPinOfLoad(name string) bool { return strings.HasPrefix(name, "pin-") }
 
 // createPinAndSchedule creates both with name through gateway, and returns the pin.
 func (s *scenario) createPinAndSchedule(name string, gateway *Node) *cutlinev1.Pin {
@@ -36,6 +38,20 @@ func (s *scenario) createPinAndSchedule(name string, gateway *Node) *cutlinev1.P
 	})
 	s.requireSuccess(err)
 	return pin
+}
+
+// listPinsOfNewerRetentions returns the pins of each survivor whose retention is ahead of the root replica of source.
+// A plan must name them, because each may have been created again with a longer TTL after the last entry of source.
+func (s *scenario) listPinsOfNewerRetentions(source *Node, survivors []*Node) (names []string) {
+	sourceLog := Await(s.Cluster, source.GetRunning().InspectPins)
+	for _, survivor := range survivors {
+		if retention := survivor.GetRunning().Replicas.GetRetention(); retention.RootIndex > sourceLog.Index {
+			for _, pin := range retention.Pins {
+				names = append(names, pin.Name)
+			}
+		}
+	}
+	return slices.DeleteFunc(names, isPinOfLoad)
 }
 
 func TestRecoveryOfRootReportsEachChangeThatItMayLose(t *testing.T) {
@@ -57,12 +73,17 @@ func TestRecoveryOfRootReportsEachChangeThatItMayLose(t *testing.T) {
 		startLostNodes := cutPower(lostNodes)
 		source.Start()
 
-		planned := s.planPinLoss(survivors...)
-		for _, loss := range []*cutlinev1.PinLoss{planned, s.RecoverGroups(newRootRecovery(), survivors...).PinLoss} {
-			hasNames := slices.Equal(loss.Pins, []string{"known"}) && slices.Equal(loss.Schedules, []string{"deleted", "known"})
+		checkLoss := func(loss *cutlinev1.PinLoss, expectedPins []string) {
+			hasNames := slices.Equal(loss.Pins, expectedPins) && slices.Equal(loss.Schedules, []string{"deleted", "known"})
 			s.require(hasNames && kept.CreatedAt < loss.LostAfterTime && loss.LostAfterTime < unknown.CreatedAt,
-				"the loss is {%v}; expected a time between %d and %d", loss, kept.CreatedAt, unknown.CreatedAt)
+				"the loss is {%v}; expected pins %q and a time between %d and %d",
+				loss, expectedPins, kept.CreatedAt, unknown.CreatedAt)
 		}
+		planned := s.planPinLoss(survivors...)
+		expectedPins := append(s.listPinsOfNewerRetentions(source, survivors), "known")
+		slices.Sort(expectedPins)
+		checkLoss(planned, slices.Compact(expectedPins))
+		checkLoss(s.RecoverGroups(newRootRecovery(), survivors...).PinLoss, []string{"known"})
 		s.requireSuccess(s.getPinError("kept", survivors[0]))
 		startLostNodes()
 	})
