@@ -40,9 +40,19 @@ func TestWatchOnVerySlowCPUsAdvancesThroughLargeRevision(t *testing.T) {
 }
 
 // At this speed, a replica that also flushes the revision answers no read of any size within the 4 s of a peer call.
+// The stall depends on the schedule, so only some seeds show it.
 func TestKnownBugWatchStallsWhileEachReadOfReplicaTimesOut(t *testing.T) {
-	if checkQueuedWatchOfLargeRevision(t, 30, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 1 << 20})) == nil {
-		t.Fatal("the watch has never stalled, so the known bug is fixed")
+	const seedCount = 16
+	reserveClusterSlot(t)
+	limitSpeed := newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 1 << 20})
+	hasStalled := false
+	for seed := *firstSeed; seed < *firstSeed+seedCount && !hasStalled; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			hasStalled = checkSeededWatchOfLargeRevision(t, seed, 30, limitSpeed) != nil
+		})
+	}
+	if !hasStalled {
+		t.Fatalf("the watch has stalled with none of %d seeds, so the known bug is fixed", seedCount)
 	}
 }
 
@@ -63,8 +73,16 @@ func checkWatchOfLargeRevision(t *testing.T, limitSpeed func(member, gateway *No
 
 // checkQueuedWatchOfLargeRevision also counts the first maxQueuedCount updates with Queued of each watch as progress.
 func checkQueuedWatchOfLargeRevision(t *testing.T, maxQueuedCount int, limitSpeed func(member, gateway *Node)) error {
+	reserveClusterSlot(t)
+	return checkSeededWatchOfLargeRevision(t, *firstSeed, maxQueuedCount, limitSpeed)
+}
+
+// checkSeededWatchOfLargeRevision requires that the test has called reserveClusterSlot.
+func checkSeededWatchOfLargeRevision(
+	t *testing.T, seed uint64, maxQueuedCount int, limitSpeed func(member, gateway *Node),
+) error {
 	const keyCount, valueBytes, clientStallTimeout = 40, 256 << 10, 4 * time.Second
-	c := startLimitedCluster(t, 4, 1, Hardware{})
+	c := newSeededLimitedCluster(t, seed, 4, 1, Hardware{})
 	cell := c.Initial.Cells[0]
 	prefix, members := GetKeyPrefix(cell), c.ListReplicaNodes(cell.ID)
 	store := c.newLeaseStore(members...)
