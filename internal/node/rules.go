@@ -96,6 +96,10 @@ func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout tim
 			done(nil, err)
 			return
 		}
+		if update.DeclaresCrossCell {
+			n.commitCrossCellUpdate(authorID, update, deadline, done)
+			return
+		}
 		n.commitRuleUpdate(authorID, update, deadline-n.clock.GetElapsed(), done)
 	})
 }

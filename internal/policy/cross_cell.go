@@ -30,6 +30,9 @@ func UpdateCrossCell(cluster *directory.Directory, rules []directory.Rule, updat
 	if len(update.Prefix) > maxCrossCellPrefixBytes {
 		return newInvalid("prefix has %d bytes; the limit for cross_cell is %d", len(update.Prefix), maxCrossCellPrefixBytes)
 	}
+	if awaited := update.AwaitedGroupsVersion; awaited != nil && *awaited != cluster.KeyGroupsVersion {
+		return newInvalid("the key groups have changed during the declaration of prefix %q; repeat it", update.Prefix)
+	}
 	if rule := &rules[next.FindRuleIndex(update.Prefix)]; rule.CrossCell == nil {
 		rule.CrossCell = &directory.CrossCellDeclaration{RevisionFloor: horizon}
 	}

@@ -30,6 +30,8 @@ type RuleUpdate struct {
 	Mirrors *[]string `json:"mirrors,omitempty"`
 	// DeclaresCrossCell needs directory.FeatureLevelCrossCellTransactions.
 	DeclaresCrossCell bool `json:"declares_cross_cell,omitempty"`
+	// AwaitedGroupsVersion, unless nil, makes DeclaresCrossCell conditional on that Directory.KeyGroupsVersion.
+	AwaitedGroupsVersion *uint64 `json:"awaited_groups_version,omitempty"`
 	// QuotaBytes needs directory.FeatureLevelPrefixQuotas.
 	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
 	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs

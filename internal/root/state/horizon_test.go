@@ -167,3 +167,17 @@ func TestCrossCellDeclarationDividesNoKeyGroup(t *testing.T) {
 		assertEqual(t, "the validity of "+name, code == codeOK, test.isValid)
 	}
 }
+
+func TestCrossCellDeclarationRequiresAwaitedKeyGroups(t *testing.T) {
+	root := newHorizonState()
+	update := policy.RuleUpdate{Prefix: []byte("t/1/vm/"), DeclaresCrossCell: true}
+	update.AwaitedGroupsVersion = new(root.Directory.KeyGroupsVersion)
+	for _, depth := range []uint32{2, 0} {
+		change := newRuleChange(policy.RuleUpdate{Prefix: []byte("t/"), GroupDepth: &depth})
+		assertEqual(t, "the code of the group depth", applyNewChange(t, root, 1, change), codeOK)
+	}
+	isAccepted := applyNewChange(t, root, 1, newRuleChange(update)) == codeOK
+	assertEqual(t, "the acceptance of an outdated version", isAccepted, false)
+	update.AwaitedGroupsVersion = new(root.Directory.KeyGroupsVersion)
+	assertEqual(t, "the code with the current version", applyNewChange(t, root, 1, newRuleChange(update)), codeOK)
+}

@@ -160,3 +160,37 @@ func TestIdleCellsDelayHorizonBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestDeclarationDividesNoTransactionOfDissolvedGroup(t *testing.T) {
+	runHorizonScenario(t, func(s horizonScenario) {
+		group := formatKey(s.cell, "group/")
+		s.declareKeyGroup(group)
+		caller := s.NewClient("scenario", s.localNodes...)
+		declarePrefix := func() error {
+			return Await(s.Cluster, func(done func(error)) { caller.DeclareCrossCell(group+"a", done) })
+		}
+		s.partitionNodes(s.homeNodes...)
+		s.Scheduler.RunFor(5 * time.Second)
+		err := Await(s.Cluster, func(done func(error)) { caller.SetGroupDepth(group, 0, done) })
+		s.require(checker.ClassifyError(err) == checker.OutcomeUnknown, "setting group depth 0 ended with %v", err)
+		declarationErr := declarePrefix()
+
+		// The isolated cell still has the group.
+		txn := client.Txn{Then: []client.Op{client.OpPut(group+"a", []byte("a")), client.OpPut(group+"z", []byte("z"))}}
+		operation, err := txn.BuildOperation()
+		s.requireSuccess(err)
+		s.requireAcknowledged(s.executeOperation(operation, s.homeNodes...))
+		s.Scheduler.RunFor(2 * time.Second)
+		latest := s.getLatestCut(s.localNodes...)
+		s.requireSuccess(s.createPin("isolated", Target{Cut: latest.Number}, s.localNodes...))
+
+		s.Heal()
+		s.waitForHealth()
+		s.Scheduler.RunFor(3 * time.Second)
+		found, err := s.scanKeys(keyspace.NewPrefixRange([]byte(group)), latest.Number, false)
+		s.require(err == nil && len(found) != 1, "the scan of the transaction returned %q and error %v", found, err)
+		s.require(checker.ClassifyError(declarationErr) == checker.OutcomeRefused,
+			"the declaration during the partition ended with %v", declarationErr)
+		s.requireSuccess(declarePrefix())
+	})
+}
