@@ -261,6 +261,8 @@ func TestTwoPhaseRetryOnOutdatedNodeSettlesNothing(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
 		outdated := s.partNodes[2]
 		// The nodes of a region pass the directory to each other, so none of them may hear from the root.
+		// They reach only the coordinator, which therefore must have no root replica.
+		s.coordinator = excludeNodes(s.Nodes, slices.Concat(s.ListReplicaNodes(rootID), s.partNodes)...)[0]
 		isCoordinator := func(member *Node) bool { return member == s.coordinator }
 		s.blockLinks(s.partNodes, slices.DeleteFunc(slices.Concat(s.ListRegionNodes(0), s.homeNodes), isCoordinator))
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes[0]).DeclareCrossCell("r01/new/", done) }))
@@ -268,6 +270,8 @@ func TestTwoPhaseRetryOnOutdatedNodeSettlesNothing(t *testing.T) {
 		s.NewClient("scenario").prepareOperation(request)
 		committed := s.executeUnrecorded(s.coordinator, request, failoverTimeout)
 		retry := s.executeUnrecorded(outdated, request, failoverTimeout)
+		version := outdated.GetRunning().GetDirectory().Version
+		s.require(version < s.coordinator.GetRunning().GetDirectory().Version, "directory %d is not outdated", version)
 		isUnsettled := retry.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID && retry.Revision == 0
 		s.require(committed.Error == nil && isUnsettled, "the retry of %v ended with %v", committed, retry)
 	})
