@@ -147,6 +147,8 @@ type Operation struct {
 	isSeparated bool
 	// lostRevision is the revision of an acknowledged write in a lost interval.
 	lostRevision int64
+	// lostInterval is the interval that contains lostRevision.
+	lostInterval LostInterval
 	// effectInterval, unless zero, holds the only revisions at which a write with an unknown outcome can take effect.
 	effectInterval LostInterval
 	// parts holds the writes of a transaction or the rows until Finish.

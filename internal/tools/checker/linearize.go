@@ -20,7 +20,8 @@ type step struct {
 	start, end int64
 	// unknownNumber identifies a write with an unknown outcome, from 1. requiredNumber, if not 0,
 	// identifies the last interchangeable write that was sent before it. Applying that first loses
-	// no linearization, and avoids a search of all subsets of such writes.
+	// no linearization, and avoids a search of all subsets of such writes. For a write that
+	// hasOrderWithLostSuffix adds, it identifies the previous write of the same lost interval.
 	unknownNumber, requiredNumber int
 	wasAccepted                   bool
 }
@@ -166,21 +167,29 @@ func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Op
 	return nil
 }
 
-// hasOrderWithLostSuffix reports whether steps have a valid order in which the acknowledged writes of lost intervals
-// had no effect from some revision on. A recovery keeps a prefix of the log, so this avoids a search of their subsets.
+// hasOrderWithLostSuffix reports whether steps have a valid order in which the acknowledged writes of each lost
+// interval take effect in the order of their revisions, and have no effect from some revision on. A recovery keeps a
+// prefix of the log, so this avoids a search of their subsets and permutations.
 func (v *verifier) hasOrderWithLostSuffix(key *keyHistory, steps []*step, getStart func(*Operation) int64) bool {
-	var lostRevisions []int64
-	for _, write := range key.writes {
-		if write.lostRevision != 0 {
-			lostRevisions = append(lostRevisions, write.lostRevision)
-		}
+	lostWrites := slices.DeleteFunc(slices.Clone(key.writes), func(o *Operation) bool { return o.lostRevision == 0 })
+	if len(lostWrites) == 0 {
+		return false
 	}
-	slices.Sort(lostRevisions)
-	return slices.ContainsFunc(lostRevisions, func(firstLostRevision int64) bool {
-		unknownSteps := buildUnknownSteps(key, getStart, firstLostRevision)
-		isValid, _ := findOrder(steps, unknownSteps, v.options.StepLimit/len(lostRevisions))
-		return isValid
-	})
+	slices.SortStableFunc(lostWrites, func(a, b *Operation) int { return cmp.Compare(a.lostRevision, b.lostRevision) })
+	stepLimit := v.options.StepLimit / len(lostWrites)
+	unknownSteps := buildUnknownSteps(key, getStart, lostWrites[0].lostRevision)
+	lastNumberByInterval := map[LostInterval]int{}
+	for _, write := range lostWrites {
+		if isValid, _ := findOrder(steps, unknownSteps, stepLimit); isValid {
+			return true
+		}
+		next := &step{write: write, start: getStart(write), end: math.MaxInt64, unknownNumber: len(unknownSteps) + 1}
+		next.requiredNumber = lastNumberByInterval[write.lostInterval]
+		lastNumberByInterval[write.lostInterval] = next.unknownNumber
+		unknownSteps = append(unknownSteps, next)
+	}
+	isValid, _ := findOrder(steps, unknownSteps, stepLimit)
+	return isValid
 }
 
 // findOrder reports whether steps and a subset of unknownSteps have a valid order, and whether the search ended

@@ -238,12 +238,14 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 	surviving := *c.history
 	surviving.Recoveries = c.history.Recoveries[1:]
 	surviving.Operations = convertEvents(c.history.Operations, func(operation *Operation) bool {
+		containsOperation := func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }
 		if index := slices.IndexFunc(c.Ranges, operation.isFailedRetryIn); index >= 0 {
 			operation.effectInterval = c.Ranges[index].LostInterval
 			operation.forgetResult(true)
-		} else if slices.ContainsFunc(c.Ranges, func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }) {
+		} else if index := slices.IndexFunc(c.Ranges, containsOperation); index >= 0 {
 			if operation.Outcome == OutcomeOK {
 				operation.lostRevision = operation.Revision
+				operation.lostInterval = c.Ranges[index].LostInterval
 			}
 			operation.forgetResult(operation.Outcome == OutcomeOK)
 		}

@@ -186,6 +186,28 @@ func TestManyLostWritesOfOneKeyAreConclusive(t *testing.T) {
 	}
 }
 
+// The read of an earlier cut returns after the increments were sent, so any subset of them could precede it.
+func TestLostWritesDuringSlowSnapshotReadAreConclusive(t *testing.T) {
+	const writeCount = 40
+	for _, keptCount := range []int{30, writeCount} {
+		store := newReferenceStore()
+		store.executeRequest(newIncrement("n", 1))
+		keptCut := store.sealCut()
+		slowRead := store.scanCut(keptCut)
+		for index := range writeCount {
+			store.executeRequest(newIncrement("n", 2<<index))
+		}
+		slowRead.Return = store.advanceClock()
+		store.versions["n"] = store.versions["n"][:1+keptCount]
+		lost := LostRange{LostInterval: LostInterval{After: keptCut.getPosition("n"), Through: store.revision}}
+		store.history.Recoveries = []*Recovery{{Call: store.advanceClock(), Ranges: []LostRange{lost}}}
+		store.executeRequest(newIncrement("n", 1))
+		if report := store.finishAndVerify(Options{StepLimit: 1_000_000}); !report.IsPassed() {
+			t.Errorf("with %d kept writes:\n%v", keptCount, report)
+		}
+	}
+}
+
 func TestAwaitedCutIsCheckedInLostIntervalOfRoot(t *testing.T) {
 	for _, offset := range []int64{0, 1} {
 		store := newReferenceStore()
