@@ -24,6 +24,12 @@ var snapshotMutations = []mutation{
 		replacement: "_ = position",
 	},
 	{
+		name: "declare_inside_dissolved_group", path: "internal/node/cross_cell.go",
+		scenario:    "TestDeclarationDividesNoTransactionOfDissolvedGroup",
+		original:    "current.KeyGroupsVersion == 0",
+		replacement: "true",
+	},
+	{
 		name: "read_page_across_intent", path: "internal/cell/replica/pages.go",
 		original:    "target.limitToResolvedKeys(&request)",
 		replacement: "[]byte(nil), error(nil)",
