@@ -36,7 +36,10 @@ type pacer struct {
 // startPacers divides the workers of an open loop among pacers. The caller must stop r.loops, also after an error.
 func (r *run) startPacers() error {
 	workers := r.listWorkers()
-	pacerCount := min(getShare(len(workers), workersPerPacer, 0), runtime.GOMAXPROCS(0))
+	coreCount := runtime.GOMAXPROCS(0)
+	pacerCount := min(getShare(len(workers), workersPerPacer, 0), coreCount)
+	// Spare cores shorten the send delay. The last third is left to the scans.
+	pacerCount = max(pacerCount, min(len(workers), 2*coreCount/3))
 	for index := range pacerCount {
 		started := &pacer{run: r, workers: workers[index*len(workers)/pacerCount : (index+1)*len(workers)/pacerCount]}
 		if r.options.UsesKernelTimer {
