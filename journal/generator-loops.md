@@ -97,3 +97,13 @@ of an idle client are pinged every 12 s instead of 3 s.
 
 The target was a quarter. In the second row, over 40% of the nodes' time is now the sleeping and waking of threads, since at these rates each renewal and request has its own round between the replicas.
 Client sockets take about a sixth. A client still has three connections.
+
+## Spare cores
+
+The number of workers follows the rate, so a pacer of three workers is equally busy at any rate. At 920,000 requests/s its send delay then set the measured p99.
+The generator now uses pacers on up to two thirds of its cores. Three alternating runs on a quiet machine, with 20 CPUs:
+
+| Pacers | Cores | Send delay p99, ms | Write p99, ms | Read p99, ms |
+| --- | --- | --- | --- | --- |
+| One for three workers | 5.0, 5.0, 5.0 | 2.8, 2.4, 3.1 | 12.4, 9.4, 10.2 | 10.8, 8.3, 9.7 |
+| 13 | 6.1, 6.1, 6.1 | 0.9, 1.0, 0.8 | 8.8, 8.6, 6.9 | 5.6, 5.5, 4.2 |

@@ -7,3 +7,63 @@ One machine cannot answer these, because its loopback has no cost per packet, no
 1. Does one region of 12 eight-core servers carry 3.83M requests/s on 150M keys without an error, at a write p99 of 80 ms? What limits its saturated rate?
 2. Do six such regions carry the full peak for 5 minutes, and then a silent server, a dead root leader and a partition?
 3. Do cuts continue on about 1,000 one-core machines with readers in every region, now that they are [pushed](pushed-cuts.md)? 108 local nodes showed no stop, but neither had 54 machines before the run that failed.
+
+All runs used TLS and a retention of 2 minutes. [Performance](../docs/performance.md#many-machines) has the main figures; this file has every run. *Steal* is in cores of a server's eight.
+
+## One region
+
+At 7d912d38, with eight generators, a server had 0.2 to 4.2 cores of steal, and three had over 3.4. No request failed, but the write p99 was 467 ms.
+A generator needed 2 cores at 480,000 requests/s, with a send delay p99 of 5 ms. A server sent 100-330 MB/s, and its tunnels took about 1.3 cores when saturated.
+
+Leaders moved 128 times for a slow link, towards nearly every peer, and the slowest server copied 52 cells again. Waking the loops of shared connections took 7% of the CPU time, which
+[e2aefcd0](frame-budget.md#wake-ups-of-the-peer-loops) addresses.
+
+## Six regions
+
+**No run met the error target.** No answer was wrong.
+
+| Run | Commit | Generators | Mean steal | Million writes; reads/s | Errors | Late scans | Cut lag p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 68a1f89d | 36 | 0.76 | 2.73; 18.4 | 7.9% | 0 | 1,454 |
+| 2, with faults, 150 s | The same cluster | 36 | | | Not merged | | |
+| 3 | The same cluster | 72 | 0.69 | 2.13; 19.2 | 6.9% | 111 | Over 10 s |
+| 4 | 23fd6cab, new machines | 60 | 1.43 | 2.56; 17.3 | 12.9% | 4 | 2,302 |
+
+**Run 1.** Six generators for each region were a wrong guess, made from their 2 cores in one region. Seven of them collapsed, and had 99% of the errors.
+[A stall sustained itself](generator-loops.md#a-stall-that-sustained-itself), which f2cdee18 fixes. Seventeen generators had 30 to 66 errors each in 191M requests, at a write p99 of 185-314 ms.
+Those errors came from one stall of 15 s, in which several cells proposed writes and applied none. Most of them were in the region with two servers at 2.7 and 3.4 cores of steal.
+We infer that both followers of those cells were slow; moving the leader cannot help then. Leaders changed about 2,600 times.
+
+**Run 2.** Nine generators collapsed again. These figures are from three that did not, one in each affected region.
+
+| Fault | Result |
+| --- | --- |
+| A silent server for 20 s | No error in the sampled seconds. The p99 of its region rose from about 200 to 376 ms. |
+| The root leader killed | A new leader within a second, and no error in the sampled seconds |
+| A region cut off for 60 s | It served its local load at a p99 of 94-180 ms. About 3.4% of its requests failed, which is their remote share. |
+
+**Run 3** began 30 s after the killed server had returned, with 5-8 GB free on each disk. It refused about 2% of the requests from its start, which was not traced.
+From its third minute the disks of 24 GB filled, and half of all errors were `NO_SPACE`. Two root leaders gave up because a lookup of the next floor had taken 5 and 7 s.
+Whether late floors, the pins of `check` or late merges filled the disks is unknown.
+
+**Run 4** had the generator's fix, but also twice the steal and some older processors. The servers refused about a tenth of the load throughout, and several generators were
+over 2 s late. It cannot separate the machines from the commits between it and run 1. `cutline verify` exited with `node "node68" has no replica of cell 1514` while replicas moved.
+
+The servers have little margin on these machines: at the peak they use 5 cores, and about 2 are idle. Next steps:
+
+- Run two commits alternately on one region, since machines differ more than commits do.
+- Test whether the transfers for slow links gain anything there.
+- Lower the threshold of direct routes, which the clients of this job do not reach, and compare.
+- Record the steal of the generators, and the disk use over time.
+
+## One-core machines
+
+Only 500 machines were available, so **1,000 remain unproven**. 486 servers in six regions ran f2cdee18 with 2,400 cells and 4,800 writes/s.
+
+| Readers | Cut lag p99 by writer region, ms | Errors |
+| --- | --- | --- |
+| The lag samples only, 30 s | 415-502 | None |
+| Also one `cutline check` in each region, 80 s | 1,985-4,297, at a median of 630-715 | 11 of 380,000 |
+
+Cuts never stopped: the highest lag was 5.3 s. All six checks passed. Afterwards, five of the seven nodes with a root replica were reported as saturated or slow. The checks also create pins,
+split cells and declare prefixes, so their effect is not that of reads alone. A straggler was not tested.

@@ -31,9 +31,19 @@ func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	c.runCommand("cell", "split", "vm/m").requireExitCode(t, 0)
 	requirePartialSnapshot := func(arguments ...string) {
 		t.Helper()
-		c.runCommand(arguments...).requireExitCode(t, 0)
-		rows := c.requireValues(map[string]string{"vm/a": "1", "vm/z": "1"})
-		firstRevision, rowCount := min(rows["vm/a"].Revision, rows["vm/z"].Revision), 0
+		writeRows := func() (int64, int64) {
+			_, err := c.client.DeleteRange(t.Context(), client.Prefix("vm/"), func(int64) {})
+			requireNoError(t, err)
+			c.runCommand(arguments...).requireExitCode(t, 0)
+			rows := c.requireValues(map[string]string{"vm/a": "1", "vm/z": "1"})
+			return rows["vm/a"].Revision, rows["vm/z"].Revision
+		}
+		// Two cells can take the same revision by chance, but not every time.
+		leftRevision, rightRevision := writeRows()
+		for attemptCount := 1; attemptCount < 5 && leftRevision == rightRevision; attemptCount++ {
+			leftRevision, rightRevision = writeRows()
+		}
+		firstRevision, rowCount := min(leftRevision, rightRevision), 0
 		for _, err := range c.client.Scan(t.Context(), client.Prefix("vm/"), client.AsOf(firstRevision)) {
 			requireNoError(t, err)
 			rowCount++
@@ -44,7 +54,5 @@ func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	}
 	requirePartialSnapshot("import", writeTemporaryFile(t, "key,value\nvm/a,1\nvm/z,1\n"))
 	directory := c.createBackup()
-	c.runWrite("delete", "vm/a")
-	c.runWrite("delete", "vm/z")
 	requirePartialSnapshot("restore", directory, "--prefix", "vm/")
 }
