@@ -30,7 +30,7 @@ Leaders moved 128 times for a slow link, towards nearly every peer, and the slow
 | 4 | 23fd6cab, new machines | 60 | 1.43 | 2.56; 17.3 | 12.9% | 4 | 2,302 |
 
 **Run 1.** Six generators for each region were a wrong guess, made from their 2 cores in one region. Seven of them collapsed, and had 99% of the errors.
-[A stall sustained itself](generator-loops.md#a-stall-that-sustained-itself), which f2cdee18 fixes. Seventeen generators had 30 to 66 errors each in 191M requests, at a write p99 of 185-314 ms.
+[A stall sustained itself](generator-loops.md#a-stall-that-sustained-itself), which f2cdee18 fixes. Eighteen generators had 30 to 66 errors each in 191M requests, at a write p99 of 185-314 ms.
 Those errors came from one stall of 15 s, in which several cells proposed writes and applied none. Most of them were in the region with two servers at 2.7 and 3.4 cores of steal.
 We infer that both followers of those cells were slow; moving the leader cannot help then. Leaders changed about 2,600 times.
 
@@ -42,8 +42,8 @@ We infer that both followers of those cells were slow; moving the leader cannot 
 | The root leader killed | A new leader within a second, and no error in the sampled seconds |
 | A region cut off for 60 s | It served its local load at a p99 of 94-180 ms. About 3.4% of its requests failed, which is their remote share. |
 
-**Run 3** began 30 s after the killed server had returned, with 5-8 GB free on each disk. It refused about 2% of the requests from its start, which was not traced.
-From its third minute the disks of 24 GB filled, and half of all errors were `NO_SPACE`. Two root leaders gave up because a lookup of the next floor had taken 5 and 7 s.
+**Run 3** began a minute after the killed server had returned, with 5-8 GB free on each disk. It refused about 2% of the requests from its start, which was not traced.
+After three minutes the disks of 24 GB filled, and half of all errors were `NO_SPACE`. Two root leaders gave up because a lookup of the next floor had taken 5 and 7 s.
 Whether late floors, the pins of `check` or late merges filled the disks is unknown.
 
 **Run 4** had the generator's fix, but also twice the steal and some older processors. The servers refused about a tenth of the load throughout, and several generators were

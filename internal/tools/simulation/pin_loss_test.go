@@ -44,6 +44,7 @@ func (s *scenario) createPinAndSchedule(name string, gateway *Node) *cutlinev1.P
 // A plan must name them, because each may have been created again with a longer TTL after the last entry of source.
 func (s *scenario) listPinsOfNewerRetentions(source *Node, survivors []*Node) (names []string) {
 	sourceLog := Await(s.Cluster, source.GetRunning().InspectPins)
+	s.require(sourceLog.Index > 0, "the root replica of the source reports no applied index")
 	for _, survivor := range survivors {
 		if retention := survivor.GetRunning().Replicas.GetRetention(); retention.RootIndex > sourceLog.Index {
 			for _, pin := range retention.Pins {
