@@ -300,3 +300,13 @@ func TestRestoreOfBackupFromFutureTimeStaysIncomplete(t *testing.T) {
 	_, err := target.client.Get(ctx, "key")
 	requireErrorClass(t, "a get", err, client.ErrRefused)
 }
+
+func TestRestoreDeclaresCrossCellPrefixAfterKeyGroups(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, devcluster.Config{}), startRestoreTarget(t, devcluster.Config{})
+	source.runCommand("rule", "set", "a/", "--group-depth", "2").requireExitCode(t, 0)
+	source.runCommand("rule", "set", "b/", "--cross-cell").requireExitCode(t, 0)
+	source.runWrite("put", "b/1", "value")
+	target.runCommand("restore", source.createBackup()).requireExitCode(t, 0)
+	target.runCommand("txn", "put", "b/1", "left", "put", "b/2", "right").requireExitCode(t, 0)
+}

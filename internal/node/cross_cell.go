@@ -54,7 +54,8 @@ func (n *Node) awaitDissolvedGroups(
 ) {
 	keys := keyspace.NewPrefixRange(prefix)
 	_, isDeclared := current.FindCrossCellFloor(keys)
-	if isDeclared || len(prefix) == 0 || current.KeyGroupsVersion == 0 {
+	// A cluster that is being restored has served no transaction, and has no cut to await.
+	if isDeclared || len(prefix) == 0 || current.KeyGroupsVersion == 0 || current.IsRestoring() {
 		done(nil)
 		return
 	}
