@@ -47,7 +47,7 @@ After three minutes the disks of 24 GB filled, and half of all errors were `NO_S
 Whether late floors, the pins of `check` or late merges filled the disks is unknown.
 
 **Run 4** had the generator's fix, but also twice the steal and some older processors. The servers refused about a tenth of the load throughout, and several generators were
-over 2 s late. It cannot separate the machines from the commits between it and run 1. `cutline verify` exited with `node "node68" has no replica of cell 1514` while replicas moved.
+over 2 s late. It cannot separate the machines from the commits between it and run 1. `cutline verify` failed, because a node had no replica of a cell any more.
 
 The servers have little margin on these machines: at the peak they use 5 cores, and about 2 are idle. Next steps:
 

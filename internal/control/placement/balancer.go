@@ -194,7 +194,7 @@ func (r *round) planRest(own []*modelCell) Plan {
 func ListBalancerCandidates(cluster *directory.Directory, region string) []directory.NodeID {
 	nodes := cluster.ListRegionNodes(region)
 	// An earlier release uses the order of the IDs. With two orders, each node could leave the role to another.
-	if cluster.FeatureLevel < directory.FeatureLevelPeerStreams {
+	if cluster.FeatureLevel < directory.FeatureLevelSeparateBalancer {
 		return nodes
 	}
 	var withoutRoot, withRoot []directory.NodeID

@@ -70,9 +70,8 @@ const (
 	// FeatureLevelPushedCuts adds the peer messages that carry cuts and directory deltas down the aggregator tree.
 	FeatureLevelPushedCuts
 
-	// FeatureLevelPeerStreams adds the peer messages that replicate, confirm reads and forward requests for all cells
-	// of a pair of loops at once.
-	FeatureLevelPeerStreams
+	// FeatureLevelSeparateBalancer selects a node without a root replica as the balancer of its region.
+	FeatureLevelSeparateBalancer
 
 	// FeatureLevelChangedAddresses adds the root change and the field with which a node gets new addresses.
 	FeatureLevelChangedAddresses
