@@ -51,6 +51,7 @@ var safetyChecks = []struct {
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
 	{"invariant: no disk space or memory leaks", regexp.MustCompile(`node \S+ leaks, `)},
+	{"scenario: a cut divides no transaction", regexp.MustCompile(`the scan of the transaction returned \["[^"]*"\] and error <nil>`)},
 }
 
 // testNameLine precedes the output of a test in verbose mode.
