@@ -79,8 +79,20 @@ const (
 	// FeatureLevelPrefixQuotas adds the quota of a rule.
 	FeatureLevelPrefixQuotas
 
+	// FeatureLevelBoundedStaleReads adds the reads that a replica or mirror answers within a staleness bound.
+	FeatureLevelBoundedStaleReads
+
+	// FeatureLevelVoterRules adds the voter regions and the replica count of a rule.
+	FeatureLevelVoterRules
+
+	// FeatureLevelNamespaceImports adds the commands that fill a namespace from a running etcd.
+	FeatureLevelNamespaceImports
+
+	// FeatureLevelCellMerges adds the commands, state and root changes that merge two adjacent cells.
+	FeatureLevelCellMerges
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelPrefixQuotas
+	SupportedFeatureLevel = FeatureLevelCellMerges
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake
