@@ -3,9 +3,12 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -106,4 +109,55 @@ func (i *injector) forwardReadsPastRemovedVoter(target faultTarget) bool {
 	target.followers[0] = successor
 	i.readThroughDeposedLeader(target, reader)
 	return true
+}
+
+// declareInsideDissolvedGroup isolates a region, dissolves one of its key groups, and tries to declare a part of
+// that group as cross-cell. The isolated cell then commits a transaction of the whole group, and a scan reads it at
+// a cut whose horizon includes the transaction and whose position does not. It returns false if a step fails.
+func (i *injector) declareInsideDissolvedGroup(target faultTarget) bool {
+	// The group is outside target.prefix, which may be declared already.
+	group := strings.TrimSuffix(target.prefix, "/") + "-dissolved/"
+	regionIndex := i.ListReplicaNodes(i.FindCell([]byte(group)).ID)[0].RegionIndex
+	isolated := i.ListRegionNodes(regionIndex)
+	remote := i.NewClient("correlated", i.ListRegionNodes((regionIndex+1)%i.config.RegionCount)...)
+	if Await(i.Cluster, func(done func(error)) { remote.SetGroupDepth(group, 1, done) }) != nil {
+		return false
+	}
+	endPartition := i.blockLinks(isolated, i.Nodes, true)
+	defer endPartition()
+	// The isolated region may have led the root.
+	if i.awaitHorizon(remote, i.GetTrueTime()) == nil {
+		return false
+	}
+	// Neither request can succeed while the cell is unreachable, but the first takes effect in the root.
+	_ = Await(i.Cluster, func(done func(error)) { remote.SetGroupDepth(group, 0, done) })
+	_ = Await(i.Cluster, func(done func(error)) { remote.DeclareCrossCell(group+"a", done) })
+
+	writer := i.NewClient("correlated", isolated...)
+	puts := []client.Op{client.OpPut(group+"a", writer.newValue()), client.OpPut(group+"z", writer.newValue())}
+	operation, err := (&client.Txn{Then: puts}).BuildOperation()
+	i.requireSuccess(err)
+	txn := Await(i.Cluster, func(done func(*checker.Operation)) { writer.Execute(operation, done) })
+	cut := i.awaitHorizon(remote, txn.Revision)
+	if txn.Outcome != checker.OutcomeOK || cut == nil {
+		return false
+	}
+	endPartition()
+	scan := ScanOptions{
+		Target: Target{Cut: cut.Number}, Keys: keyspace.NewPrefixRange([]byte(group)), ExtraTimeout: maxFaultDuration,
+	}
+	read := Await(i.Cluster, func(done func(*checker.SnapshotRead)) { remote.Scan(scan, done) })
+	return read.Outcome == checker.OutcomeOK
+}
+
+// awaitHorizon returns a cut whose horizon is at least revision, or nil after maxFaultDuration.
+func (i *injector) awaitHorizon(reader *Client, revision int64) *checker.CutObservation {
+	getLatestCut := func(done func(*checker.CutObservation)) { reader.GetCut(&cutlinev1.GetCutRequest{}, done) }
+	for deadline := i.Scheduler.GetTime() + maxFaultDuration; i.Scheduler.GetTime() < deadline; {
+		if cut := Await(i.Cluster, getLatestCut); cut.Outcome == checker.OutcomeOK && cut.Horizon >= revision {
+			return cut
+		}
+		i.Scheduler.RunFor(10 * pollInterval)
+	}
+	return nil
 }

@@ -83,6 +83,10 @@ func (i *injector) runCorrelatedFaults() {
 	if i.forwardReadsPastRemovedVoter(i.chooseFaultTarget()) {
 		i.counts["forwarded_reads_after_removal"]++
 	}
+	i.Heal()
+	if i.config.Seed%2 == 1 && i.declareInsideDissolvedGroup(i.chooseFaultTarget()) {
+		i.counts["declaration_in_dissolved_group"]++
+	}
 }
 
 // stallBalancers returns once the cluster is healthy and no balancer can change a membership, until resume is called.
