@@ -10,6 +10,11 @@ TEST_FLAGS ?=
 PROMISE_FLAGS ?=
 # A cluster has at least three servers, and the race detector makes each several times slower.
 RACE_CLUSTER_COUNT ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
+# On two cores a package takes longer than the default timeout.
+GO_TEST = go test -timeout=60m $(TEST_FLAGS)
+LIST_UNIT_PACKAGES := go list ./... | grep -v -e '/tests$$' -e '/simulation$$'
+# The tests of these packages are long and CPU-bound, and depend on no real clock.
+MODEL_PACKAGE_PATTERN := /internal/(cell|cell/replica|control/placement|root/state|storage/(history|table|wal))$$
 
 # The variables of `make bench`; see docs/dev-cluster.md. The defaults suit 2 cores.
 WORKLOAD ?= workloads/control-plane.json
@@ -32,21 +37,45 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
 .PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
+.PHONY: analyze test-units test-simulation test-clusters test-portable-poller test-comparison
+.PHONY: test-race-units test-race-models test-race-clusters
 
 build:
 	go build -o bin/cutline ./cmd/cutline
 
 # The clusters of ./tests run in real time, so they start once the CPU-bound packages have finished.
-# On two cores a package takes longer than the default timeout.
 test:
-	go test -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/tests$$')
-	go test -timeout=60m $(TEST_FLAGS) ./tests
+	$(MAKE) -j1 test-units test-simulation test-clusters
 
-# The tests in ./tests then also build the nodes and commands with the race detector. The simulation is
-# left out: each of its clusters runs on one goroutine, and takes over ten times as long with the detector.
+test-units:
+	$(GO_TEST) $$($(LIST_UNIT_PACKAGES))
+
+test-simulation:
+	$(GO_TEST) ./internal/tools/simulation
+
+test-clusters:
+	$(GO_TEST) ./tests
+
+test-portable-poller:
+	$(GO_TEST) -tags portablepoller ./internal/platform/executor ./internal/network/... ./internal/frontend/stream
+
+test-comparison:
+	cd comparison && $(GO_TEST) ./...
+
+# The simulation is left out: each of its clusters runs on one goroutine, and takes over ten times as long with the
+# race detector.
 test-race:
-	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v -e '/tests$$' -e '/simulation$$')
-	go test -race -timeout=60m -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests
+	$(MAKE) -j1 test-race-units test-race-models test-race-clusters
+
+test-race-units:
+	$(GO_TEST) -race $$($(LIST_UNIT_PACKAGES) | grep -v -E '$(MODEL_PACKAGE_PATTERN)')
+
+test-race-models:
+	$(GO_TEST) -race $$($(LIST_UNIT_PACKAGES) | grep -E '$(MODEL_PACKAGE_PATTERN)')
+
+# The tests also build the nodes and commands with the race detector.
+test-race-clusters:
+	$(GO_TEST) -race -parallel=$(RACE_CLUSTER_COUNT) ./tests
 
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:
@@ -99,15 +128,15 @@ lint:
 	$(GOLANGCI_LINT) run ./...
 	cd comparison && $(GOLANGCI_LINT) run ./...
 
-# CI runs verify, test-race and test-mutations.
-verify:
+analyze:
 	go build ./...
 	go vet ./...
 	go vet -C comparison ./...
 	$(MAKE) lint
-	$(MAKE) test
-	go test -tags portablepoller $(TEST_FLAGS) ./internal/platform/executor ./internal/network/... ./internal/frontend/stream
-	go test -C comparison $(TEST_FLAGS) ./...
+
+# .ci/run runs the stages of verify, test-race and test-mutations.
+verify:
+	$(MAKE) -j1 analyze test test-portable-poller test-comparison
 
 install-lint:
 	go install $(GOLANGCI_LINT_PACKAGE)

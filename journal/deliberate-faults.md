@@ -121,3 +121,23 @@ A race that was added to the server on purpose failed the run, although every te
 
 The random runs missed `count_removed_voter_for_claim`, `free_lock_before_fencing` and `local_feed_ignores_ownership`, so each run now ends with a step for each
 (`closing_faults.go`). The first two were caught in seed 1, and the third in 1 of 8 seeds. It was missed while its puts stopped at a fixed time, and not after the split.
+
+## One binary for all faults
+
+CI took 31 minutes, and the 90 faults took 494 s of them on 32 cores. Each fault recompiled its package and all that import it, linked a binary, and repeated its
+seed without the fault, although 55 faults share seed 1.
+
+The overlay now adds each mutated function body beside the original, behind a test of an environment variable. That needs one build, and one control run for each seed, on the
+same binary. All faults took 222 s and 24.5 CPU-minutes on 13 cores that other work shared. The two changes were not timed separately. A fault can no longer
+change a constant, only a use of it; none did.
+
+Three faults depended on chance. `declare_inside_dissolved_group` failed its scenario, but no random run dissolved a key group, so it survived all 200 seeds and failed CI.
+A first repair, which counted the message of the scenario, had fixed only the first of the two requirements.
+
+| Fault | First seed before | Change | First seed after |
+| --- | --- | --- | --- |
+| `declare_inside_dissolved_group` | None of 200 | A closing step in odd seeds | 1 |
+| `keep_horizon_at_declaration` | 16 | A closing step in even seeds | 2 |
+| `read_straggler_as_reported` | 40 | That step, and a checker rule that a declared key stays at the horizon | 2 |
+
+The latest first seed of any fault is now 7. A fault that 1 seed in 15 catches survives 200 seeds with a probability of one in a million; at 1 in 100 it is 13%.

@@ -1,16 +1,13 @@
-// Package mutation shows that the checks of the simulation can fail. It builds the
-// simulation with one deliberate fault at a time, through `go test -overlay`, so no
-// fault is in the source. Run it with `make test-mutations`.
+// Package mutation shows that the checks of the simulation can fail. It builds the simulation once with all
+// deliberate faults, through `go test -overlay`, so no fault is in the source. Each process activates one of them.
+// Run it with `make test-mutations`.
 package mutation
 
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
-	"go/parser"
-	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,7 +27,11 @@ const (
 	seedCount = 200
 )
 
-var seedsFlag = fmt.Sprintf("-seeds=%d", seedCount)
+// simulationMutations must each be caught by the random simulation.
+var simulationMutations = slices.Concat(
+	mutations,
+	snapshotMutations,
+)
 
 var isEnabled = flag.Bool("mutations", false, "build and run the simulation with each deliberate fault")
 
@@ -69,11 +70,14 @@ func TestMutationsApply(t *testing.T) {
 		requireSuccess(t, err)
 		scenarios.Write(source)
 	}
-	for _, applied := range slices.Concat(mutations, snapshotMutations) {
+	isNameTaken := map[string]bool{}
+	for _, applied := range simulationMutations {
 		t.Run(applied.name, func(t *testing.T) {
-			mutated := mutateSource(t, applied)
-			_, err := parser.ParseFile(token.NewFileSet(), applied.path, mutated, parser.SkipObjectResolution)
-			requireSuccess(t, err)
+			requireApplicable(t, applied)
+			if isNameTaken[applied.name] {
+				t.Fatalf("the name %q would activate two mutations", applied.name)
+			}
+			isNameTaken[applied.name] = true
 			if applied.scenario != "" && !strings.Contains(scenarios.String(), "func "+applied.scenario+"(") {
 				t.Fatalf("%s has no test %s", simulationPackage, applied.scenario)
 			}
@@ -85,24 +89,25 @@ func TestSimulationCatchesMutations(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("needs -mutations; see `make test-mutations`")
 	}
-	unmodifiedBinary := buildSimulation(t)
-	for _, applied := range slices.Concat(mutations, snapshotMutations) {
+	t.Parallel()
+	binary := buildMutants(t, writeOverlay(t, simulationMutations), simulationPackage)
+	for _, applied := range simulationMutations {
 		t.Run(applied.name, func(t *testing.T) {
 			t.Parallel()
-			binary := buildSimulation(t, "-overlay", writeOverlay(t, applied))
+			requireApplicable(t, applied)
+			active := mutant{binary.path, applied.name}
 			requireCaught := func(testName string, found *violation) {
 				if found == nil {
 					t.Fatalf("%s found no safety violation", testName)
 				}
-				// The same test must pass without the fault.
-				runCommand(t, unmodifiedBinary, seedsFlag, "-test.run", formatRunPattern(found.testName))
+				binary.requirePassWithoutMutation(t, found.testName)
 				t.Logf("| %s | %s | %s |\n%s", applied.name, found.testName, found.checkName, found.message)
 			}
 			if applied.scenario != "" {
-				requireCaught(applied.scenario, findAnyViolation(t, binary, applied.scenario))
+				requireCaught(applied.scenario, findAnyViolation(t, active, applied.scenario))
 			}
 			randomTest := selectRandomTest(applied)
-			requireCaught(randomTest, searchSeeds(t, binary, randomTest))
+			requireCaught(randomTest, searchSeeds(t, active, randomTest))
 		})
 	}
 }
@@ -117,13 +122,13 @@ func selectRandomTest(applied mutation) string {
 
 // searchSeeds returns nil if no seed has a violation. Most faults show in the first seed, so the
 // number of seeds that run at once starts at 1, and doubles.
-func searchSeeds(t *testing.T, binary, randomTest string) *violation {
+func searchSeeds(t *testing.T, active mutant, randomTest string) *violation {
 	for firstSeed := 1; firstSeed <= seedCount; firstSeed *= 2 {
 		var testNames []string
 		for seed := firstSeed; seed < 2*firstSeed && seed <= seedCount; seed++ {
 			testNames = append(testNames, fmt.Sprintf("%s/seed=%d", randomTest, seed))
 		}
-		if found := findAnyViolation(t, binary, testNames...); found != nil {
+		if found := findAnyViolation(t, active, testNames...); found != nil {
 			return found
 		}
 	}
@@ -134,7 +139,7 @@ func searchSeeds(t *testing.T, binary, randomTest string) *violation {
 var processSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // findAnyViolation runs tests in parallel until one has a safety violation, and returns nil if none has.
-func findAnyViolation(t *testing.T, binary string, testNames ...string) *violation {
+func findAnyViolation(t *testing.T, active mutant, testNames ...string) *violation {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var first atomic.Pointer[violation]
@@ -143,7 +148,7 @@ func findAnyViolation(t *testing.T, binary string, testNames ...string) *violati
 		processSlots <- struct{}{}
 		runs.Go(func() {
 			defer func() { <-processSlots }()
-			found, err := findViolation(ctx, binary, testName)
+			found, err := findViolation(ctx, active, testName)
 			if err != nil && ctx.Err() == nil {
 				t.Errorf("run %s: %v", testName, err)
 			}
@@ -157,39 +162,50 @@ func findAnyViolation(t *testing.T, binary string, testNames ...string) *violati
 	return first.Load()
 }
 
-func mutateSource(t *testing.T, applied mutation) string {
-	source, err := os.ReadFile(filepath.Join(repositoryRoot, applied.path))
-	requireSuccess(t, err)
-	if count := strings.Count(string(source), applied.original); count != 1 {
-		t.Fatalf("%s has %d occurrences of %q, expected 1", applied.path, count, applied.original)
-	}
-	return strings.Replace(string(source), applied.original, applied.replacement, 1)
+// mutantBinary is a test binary that contains many mutations.
+type mutantBinary struct {
+	path string
+	// controlRuns holds a func() error by test name, which runs that test once without a mutation.
+	controlRuns sync.Map
 }
 
-// writeOverlay returns the path of an overlay file that applies the mutation.
-func writeOverlay(t *testing.T, applied mutation) string {
-	sourcePath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	requireSuccess(t, os.WriteFile(sourcePath, []byte(mutateSource(t, applied)), 0o600))
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {applied.path: sourcePath}})
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
-}
-
-func buildSimulation(t *testing.T, buildFlags ...string) (binary string) {
-	binary = filepath.Join(t.TempDir(), "simulation.test")
-	runCommand(t, "go", append(append([]string{"test", "-c", "-vet=off", "-o", binary}, buildFlags...), simulationPackage)...)
+func buildMutants(t *testing.T, overlayPath, packagePath string) *mutantBinary {
+	binary := &mutantBinary{path: filepath.Join(t.TempDir(), "mutants.test")}
+	command := exec.CommandContext(t.Context(),
+		"go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary.path, packagePath)
+	command.Dir = repositoryRoot
+	requireSuccess(t, runCommand(command))
 	return binary
 }
 
+// requirePassWithoutMutation rules out that testName fails for another reason than a mutation.
+func (b *mutantBinary) requirePassWithoutMutation(t *testing.T, testName string) {
+	t.Helper()
+	runOnce, _ := b.controlRuns.LoadOrStore(testName, sync.OnceValue(func() error {
+		return runCommand(mutant{binaryPath: b.path}.buildCommand(t.Context(), testName))
+	}))
+	requireSuccess(t, runOnce.(func() error)())
+}
+
+// A mutant is a mutantBinary with one active mutation, or with none if mutationName is empty.
+type mutant struct{ binaryPath, mutationName string }
+
+func (m mutant) buildCommand(ctx context.Context, testName string) *exec.Cmd {
+	command := exec.CommandContext(ctx, m.binaryPath,
+		"-test.v", "-test.parallel=1", "-test.timeout=10m", "-test.run", formatRunPattern(testName))
+	if strings.Contains(testName, "/seed=") {
+		command.Args = append(command.Args, fmt.Sprintf("-seeds=%d", seedCount))
+	}
+	// A simulation has one thread, and the garbage collectors of many would otherwise compete for all cores.
+	command.Env = append(os.Environ(), "GOMAXPROCS=2", mutationVariable+"="+m.mutationName)
+	return command
+}
+
 // findViolation runs a test until its first safety violation, and returns nil if it has none.
-func findViolation(ctx context.Context, binary, testName string) (*violation, error) {
+func findViolation(ctx context.Context, active mutant, testName string) (*violation, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	command := exec.CommandContext(ctx, binary,
-		seedsFlag, "-test.v", "-test.parallel=1", "-test.timeout=10m", "-test.run", formatRunPattern(testName))
-	// A simulation has one thread, and the garbage collectors of many would otherwise compete for all cores.
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	command := active.buildCommand(ctx, testName)
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return nil, err
@@ -223,13 +239,11 @@ func formatRunPattern(testName string) string {
 	return "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
 }
 
-func runCommand(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), name, arguments...)
-	command.Dir = repositoryRoot
+func runCommand(command *exec.Cmd) error {
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, output)
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
+	return nil
 }
 
 func requireSuccess(t *testing.T, err error) {

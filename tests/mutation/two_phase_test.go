@@ -1,7 +1,6 @@
 package mutation
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 )
@@ -112,23 +111,10 @@ var twoPhaseMutations = []mutation{
 }
 
 func TestTwoPhaseMutations(t *testing.T) {
-	for _, applied := range twoPhaseMutations {
-		t.Run(applied.name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, applied)
-			if !*isEnabled {
-				t.Skip("the mutation applies; running it needs -mutations")
-			}
-			packagePath := "./internal/cell"
-			if strings.HasPrefix(applied.scenario, "TestTwoPhase") {
-				packagePath = simulationPackage
-			}
-			pattern := formatRunPattern(applied.scenario)
-			runCommand(t, "go", "test", "-vet=off", "-run", pattern, packagePath)
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", pattern, packagePath)
-			command.Dir = repositoryRoot
-			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+applied.scenario) {
-				t.Fatalf("%s did not fail:\n%s", applied.scenario, output)
-			}
-		})
-	}
+	runScriptedMutations(t, twoPhaseMutations, func(scenario string) string {
+		if strings.HasPrefix(scenario, "TestTwoPhase") {
+			return simulationPackage
+		}
+		return "./internal/cell"
+	})
 }

@@ -76,6 +76,7 @@ func (v *verifier) checkCutOrder() {
 		}
 		if previousWithRanges != nil {
 			v.checkPositionOrder(previousWithRanges, cut)
+			v.checkDeclaredKeys(previousWithRanges, cut)
 		}
 		previousWithRanges = cut
 	}
@@ -91,6 +92,24 @@ func (v *verifier) checkPositionOrder(older, newer *CutObservation) {
 		if newerPosition < olderPosition {
 			v.report.addViolation(PromiseCutMonotonic, "the position of key %q is %d in cut %d and %d in cut %d",
 				keys.Start, olderPosition, older.Number, newerPosition, newer.Number)
+			return
+		}
+	}
+}
+
+// checkDeclaredKeys requires newer to read a key at its horizon if older has read it there in place of its reported
+// position. Only a recovery of the root can withdraw a declaration.
+func (v *verifier) checkDeclaredKeys(older, newer *CutObservation) {
+	// A recovery of the root skips almost 1e12 cut numbers.
+	const minRecoveryGap = 1e11
+	if newer.Number-older.Number > minRecoveryGap {
+		return
+	}
+	for _, keys := range slices.Concat(older.SnapshotRanges, newer.SnapshotRanges) {
+		wasDeclared := older.getPosition(keys.Start) != older.getReportedPosition(keys.Start)
+		if position := newer.getPosition(keys.Start); wasDeclared && position != newer.Horizon {
+			v.report.addViolation(PromiseCutSummary, "the declared key %q has position %d in cut %d, whose horizon is %d",
+				keys.Start, position, newer.Number, newer.Horizon)
 			return
 		}
 	}

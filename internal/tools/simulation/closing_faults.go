@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -148,6 +149,26 @@ func (i *injector) declareInsideDissolvedGroup(target faultTarget) bool {
 	}
 	read := Await(i.Cluster, func(done func(*checker.SnapshotRead)) { remote.Scan(scan, done) })
 	return read.Outcome == checker.OutcomeOK
+}
+
+// declareWhileHorizonPauses isolates a region with a declared prefix, which pauses the horizon. It then declares a
+// prefix of another region, whose position is above the horizon, and records the cuts around that declaration and
+// one whose horizon has passed the isolated cell. It returns false if a step fails.
+func (i *injector) declareWhileHorizonPauses() bool {
+	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", i.IsHealthy)
+	rootRegion := i.FindLeader(directory.RootGroupID).RegionIndex
+	isolatedRegion := (rootRegion + 1) % i.config.RegionCount
+	caller := i.NewClient("correlated", i.ListRegionNodes(rootRegion)...)
+	declarePrefix := func(regionIndex int) bool {
+		prefix := formatRegion(regionIndex) + "!-declared/"
+		return Await(i.Cluster, func(done func(error)) { caller.DeclareCrossCell(prefix, done) }) == nil
+	}
+	if !declarePrefix(isolatedRegion) || i.awaitHorizon(caller, i.GetTrueTime()) == nil {
+		return false
+	}
+	defer i.blockLinks(i.ListRegionNodes(isolatedRegion), i.Nodes, true)()
+	i.Scheduler.RunFor(500 * time.Millisecond)
+	return i.awaitHorizon(caller, 0) != nil && declarePrefix(rootRegion) && i.awaitHorizon(caller, i.GetTrueTime()) != nil
 }
 
 // awaitHorizon returns a cut whose horizon is at least revision, or nil after maxFaultDuration.

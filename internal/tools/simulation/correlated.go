@@ -87,6 +87,9 @@ func (i *injector) runCorrelatedFaults() {
 	if i.config.Seed%2 == 1 && i.declareInsideDissolvedGroup(i.chooseFaultTarget()) {
 		i.counts["declaration_in_dissolved_group"]++
 	}
+	if i.config.Seed%2 == 0 && i.declareWhileHorizonPauses() {
+		i.counts["declaration_at_paused_horizon"]++
+	}
 }
 
 // stallBalancers returns once the cluster is healthy and no balancer can change a membership, until resume is called.

@@ -1,0 +1,32 @@
+package mutation
+
+import (
+	"strings"
+	"testing"
+)
+
+// runScriptedMutations requires each of scripted to fail its scenario, a test in the package that selectPackage
+// returns. Without -mutations, it only requires that each still applies.
+func runScriptedMutations(t *testing.T, scripted []mutation, selectPackage func(scenario string) string) {
+	t.Parallel()
+	overlayPath, binaries := writeOverlay(t, scripted), map[string]*mutantBinary{}
+	for _, applied := range scripted {
+		packagePath := selectPackage(applied.scenario)
+		if *isEnabled && binaries[packagePath] == nil {
+			binaries[packagePath] = buildMutants(t, overlayPath, packagePath)
+		}
+		binary := binaries[packagePath]
+		t.Run(applied.name, func(t *testing.T) {
+			t.Parallel()
+			requireApplicable(t, applied)
+			if !*isEnabled {
+				t.Skip("the mutation applies; running it needs -mutations")
+			}
+			binary.requirePassWithoutMutation(t, applied.scenario)
+			err := runCommand(mutant{binary.path, applied.name}.buildCommand(t.Context(), applied.scenario))
+			if err == nil || !strings.Contains(err.Error(), "--- FAIL: "+applied.scenario) {
+				t.Fatalf("%s did not fail; its error is %v", applied.scenario, err)
+			}
+		})
+	}
+}
