@@ -147,6 +147,7 @@ node-example:
 
 generate:
 	cd api && $(BUF) generate
+	cd internal/frontend/etcdapi/proto && $(BUF) generate
 
 demo: build
 	@scripts/demo.sh

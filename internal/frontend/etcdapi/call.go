@@ -44,7 +44,9 @@ type call struct {
 
 // startCall is startStream for a call that the guard has not charged to the rate limit.
 func (s *Service) startCall(ctx context.Context, level cutlinev1.AccessLevel) (*call, error) {
-	if err := s.backend.AdmitCall(ctx); err != nil {
+	if findSessionCall(ctx) != nil {
+		s.backend.WaitForLimit(ctx)
+	} else if err := s.backend.AdmitCall(ctx); err != nil {
 		return nil, convertError(err)
 	}
 	return s.startStream(ctx, level)
@@ -56,7 +58,7 @@ func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) 
 	if err != nil {
 		return nil, convertError(err)
 	}
-	selected, err := s.backend.SelectNamespace(ctx)
+	selected, err := s.selectNamespace(ctx)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -72,6 +74,13 @@ func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) 
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	return started, nil
+}
+
+func (s *Service) selectNamespace(ctx context.Context) (*directory.Namespace, error) {
+	if session := findSessionCall(ctx); session != nil {
+		return session.selected, nil
+	}
+	return s.backend.SelectNamespace(ctx)
 }
 
 // requiresLeader reports whether the caller of ctx has asked for ErrNoLeader instead of waiting for an unreachable cell.

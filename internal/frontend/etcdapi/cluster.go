@@ -10,8 +10,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// apiVersion is the version of etcd whose API is served. Clients select features by it.
-const apiVersion = "3.7.0"
+// Version is the version of etcd whose API is served. Clients select features by it.
+const Version = "3.7.0"
 
 // listMembers returns the nodes of the namespace's region, from this node's copy of the directory.
 func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
@@ -71,7 +71,7 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	// etcdctl divides by the size.
 	size := max(described.LiveBytes+described.HistoryBytes, 1)
 	return &pb.StatusResponse{
-		Header: started.newHeader(described.Revision), Version: apiVersion, Leader: uint64(members[0].ID), RaftTerm: raftTerm,
+		Header: started.newHeader(described.Revision), Version: Version, Leader: uint64(members[0].ID), RaftTerm: raftTerm,
 		DbSize: size, DbSizeInUse: size, DbSizeQuota: started.target.QuotaBytes,
 	}, nil
 }

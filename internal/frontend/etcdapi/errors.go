@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -59,7 +58,7 @@ func convertStatus(outcome namespace.Status) error {
 func ConvertGuardError(method string, err error) error {
 	code := cutlinev1.FindError(err).GetCode()
 	isGuardError := code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED || code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
-	if isGuardError && strings.HasPrefix(method, "/etcdserverpb.") {
+	if isGuardError && IsEtcdMethod(method) {
 		return convertError(err)
 	}
 	return err

@@ -6,6 +6,7 @@ package etcdapi
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -73,6 +76,8 @@ func Register(stopping context.Context, server grpc.ServiceRegistrar, backend Ba
 	pb.RegisterLeaseServer(server, service)
 	pb.RegisterKVServer(server, service)
 	pb.RegisterWatchServer(server, service)
+	v3lockpb.RegisterLockServer(server, lockService{service: service})
+	v3electionpb.RegisterElectionServer(server, electionService{service: service})
 	server.RegisterService(selectMethods(pb.Cluster_ServiceDesc, "MemberList"), service)
 	server.RegisterService(selectMethods(pb.Maintenance_ServiceDesc, "Status", "Alarm"), service)
 }
@@ -83,6 +88,12 @@ func selectMethods(description grpc.ServiceDesc, names ...string) *grpc.ServiceD
 		return !slices.Contains(names, method.MethodName)
 	})
 	return &description
+}
+
+// IsEtcdMethod reports whether the gRPC method belongs to a service of etcd.
+func IsEtcdMethod(method string) bool {
+	protoPackage, _, _ := strings.Cut(method, ".")
+	return protoPackage == "/etcdserverpb" || protoPackage == "/v3lockpb" || protoPackage == "/v3electionpb"
 }
 
 // IsResumableStream reports whether clients reopen the streams of method after a failover. The rate limit delays

@@ -36,7 +36,8 @@ func (s *Server) splitListener(listener net.Listener) net.Listener {
 	if s.guard == nil {
 		return frames.SplitListener(listener, s.serveFrames)
 	}
-	return frames.SplitTLSListener(listener, s.guard.Certificates.NewServerConfig(frames.Protocol, "h2"), s.serveFrames, func(address net.Addr, err error) {
+	config := s.guard.Certificates.NewServerConfig(frames.Protocol, "h2", "http/1.1")
+	return frames.SplitTLSListener(listener, config, s.serveFrames, func(address net.Addr, err error) {
 		s.guard.RecordRejection(address.String(), err)
 	})
 }
@@ -110,7 +111,8 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 		return finishHandshake(connection, callerInfo{})
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	caller, err := c.server.openCaller(ctx, connection.(cancelingConn).Conn) // handshakeListener has wrapped it.
+	client := connection.(cancelingConn).Conn.(*clientConn) // handshakeListener has wrapped it.
+	caller, err := c.server.openCaller(ctx, client.accepted)
 	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		// After a failed handshake, a joining node would retry without learning the cause.
 		time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() })

@@ -11,6 +11,8 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -106,6 +108,14 @@ var permissions = map[string]permission{
 	etcdpb.Cluster_MemberList_FullMethodName:    perEtcdRead,
 	etcdpb.Maintenance_Status_FullMethodName:    perEtcdRead,
 	etcdpb.Maintenance_Alarm_FullMethodName:     perEtcdRead,
+
+	v3lockpb.Lock_Lock_FullMethodName:             perEtcdOperation,
+	v3lockpb.Lock_Unlock_FullMethodName:           perEtcdOperation,
+	v3electionpb.Election_Campaign_FullMethodName: perEtcdOperation,
+	v3electionpb.Election_Proclaim_FullMethodName: perEtcdOperation,
+	v3electionpb.Election_Resign_FullMethodName:   perEtcdOperation,
+	v3electionpb.Election_Leader_FullMethodName:   perEtcdRead,
+	v3electionpb.Election_Observe_FullMethodName:  anyGrant,
 
 	healthv1.Health_Check_FullMethodName: {check: allowCertificate, isUnmetered: true},
 	healthv1.Health_List_FullMethodName:  {check: allowCertificate, isUnmetered: true},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -164,7 +163,7 @@ func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInf
 
 func newUnsentResponsesError(method string) error {
 	code := getDiscardedResponseCode(method)
-	if code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && strings.HasPrefix(method, "/etcdserverpb.") {
+	if code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && etcdapi.IsEtcdMethod(method) {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(code,

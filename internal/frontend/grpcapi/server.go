@@ -56,9 +56,10 @@ type Server struct {
 	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
 	openScans sync.Map
-	// mutex orders additions to frameConnections before the start of Stop.
-	mutex            sync.Mutex
-	frameConnections sync.WaitGroup
+	// directConnections counts those of frames and of HTTP/1, which gRPC does not own.
+	// mutex orders additions to it before the start of Stop.
+	mutex             sync.Mutex
+	directConnections sync.WaitGroup
 
 	// draining is canceled by Drain, stopping by Stop, and closing after its grace period.
 	draining, stopping, closing                context.Context
@@ -117,7 +118,10 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 
 // Serve accepts connections on listener until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.grpcServer.Serve(handshakeListener{s.splitListener(listener), s.closing}); !errors.Is(err, grpc.ErrServerStopped) {
+	split := s.splitListener(listener)
+	grpcListener := newQueueListener(listener.Addr(), split.Close)
+	go s.routeConnections(split, grpcListener)
+	if err := s.grpcServer.Serve(handshakeListener{grpcListener, s.closing}); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -144,18 +148,18 @@ func (s *Server) Stop(gracePeriod time.Duration) {
 	})
 	defer timer.Stop()
 	s.grpcServer.GracefulStop()
-	s.frameConnections.Wait()
+	s.directConnections.Wait()
 	s.startClosing()
 }
 
-// registerFrameConnection adds to frameConnections, unless the server is stopping.
-func (s *Server) registerFrameConnection() bool {
+// registerDirectConnection adds to directConnections, unless the server is stopping.
+func (s *Server) registerDirectConnection() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stopping.Err() != nil {
 		return false
 	}
-	s.frameConnections.Add(1)
+	s.directConnections.Add(1)
 	return true
 }
 

@@ -25,10 +25,10 @@ func (s *storeService) Stream(call cutlinev1.Store_StreamServer) error {
 func (s *Server) serveFrames(connection net.Conn) {
 	// A client learns of a failure to write or close from the end of the connection.
 	defer func() { _ = connection.Close() }()
-	if !s.registerFrameConnection() {
+	if !s.registerDirectConnection() {
 		return
 	}
-	defer s.frameConnections.Done()
+	defer s.directConnections.Done()
 	ctx, cancel := context.WithCancel(s.closing)
 	defer cancel()
 	caller, err := s.openCaller(ctx, connection)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 )
 
 // A stream whose client does not read holds a queued response, the response that waits behind it, and its prefetched
@@ -20,7 +21,10 @@ var (
 	scanMethods = []string{
 		cutlinev1.Store_Scan_FullMethodName, cutlinev1.Feed_History_FullMethodName, etcdpb.KV_RangeStream_FullMethodName,
 	}
-	watchMethods = []string{cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName}
+	watchMethods = []string{
+		cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName,
+		v3electionpb.Election_Observe_FullMethodName,
+	}
 )
 
 // streamResponseAccount is a stats.Handler that gives each connection its streamAccounts for one limit of the node. It is also

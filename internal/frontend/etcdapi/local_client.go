@@ -1,0 +1,109 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+// newLocalClient returns a client that calls s directly, with the caller and the namespace of the context of each
+// request. It supports what package concurrency uses. The caller must close it.
+//
+// The context of the client has ended. Package concurrency uses that context only to delete the key of a failed
+// acquisition, which is unsafe; see withdrawWaiter.
+func (s *Service) newLocalClient(ctx context.Context) *clientv3.Client {
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	local := clientv3.NewCtxClient(ended)
+	local.KV = clientv3.NewKVFromKVClient(localKV{service: s}, local)
+	local.Watcher = clientv3.NewWatchFromWatchClient(localWatcher{service: s}, local)
+	local.Lease = unrenewedLeases{}
+	return local
+}
+
+// localKV starts no write with a context that has ended.
+type localKV struct {
+	pb.KVClient
+	service *Service
+}
+
+func (l localKV) Range(ctx context.Context, request *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	return l.service.Range(ctx, request)
+}
+
+func (l localKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return l.service.Txn(ctx, request)
+}
+
+func (l localKV) DeleteRange(
+	ctx context.Context, request *pb.DeleteRangeRequest, _ ...grpc.CallOption,
+) (*pb.DeleteRangeResponse, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return l.service.DeleteRange(ctx, request)
+}
+
+// unrenewedLeases leaves the renewal of the lease of a session to the remote client.
+type unrenewedLeases struct{ clientv3.Lease }
+
+func (unrenewedLeases) KeepAlive(context.Context, clientv3.LeaseID) (<-chan *clientv3.LeaseKeepAliveResponse, error) {
+	responses := make(chan *clientv3.LeaseKeepAliveResponse)
+	close(responses)
+	return responses, nil
+}
+
+func (unrenewedLeases) Close() error { return nil }
+
+type localWatcher struct{ service *Service }
+
+func (l localWatcher) Watch(ctx context.Context, _ ...grpc.CallOption) (pb.Watch_WatchClient, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	requests := make(chan *pb.WatchRequest, maxLocalRequests)
+	responses := make(chan *pb.WatchResponse)
+	server := &localStream[pb.WatchResponse, pb.WatchRequest]{ctx: ctx, output: responses, input: requests}
+	go func() { cancel(l.service.Watch(server)) }()
+	return &localStream[pb.WatchRequest, pb.WatchResponse]{ctx: ctx, output: requests, input: responses}, nil
+}
+
+// maxLocalRequests covers the creation and the cancellation of the one watch that a session has at a time.
+const maxLocalRequests = 2
+
+// unusedStreamMethods are those that neither clientv3 nor Service.Watch calls.
+type unusedStreamMethods interface {
+	grpc.ClientStream
+	grpc.ServerStream
+}
+
+// localStream is one end of a stream within the process. The cause of ctx is its final status.
+type localStream[Output, Input any] struct {
+	unusedStreamMethods
+	ctx    context.Context
+	output chan<- *Output
+	input  <-chan *Input
+}
+
+func (s *localStream[Output, Input]) Context() context.Context { return s.ctx }
+
+func (s *localStream[Output, Input]) Send(message *Output) error {
+	select {
+	case s.output <- message:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+func (s *localStream[Output, Input]) Recv() (*Input, error) {
+	select {
+	case message := <-s.input:
+		return message, nil
+	case <-s.ctx.Done():
+		return nil, context.Cause(s.ctx)
+	}
+}

@@ -1,0 +1,35 @@
+package etcdapi
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
+)
+
+// lockService implements etcd's Lock service.
+type lockService struct {
+	v3lockpb.UnimplementedLockServer
+	service *Service
+}
+
+// Lock returns once the lease of request owns the lock.
+func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
+	response := new(v3lockpb.LockResponse)
+	acquireLock := func(ctx context.Context, session *concurrency.Session) error {
+		mutex := concurrency.NewMutex(session, string(request.Name))
+		err := acquireOwnership(ctx, session, request.Name, func() error { return mutex.Lock(ctx) })
+		response.Header = mutex.Header()
+		response.Key = []byte(mutex.Key())
+		return err
+	}
+	return response, l.service.runSession(ctx, writeLevel, request.Lease, acquireLock)
+}
+
+// Unlock deletes the key of a LockResponse.
+func (l lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest) (*v3lockpb.UnlockResponse, error) {
+	deleted, err := l.service.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Key})
+	return &v3lockpb.UnlockResponse{Header: deleted.GetHeader()}, err
+}

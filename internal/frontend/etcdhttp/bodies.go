@@ -1,0 +1,114 @@
+package etcdhttp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/muralto/cutline/internal/frontend/access"
+)
+
+const (
+	// maxMessageBytes bounds one JSON message. The largest valid request has 2 MiB in base64.
+	maxMessageBytes = 4 << 20
+	// A client must read writeChunkBytes of a response in each writeTimeout.
+	writeChunkBytes = 64 << 10
+	writeTimeout    = 10 * time.Second
+)
+
+// requestBody bounds the input of each message of a request. It belongs to one goroutine.
+type requestBody struct {
+	io.ReadCloser
+	input *access.InputShare
+	// fail ends the call with a gRPC status.
+	fail context.CancelCauseFunc
+	// messageBytes is the input since the last message. It is reserved in input while isDecoding.
+	messageBytes, reservedBytes int
+	isDecoding                  bool
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.messageBytes += byteCount
+	switch {
+	case b.messageBytes > maxMessageBytes:
+		return 0, rpctypes.ErrGRPCRequestTooLarge
+	case b.isDecoding && !b.input.ResizeReservation(&b.reservedBytes, b.messageBytes):
+		return 0, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return byteCount, err
+}
+
+// decodeMessage ends the call after invalid input. The generated handler of a stream would only stop reading, and
+// leave its client without a response.
+func (b *requestBody) decodeMessage(decoder runtime.Decoder, message any) error {
+	b.isDecoding = true
+	err := decoder.Decode(message)
+	b.isDecoding = false
+	b.messageBytes = 0
+	b.input.ResizeReservation(&b.reservedBytes, 0)
+	if err == nil || errors.Is(err, io.EOF) {
+		return err
+	}
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = status.Errorf(codes.InvalidArgument, "%.1000v", err)
+	}
+	b.fail(inputError{err})
+	return err
+}
+
+// inputError is the cause of a call that its request body has ended.
+type inputError struct{ error }
+
+// findCause returns the inputError that has ended ctx, or else err.
+func findCause(ctx context.Context, err error) error {
+	if cause, isInputError := errors.AsType[inputError](context.Cause(ctx)); isInputError {
+		return cause.error
+	}
+	return err
+}
+
+// marshaler has the JSON options of etcd.
+type marshaler struct{ *runtime.JSONPb }
+
+func newMarshaler() marshaler {
+	return marshaler{&runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}}
+}
+
+// NewDecoder requires a *requestBody.
+func (m marshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	decoder := m.JSONPb.NewDecoder(body)
+	return runtime.DecoderFunc(func(message any) error { return body.(*requestBody).decodeMessage(decoder, message) })
+}
+
+// timedWriter fails once the client stops reading, which releases the memory of the response.
+type timedWriter struct{ http.ResponseWriter }
+
+func (w timedWriter) Write(data []byte) (writtenBytes int, _ error) {
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return writtenBytes, err
+		}
+		byteCount, err := w.ResponseWriter.Write(chunk)
+		writtenBytes += byteCount
+		if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// Unwrap serves http.ResponseController.
+func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
