@@ -24,6 +24,8 @@ func (r namespaceRows) ScanRows(keys keyspace.Range) iter.Seq[*record.Record] {
 	return r.cell.table.Scan(keys)
 }
 
+func (r namespaceRows) CountRows(keys keyspace.Range) int { return r.cell.table.CountRange(keys) }
+
 func (r namespaceRows) GetDeadline(row *record.Record) int64 {
 	return r.cell.getCurrentDeadline(&row.Expiry)
 }
@@ -88,6 +90,19 @@ func (s *namespaceStore) CoalesceWrites(write func()) {
 	}
 }
 
+// NamespaceObserver is an Observer that also follows the revisions of namespaces.
+type NamespaceObserver interface {
+	// HandleNamespaceRevision is called by a command that changes the revision of the namespace with prefix, which is
+	// valid only during the call.
+	HandleNamespaceRevision(prefix []byte)
+}
+
+func (s *namespaceStore) AnnounceRevision(prefix []byte) {
+	if observer, isListening := s.observer.(NamespaceObserver); isListening {
+		observer.HandleNamespaceRevision(prefix)
+	}
+}
+
 // lastVersions holds back versions, because the history has at most one of a key for each revision.
 type lastVersions struct {
 	Observer
@@ -111,6 +126,12 @@ func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
 // expireNamespaceLease is namespace.ExpireLease.
 func (c *Cell) expireNamespaceLease(key []byte, observer Observer) (deletedCount int) {
 	return namespace.ExpireLease(&namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: namespace.ExpiryAuthor}, key)
+}
+
+// ReadNamespace is namespace.Read on the rows of c.
+func (c *Cell) ReadNamespace(prefix, request []byte) (response []byte) {
+	response, _ = namespace.Read(namespaceRows{c}, prefix, request)
+	return response
 }
 
 func (c *Cell) readNamespace(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {

@@ -47,6 +47,11 @@ var mutations = []mutation{
 		replacement: "if replaced.position.Revision == 0 {",
 	},
 	{
+		name: "count_later_namespace_keys", path: "internal/cell/namespace/counts.go",
+		original:    "if !isLastChange || isOnlyUpdated {",
+		replacement: "if !isLastChange || isOnlyUpdated || eventCount > 0 {",
+	},
+	{
 		name: "skip_wal_fsync", path: "internal/storage/wal/writer.go",
 		original:    "err := w.directFile.SyncData(); err != nil",
 		replacement: "err := error(nil); err != nil",

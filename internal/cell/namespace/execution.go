@@ -10,7 +10,7 @@ func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCou
 	e := takeEditor(rows, prefix)
 	defer e.releaseEditor()
 	v := &e.view
-	v.budget = budget{maxVisitedCount: maxVisitedRows, maxBytes: PageBytes, mayExceed: true}
+	v.budget = budget{maxVisitedCount: maxVisitedRows, maxBytes: PageBytes, isRead: true}
 	v.loadState(&target)
 	response := Response{Status: v.checkPhase()}
 	if response.Status == StatusOK {

@@ -48,6 +48,8 @@ const ExpiryAuthor = -1
 type Rows interface {
 	FindRow(key []byte, found *record.Record) bool
 	ScanRows(keys keyspace.Range) iter.Seq[*record.Record]
+	// CountRows returns the number of rows in keys, without reading them.
+	CountRows(keys keyspace.Range) int
 	// GetDeadline returns the cluster time at which row, which has a TTL, is due.
 	GetDeadline(row *record.Record) int64
 	// GetLostThrough returns the end of the last lost interval of the cell, or 0.
@@ -71,6 +73,8 @@ type Store interface {
 	DeleteRow(key []byte)
 	// CoalesceWrites runs write, and records only the last version of each row that it changes.
 	CoalesceWrites(write func())
+	// AnnounceRevision reports that the revision of the namespace with prefix has changed.
+	AnnounceRevision(prefix []byte)
 }
 
 // layout builds the keys of the rows of one namespace.

@@ -122,12 +122,13 @@ func readPage(reader *codec.Reader) Page {
 type budget struct {
 	visitedCount, maxVisitedCount int
 	usedBytes, maxBytes           int
-	// mayExceed admits a first row of any size, so that each read makes progress.
-	mayExceed bool
+	// isRead admits a first row of any size, so that each read makes progress, and permits view.countKeys. The pages of
+	// a write are stored results, so they must stay the same in every release.
+	isRead bool
 }
 
 func (b *budget) takeBytes(byteCount int) bool {
-	if b.usedBytes+byteCount > b.maxBytes && (b.usedBytes > 0 || !b.mayExceed) {
+	if b.usedBytes+byteCount > b.maxBytes && (b.usedBytes > 0 || !b.isRead) {
 		return false
 	}
 	b.usedBytes += byteCount
@@ -137,7 +138,15 @@ func (b *budget) takeBytes(byteCount int) bool {
 // scanPage reads scan until its end, or that of the budget. The page does not alias the cell.
 func (v *view) scanPage(scan Scan) (page Page) {
 	startIndex := len(v.encodedRows)
+	mayCount := v.isRead && !scan.Keys.IsSingleKey()
 	for key, current := range v.scanCurrentVersions(scan.Keys) {
+		if mayCount && scan.RowLimit == 0 {
+			mayCount = false
+			if keyCount, isCounted := v.countKeys(keyspace.Range{Start: key, End: scan.Keys.End}, scan.Snapshot); isCounted {
+				page.KeyCount += keyCount
+				break
+			}
+		}
 		if v.visitedCount >= v.maxVisitedCount || !v.addToPage(&page, &scan, key, current) {
 			page.Remainder = new(scan)
 			page.Remainder.Keys.Start = bytes.Clone(key)

@@ -54,6 +54,23 @@ func (s *state) listFields() [9]*int64 {
 	}
 }
 
+func (s *state) decode(value []byte) {
+	reader := codec.NewReader(value)
+	s.phase = phase(reader.ReadUint())
+	for _, field := range s.listFields() {
+		*field = reader.ReadInt()
+	}
+}
+
+// DecodeRevision returns the revision in a value of the row with BuildStateKey, or 0 unless the namespace is open.
+func DecodeRevision(value []byte) int64 {
+	var decoded state
+	if decoded.decode(value); decoded.phase != phaseOpen {
+		return 0
+	}
+	return decoded.revision
+}
+
 // getLiveBytes returns the size that counts against the quota.
 func (s *state) getLiveBytes() int64 { return s.keyBytes + s.leaseCount*leaseBytes }
 
@@ -82,11 +99,7 @@ func (v *view) loadState(target *Target) {
 		}
 		return
 	}
-	reader := codec.NewReader(v.found.Value)
-	v.state.phase = phase(reader.ReadUint())
-	for _, field := range v.state.listFields() {
-		*field = reader.ReadInt()
-	}
+	v.state.decode(v.found.Value)
 	isRestored := v.found.SourceRevision != 0
 	if v.state.phase != phaseDestroyed && (isRestored || v.rows.IsBeforeLoss(v.found.Revision)) {
 		v.state.phase = selectPhaseAfterLoss(v.state.phase == phaseLoading)
@@ -176,6 +189,9 @@ func (e *editor) saveState() {
 		e.value = codec.AppendInt(e.value, *field)
 	}
 	e.store.PutRow(e.buildKey(stateSection, nil), e.value, 0)
+	if e.state.revision != e.savedState.revision {
+		e.store.AnnounceRevision(e.prefix)
+	}
 	e.savedState = e.state
 	e.isStored = true
 }

@@ -96,6 +96,8 @@ type Manager struct {
 	// cluster is the argument of the last ObserveRecoveries, or nil.
 	cluster atomic.Pointer[directory.Directory]
 
+	namespaceListeners namespaceListeners
+
 	// unstartedChildren maps a cell ID to the *replica that a split has derived, until that starts or closes.
 	unstartedChildren sync.Map
 

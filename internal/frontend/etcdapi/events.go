@@ -24,6 +24,8 @@ type eventQuery struct {
 	first        int64
 	withPrevious bool
 	maxBytes     int64
+	// appliedRevision, unless it is 0, lets the replica of this node answer alone if it has applied that revision.
+	appliedRevision int64
 }
 
 // eventBatch holds all selected events of the revisions above after, through through. It is immutable.
@@ -58,7 +60,28 @@ func (c *call) sendWatchRequest(request *namespace.Request) (*namespace.Response
 // readEventPage returns one page of query, from start on.
 func (c *call) readEventPage(query *eventQuery, start namespace.Position) (*namespace.Response, error) {
 	scan := namespace.Scan{Keys: query.keys, Snapshot: start, WithValues: query.withPrevious}
-	return c.sendWatchRequest(&namespace.Request{Kind: namespace.KindReadEvents, Scan: scan})
+	request := &namespace.Request{Kind: namespace.KindReadEvents, Scan: scan}
+	if query.appliedRevision != 0 && start.Index == 0 {
+		// An applied event is committed and never changes, so it needs no majority. A page that continues a revision does:
+		// a replica that lacks the revision would report its end.
+		if page := c.readApplied(request); page != nil && page.Revision >= query.appliedRevision {
+			return page, nil
+		}
+	}
+	return c.sendWatchRequest(request)
+}
+
+// readApplied returns the response of the replica of this node, or nil in any case that sendRequest must handle.
+func (c *call) readApplied(request *namespace.Request) *namespace.Response {
+	result := c.service.backend.ReadApplied(request.BuildOperation(&c.target))
+	if result == nil {
+		return nil
+	}
+	response, err := namespace.DecodeResponse(result)
+	if err != nil || response.Status != namespace.StatusOK || response.IsPending {
+		return nil
+	}
+	return response
 }
 
 // readEvents returns whole revisions: about one page, or else the first revision. An etcd client resumes after the revision of

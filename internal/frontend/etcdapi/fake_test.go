@@ -24,6 +24,7 @@ type fakeStore struct {
 	// rows is sorted by key.
 	rows     []record.Record
 	revision int64
+	listener Listener
 }
 
 func (s *fakeStore) findIndex(key []byte) (index int, exists bool) {
@@ -44,6 +45,14 @@ func (s *fakeStore) ScanRows(keys keyspace.Range) iter.Seq[*record.Record] {
 		for index < len(s.rows) && keys.Contains(s.rows[index].Key) && yield(&s.rows[index]) {
 			index++
 		}
+	}
+}
+
+func (s *fakeStore) CountRows(keys keyspace.Range) int { return len(slices.Collect(s.ScanRows(keys))) }
+
+func (s *fakeStore) AnnounceRevision([]byte) {
+	if s.listener != nil {
+		s.listener.HandleApply()
 	}
 }
 
@@ -76,6 +85,8 @@ type fakeBackend struct {
 
 	mutex sync.Mutex
 	store fakeStore
+	// replica is that of the node: nil, store, or a state that is behind.
+	replica *fakeStore
 }
 
 func newFakeService(t *testing.T) (*Service, *fakeBackend) {
@@ -89,7 +100,24 @@ func (*fakeBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel) 
 func (*fakeBackend) AdmitCall(context.Context) error                                  { return nil }
 func (*fakeBackend) ChargeBytes(context.Context, int)                                 {}
 func (*fakeBackend) WaitForLimit(context.Context)                                     {}
-func (*fakeBackend) WatchKey(context.Context, []byte, func())                         {}
+
+func (b *fakeBackend) WatchNamespace(_ context.Context, _ []byte, listener Listener) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.replica != nil {
+		b.replica.listener = listener
+	}
+}
+
+func (b *fakeBackend) ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Result {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.replica == nil {
+		return nil
+	}
+	response, _ := namespace.Read(b.replica, operation.Key, operation.Value)
+	return &cutlinev1.Result{Row: &cutlinev1.Row{Value: response}}
+}
 
 func (*fakeBackend) SelectNamespace(context.Context) (*directory.Namespace, error) {
 	return &directory.Namespace{Region: "r00", ID: 1, QuotaBytes: 1 << 30, CreatedAt: 1, State: directory.NamespaceOpen}, nil

@@ -46,8 +46,20 @@ type Backend interface {
 	WaitForLimit(ctx context.Context)
 	// Execute checks no rights, and accepts a ctx without a caller. It returns a result without an error, which the caller owns.
 	Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error)
-	// WatchKey calls notify, which must not block, after each write of key and whenever it may have missed one, until ctx ends.
-	WatchKey(ctx context.Context, key []byte, notify func())
+	// ReadApplied evaluates a read on the replica of this node without asking a majority. It returns nil without one.
+	ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Result
+	// WatchNamespace reports the changes of the namespace with prefix to listener, until ctx ends.
+	WatchNamespace(ctx context.Context, prefix []byte, listener Listener)
+}
+
+// Listener follows a namespace. Its methods do not block.
+type Listener interface {
+	// HandleApply reports that the replica of this node is applying a revision.
+	HandleApply()
+	// HandleRevision reports that the namespace has reached revision, possibly only on other nodes.
+	HandleRevision(revision int64)
+	// HandleInterruption reports that a call of HandleRevision may be missing, or that the namespace has closed.
+	HandleInterruption()
 }
 
 // Service implements the supported methods of KV, Watch, Lease, Cluster and Maintenance.

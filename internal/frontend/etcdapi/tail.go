@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
 // maxQueuedEventBytes bounds the batches that wait for one stream, and the first revision of a batch of a tail. The streams of
@@ -20,6 +18,10 @@ const tailRetryDelay = 100 * time.Millisecond
 
 // tail reads the new events of one namespace once, for all watch streams of the node. It skips what it cannot deliver, and
 // each stream then reads the gap for itself.
+//
+// The replica of the node wakes the tail as it applies a revision, and the tail reads the events from that replica. It asks
+// a majority only if the replica is absent or lacks an announced revision, and after an interruption. The failure of such a
+// read ends the streams, so that their clients leave an isolated node.
 type tail struct {
 	reader *call
 	stop   context.CancelFunc
@@ -27,6 +29,10 @@ type tail struct {
 	wake chan struct{}
 	// revision is that through which the subscriptions have their batches. Only the goroutine of the tail changes it, under mutex.
 	revision atomic.Int64
+	// announcedRevision is the highest argument of HandleRevision.
+	announcedRevision atomic.Int64
+	// needsMajority makes the next read linearizable.
+	needsMajority atomic.Bool
 
 	mutex         sync.Mutex
 	subscriptions map[*subscription]struct{}
@@ -86,19 +92,38 @@ func (s *Service) unsubscribe(ended *subscription) {
 	}
 }
 
-// announceRevision wakes the tail of a namespace that has reached revision, earlier than Backend.WatchKey would.
+// announceRevision wakes the tail of a namespace that has reached revision, earlier than Backend.WatchNamespace would.
 func (s *Service) announceRevision(namespaceID uint64, revision int64) {
 	s.tailsMutex.RLock()
 	source := s.tails[namespaceID]
 	s.tailsMutex.RUnlock()
-	if source != nil && source.revision.Load() < revision {
-		sendSignal(source.wake)
+	if source != nil {
+		source.HandleRevision(revision)
 	}
+}
+
+// HandleApply implements Listener.
+func (t *tail) HandleApply() { sendSignal(t.wake) }
+
+// HandleRevision implements Listener.
+func (t *tail) HandleRevision(revision int64) {
+	for announced := t.announcedRevision.Load(); announced < revision; announced = t.announcedRevision.Load() {
+		t.announcedRevision.CompareAndSwap(announced, revision)
+	}
+	if t.revision.Load() < revision {
+		sendSignal(t.wake)
+	}
+}
+
+// HandleInterruption implements Listener.
+func (t *tail) HandleInterruption() {
+	t.needsMajority.Store(true)
+	sendSignal(t.wake)
 }
 
 func (t *tail) followNamespace() {
 	ctx := t.reader.ctx
-	t.reader.service.backend.WatchKey(ctx, namespace.BuildStateKey(t.reader.target.Prefix), func() { sendSignal(t.wake) })
+	t.reader.service.backend.WatchNamespace(ctx, t.reader.target.Prefix, t)
 	for {
 		select {
 		case <-ctx.Done():
@@ -111,12 +136,15 @@ func (t *tail) followNamespace() {
 
 func (t *tail) readNewEvents() {
 	query := &eventQuery{first: t.revision.Load() + 1, withPrevious: true, maxBytes: maxQueuedEventBytes}
+	if !t.needsMajority.Swap(false) {
+		query.appliedRevision = max(t.revision.Load(), t.announcedRevision.Load())
+	}
 	batch, response, err := t.reader.readEvents(query)
 	if errors.Is(err, errOversizedRevision) || errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		batch, err = &eventBatch{after: response.Revision, through: response.Revision}, nil
 	}
 	if err == nil && batch.through < response.Revision {
-		sendSignal(t.wake)
+		t.HandleRevision(response.Revision)
 	}
 	if err == nil && batch.through < query.first {
 		return
@@ -127,7 +155,7 @@ func (t *tail) readNewEvents() {
 		t.revision.Store(batch.through)
 	} else {
 		// A stream that subscribes after this failure needs another attempt.
-		time.AfterFunc(tailRetryDelay, func() { sendSignal(t.wake) })
+		time.AfterFunc(tailRetryDelay, t.HandleInterruption)
 	}
 	for receiver := range t.subscriptions {
 		receiver.addBatch(batch, err)

@@ -7,13 +7,14 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// keyWatchRetryDelay separates a failure of the feed of etcdBackend.WatchKey from its next attempt.
+// keyWatchRetryDelay separates a failure of the feed of WatchNamespace from its next attempt.
 const keyWatchRetryDelay = 100 * time.Millisecond
 
 // etcdBackend implements etcdapi.Backend.
@@ -110,11 +111,24 @@ func (b etcdBackend) Execute(ctx context.Context, operation *cutlinev1.Operation
 	return result, err
 }
 
-func (b etcdBackend) WatchKey(ctx context.Context, key []byte, notify func()) {
+func (b etcdBackend) ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Result {
+	if backend, err := b.server.getBackend(); err == nil {
+		if response := backend.cells.ReadAppliedNamespace(operation.Key, operation.Value); response != nil {
+			return &cutlinev1.Result{Row: &cutlinev1.Row{Value: response}}
+		}
+	}
+	return nil
+}
+
+// WatchNamespace also follows the state row through the feed, for a node whose replica is absent, behind or isolated.
+func (b etcdBackend) WatchNamespace(ctx context.Context, prefix []byte, listener etcdapi.Listener) {
+	if backend, err := b.server.getBackend(); err == nil {
+		context.AfterFunc(ctx, backend.cells.ListenToNamespace(prefix, listener.HandleApply))
+	}
 	go func() {
 		for ctx.Err() == nil {
-			b.followKey(ctx, key, notify)
-			notify()
+			b.followStateRow(ctx, namespace.BuildStateKey(prefix), listener)
+			listener.HandleInterruption()
 			select {
 			case <-ctx.Done():
 			case <-time.After(keyWatchRetryDelay):
@@ -123,8 +137,16 @@ func (b etcdBackend) WatchKey(ctx context.Context, key []byte, notify func()) {
 	}()
 }
 
-// followKey returns once the feed of key fails or ctx ends. It also calls notify when the feed has started.
-func (b etcdBackend) followKey(ctx context.Context, key []byte, notify func()) {
+func reportState(value []byte, listener etcdapi.Listener) {
+	if revision := namespace.DecodeRevision(value); revision != 0 {
+		listener.HandleRevision(revision)
+	} else {
+		listener.HandleInterruption()
+	}
+}
+
+// followStateRow returns once the feed of key fails or ctx ends.
+func (b etcdBackend) followStateRow(ctx context.Context, key []byte, listener etcdapi.Listener) {
 	backend, err := b.server.getBackend()
 	if err != nil {
 		return
@@ -140,9 +162,11 @@ func (b etcdBackend) followKey(ctx context.Context, key []byte, notify func()) {
 		for _, update := range response.GetUpdates() {
 			if update.Error != nil {
 				err = update.Error
-			} else if !isStarted || len(update.Changes) > 0 || len(update.Lagging) > 0 {
+			} else if !isStarted || len(update.Lagging) > 0 {
 				isStarted = true
-				notify()
+				listener.HandleInterruption()
+			} else if len(update.Changes) > 0 {
+				reportState(update.Changes[len(update.Changes)-1].Value, listener)
 			}
 		}
 		if err != nil {

@@ -22,6 +22,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/certificates"
@@ -123,6 +124,7 @@ var foreignRequests = map[string]proto.Message{
 	etcdpb.KV_Put_FullMethodName:          &etcdpb.PutRequest{Key: foreignKey},
 	etcdpb.KV_DeleteRange_FullMethodName:  &etcdpb.DeleteRangeRequest{Key: foreignKey},
 	etcdpb.KV_Txn_FullMethodName:          &etcdpb.TxnRequest{Compare: []*etcdpb.Compare{{Key: foreignKey}}},
+	v3lockpb.Lock_Unlock_FullMethodName:   &v3lockpb.UnlockRequest{Key: foreignKey},
 	cutlinev1.Cluster_Join_FullMethodName: &cutlinev1.JoinRequest{Identity: &cutlinev1.NodeIdentity{Name: "service"}},
 	cutlinev1.Access_UpdateAccess_FullMethodName: &cutlinev1.UpdateAccessRequest{
 		Grants: []*cutlinev1.Grant{{Principal: "service", Prefix: foreignKey, Level: access.Read}},

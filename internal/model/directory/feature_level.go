@@ -85,9 +85,6 @@ const (
 	// FeatureLevelVoterRules adds the voter regions and the replica count of a rule.
 	FeatureLevelVoterRules
 
-	// FeatureLevelNamespaceImports adds the commands that fill a namespace from a running etcd.
-	FeatureLevelNamespaceImports
-
 	// FeatureLevelCellMerges adds the commands, state and root changes that merge two adjacent cells.
 	FeatureLevelCellMerges
 

@@ -20,6 +20,8 @@ type NamespaceCall struct {
 	HasChanged bool
 	// States holds all keys of the namespace, for each revision at which the call has read them.
 	States map[int64][]*mvccpb.KeyValue
+	// KeyCount, unless it is nil, is the result of a count of all keys at the only revision of States.
+	KeyCount *int64
 	// Events holds all events above EventsAfter, through EventsThrough, with their previous rows.
 	Events                     []*mvccpb.Event
 	EventsAfter, EventsThrough int64
@@ -47,6 +49,10 @@ func checkNamespace(history *History, report *Report) {
 				state[string(row.Key)] = formatNamespaceRow(row)
 			}
 			addNamespaceState(states, revision, state, report)
+			if call.KeyCount != nil {
+				report.checkPromise(PromiseNamespace, *call.KeyCount == int64(len(state)),
+					"revision %d has %d rows, but the count %d", revision, len(state), *call.KeyCount)
+			}
 		}
 	}
 	for _, call := range history.NamespaceCalls {

@@ -88,7 +88,9 @@ func (n *namespaceClient) chooseRequest(call *checker.NamespaceCall) *namespace.
 		return &namespace.Request{Kind: namespace.KindReadEvents, Scan: scan}
 	}
 	read := newRangeOperation(recentRevision * int64(n.random.IntN(2)))
-	return &namespace.Request{Kind: namespace.KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{read}}}
+	count := newRangeOperation(read.GetRequestRange().Revision)
+	count.GetRequestRange().CountOnly = true
+	return &namespace.Request{Kind: namespace.KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{read, count}}}
 }
 
 func (n *namespaceClient) sendRequest(done func()) {
@@ -134,7 +136,9 @@ func (n *namespaceClient) recordResponse(call *checker.NamespaceCall, request *n
 			if result.Page.Remainder != nil {
 				continue // The write is pending, and others read its revision.
 			}
-			if read := operation.GetRequestRange(); read != nil && read.Revision != 0 {
+			if read := operation.GetRequestRange(); read.GetCountOnly() {
+				call.KeyCount = &result.Page.KeyCount
+			} else if read != nil && read.Revision != 0 {
 				call.States[read.Revision] = result.Page.DecodeRows()
 			} else if read != nil {
 				call.States[result.Revision] = result.Page.DecodeRows()

@@ -1,0 +1,63 @@
+package cell
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/muralto/cutline/internal/cell/namespace"
+)
+
+// readPage returns the page of request, and the number of rows that it has visited.
+func (h *namespaceHarness) readPage(request *pb.RangeRequest) (_ namespace.Page, visitedCount int) {
+	read := newEtcdTxn(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}})
+	_, visitedCount = namespace.Read(namespaceRows{h.cell}, h.target.Prefix, read.BuildOperation(&h.target).Value)
+	return h.execute(read).Results[0].Page, visitedCount
+}
+
+func TestNamespaceCountsRangeWithoutVisitingItsRows(t *testing.T) {
+	const keyCount = 20_000
+	h := newNamespaceHarness(t, 1<<30)
+	for index := range keyCount {
+		h.execute(newEtcdTxn(newEtcdPut(fmt.Sprint(index), "", 0)))
+	}
+	snapshot := h.describe().Revision
+	deletedCount := h.execute(newEtcdTxn(newEtcdDelete("999"))).Results[0].DeletedCount
+	for revision, expected := range map[int64]int64{snapshot: keyCount, 0: keyCount - deletedCount} {
+		page, visitedCount := h.readPage(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 1, Revision: revision})
+		if page.KeyCount != expected || page.Remainder != nil || visitedCount > keyCount/100 {
+			t.Errorf("revision %d has the count %d after %d rows; expected %d", revision, page.KeyCount, visitedCount, expected)
+		}
+	}
+}
+
+// The deletions take several steps, so some counts run beside a pending write.
+func TestNamespaceCountsMatchRowsAtEachRevision(t *testing.T) {
+	h := newNamespaceHarness(t, 1<<30)
+	h.target.StepKeyCount = 1
+	random := rand.New(rand.NewPCG(1, 0))
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%03d", index) }
+	for range 3000 {
+		index := random.IntN(200)
+		deletion := &pb.DeleteRangeRequest{Key: formatKey(index), RangeEnd: formatKey(index + 4)}
+		switch {
+		case h.describe().IsPending:
+			h.execute(&namespace.Request{Kind: namespace.KindPurge})
+		case random.IntN(4) == 0:
+			h.execute(newEtcdTxn(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}))
+		default:
+			h.execute(newEtcdTxn(newEtcdPut(string(formatKey(index)), "", 0)))
+		}
+		request := &pb.RangeRequest{
+			Key: formatKey(random.IntN(100)), RangeEnd: formatKey(100 + random.IntN(110)),
+			Revision: max(h.describe().Revision-random.Int64N(60), 1),
+		}
+		expected, _ := h.readPage(request)
+		request.Limit = 1 + random.Int64N(3)
+		if limited, _ := h.readPage(request); limited.KeyCount != expected.KeyCount {
+			t.Fatalf("the range %v has the count %d; expected %d", request, limited.KeyCount, expected.KeyCount)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package etcdapi
+
+import (
+	"context"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
+	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
+)
+
+type acquireFunc func(ctx context.Context, service *Service, lease int64) error
+
+// runForLockAndElection runs test for both services. The leases 1 and 2 exist, and the first owns the name "n".
+func runForLockAndElection(t *testing.T, test func(*testing.T, *Service, acquireFunc)) {
+	for name, acquire := range map[string]acquireFunc{
+		"lock": func(ctx context.Context, service *Service, lease int64) error {
+			_, err := lockService{service: service}.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: lease})
+			return err
+		},
+		"election": func(ctx context.Context, service *Service, lease int64) error {
+			request := &v3electionpb.CampaignRequest{Name: []byte("n"), Lease: lease}
+			_, err := electionService{service: service}.Campaign(ctx, request)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, _ := newFakeService(t)
+			grantLease(t, service, 1)
+			grantLease(t, service, 2)
+			if err := acquire(t.Context(), service, 1); err != nil {
+				t.Fatal(err)
+			}
+			test(t, service, acquire)
+		})
+	}
+}
+
+// startWaiter starts the acquisition of lease 2, and returns once that watches the key of the owner. The watch gets no
+// event until resume is closed.
+func startWaiter(
+	ctx context.Context, t *testing.T, service *Service, acquire acquireFunc, resume <-chan struct{},
+) <-chan error {
+	watching := make(chan struct{}, 1)
+	service.backend.(*fakeBackend).intercept = func(kind namespace.Kind) error {
+		if kind == namespace.KindReadEvents {
+			sendSignal(watching)
+			<-resume
+		}
+		return nil
+	}
+	results := make(chan error, 1)
+	go func() { results <- acquire(ctx, service, 2) }()
+	select {
+	case err := <-results:
+		t.Fatalf("the second acquisition ended with %v", err)
+	case <-watching:
+	}
+	return results
+}
+
+func revokeLease(t *testing.T, service *Service, id int64) {
+	t.Helper()
+	if _, err := service.LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: id}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireOnlyKey(t *testing.T, service *Service, expected string) {
+	t.Helper()
+	listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
+	if err != nil || len(listed.Kvs) != 1 || string(listed.Kvs[0].Key) != expected {
+		t.Fatalf("the range has the rows %v and the error %v; expected only %s", listed.GetKvs(), err, expected)
+	}
+}
+
+func TestWaiterBecomesOwnerAfterRelease(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		resume := make(chan struct{})
+		results := startWaiter(t.Context(), t, service, acquire, resume)
+		revokeLease(t, service, 1)
+		close(resume)
+		if err := <-results; err != nil {
+			t.Errorf("the waiter ended with %v", err)
+		}
+		requireOnlyKey(t, service, "n/2")
+	})
+}
+
+func TestWaiterWhoseLeaseHasEndedFails(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		resume := make(chan struct{})
+		results := startWaiter(t.Context(), t, service, acquire, resume)
+		revokeLease(t, service, 2)
+		revokeLease(t, service, 1)
+		close(resume)
+		if <-results == nil {
+			t.Error("the waiter without a key has succeeded")
+		}
+	})
+}
+
+func TestCanceledWaiterDeletesItsKey(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		ctx, cancel := context.WithCancel(t.Context())
+		results := startWaiter(ctx, t, service, acquire, t.Context().Done())
+		cancel()
+		<-results
+		requireOnlyKey(t, service, "n/1")
+	})
+}
+
+func TestLateCancellationKeepsKeyThatRetryOwns(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		ctx, cancel := context.WithCancel(t.Context())
+		results := startWaiter(ctx, t, service, acquire, t.Context().Done())
+		revokeLease(t, service, 1)
+		if err := acquire(t.Context(), service, 2); err != nil {
+			t.Error(err)
+		}
+		cancel()
+		<-results
+		requireOnlyKey(t, service, "n/2")
+	})
+}
