@@ -12,6 +12,8 @@ type Rule struct {
 	Prefix       string
 	Region       string
 	ReplicaCount int
+	// VoterRegions holds the region of each voter, starting with Region. It is empty if all voters are in Region.
+	VoterRegions []string
 	Retention    time.Duration
 	// GroupDepth is the number of `/`-separated segments that the keys of a key group share, or 0.
 	GroupDepth int
@@ -31,10 +33,16 @@ type Rule struct {
 // RuleSettings is a change of a rule. A nil field keeps its value. A zero value, which
 // every field of a new rule starts with, inherits from the next shorter prefix.
 type RuleSettings struct {
-	Region     *string
-	Retention  *time.Duration
-	GroupDepth *uint32
-	Mirrors    *[]string
+	// Region puts all voters in one region, and so clears VoterRegions unless that is set too.
+	Region *string
+	// VoterRegions names the regions of 3 or 5 voters, of which no region may have a majority. The first region leads.
+	// With 3 regions and 5 replicas, the first two regions get two voters each.
+	VoterRegions *[]string
+	// ReplicaCount is the number of voters of each cell: 3 or 5.
+	ReplicaCount *uint32
+	Retention    *time.Duration
+	GroupDepth   *uint32
+	Mirrors      *[]string
 	// CrossCell declares the prefix for transactions across cells. That cannot be withdrawn, so false changes nothing.
 	CrossCell bool
 	// QuotaBytes is 0 for no quota. A change needs the admin grant on all keys.
@@ -45,12 +53,12 @@ func convertRule(message *cutlinev1.Rule) Rule {
 	return Rule{
 		Prefix: string(message.Prefix), Region: message.Region, ReplicaCount: int(message.ReplicaCount),
 		Retention: time.Duration(message.RetentionMs) * time.Millisecond, GroupDepth: int(message.GroupDepth), Inherited: message.Inherited,
-		Mirrors: message.Mirrors, CrossCell: message.CrossCell,
+		Mirrors: message.Mirrors, CrossCell: message.CrossCell, VoterRegions: message.VoterRegions,
 		QuotaBytes: message.QuotaBytes, UsedBytes: message.UsedBytes,
 	}
 }
 
-// SetRule creates or changes the rule of prefix. Cells move to a new region in the
+// SetRule creates or changes the rule of prefix. Cells get their new voters in the
 // background. After ErrOutcomeUnknown, ListRules shows whether the rule has changed.
 func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettings) (Rule, error) {
 	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: settings.Region, GroupDepth: settings.GroupDepth}
@@ -62,6 +70,10 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 		}
 		milliseconds := uint64(retention.Milliseconds())
 		request.RetentionMs = &milliseconds
+	}
+	request.ReplicaCount = settings.ReplicaCount
+	if settings.VoterRegions != nil {
+		request.VoterRegions = &cutlinev1.RegionList{Regions: *settings.VoterRegions}
 	}
 	if settings.Mirrors != nil {
 		request.Mirrors = &cutlinev1.RegionList{Regions: *settings.Mirrors}
@@ -77,6 +89,10 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 		return Rule{}, newInvalidError(ignoredFormat, "cross_cell")
 	case request.GetQuotaBytes() != 0 && message.QuotaBytes == 0:
 		return Rule{}, newInvalidError(ignoredFormat, "quota_bytes")
+	case len(request.GetVoterRegions().GetRegions()) > 0 && len(message.VoterRegions) == 0:
+		return Rule{}, newInvalidError(ignoredFormat, "voter_regions")
+	case request.GetReplicaCount() != 0 && message.ReplicaCount != request.GetReplicaCount():
+		return Rule{}, newInvalidError(ignoredFormat, "replica_count")
 	}
 	return convertRule(message), nil
 }

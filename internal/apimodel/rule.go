@@ -23,18 +23,22 @@ func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *
 	if lease.Keys.Contains(rule.Prefix) {
 		resolved.Mirrors = directory.ResolveMirrors(cluster.Rules, rule.Prefix)
 	}
+	voterRegions := resolved.ListVoterRegions()
 	message := &cutlinev1.Rule{
-		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
+		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(len(voterRegions)),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
 		Mirrors: resolved.Mirrors, CrossCell: resolved.CrossCell != nil, QuotaBytes: rule.QuotaBytes,
+	}
+	if resolved.SpansRegions() {
+		message.VoterRegions = voterRegions
 	}
 	addInherited := func(name string, isInherited bool) {
 		if isInherited {
 			message.Inherited = append(message.Inherited, name)
 		}
 	}
-	addInherited("region", rule.Region == "")
-	addInherited("replica_count", rule.ReplicaCount == 0)
+	addInherited("region", !rule.SetsRegion())
+	addInherited("replica_count", rule.ReplicaCount == 0 && len(rule.VoterRegions) < directory.MaxVoterCount)
 	addInherited("retention_ms", rule.Retention == 0)
 	addInherited("group_depth", rule.GroupDepth == 0)
 	addInherited("mirrors", len(rule.Mirrors) == 0 && len(resolved.Mirrors) > 0)

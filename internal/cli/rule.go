@@ -15,32 +15,40 @@ import (
 )
 
 func newRuleCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "rule", Short: "Set the region, mirrors, retention, key groups and quota of a prefix"}
+	command := &cobra.Command{Use: "rule", Short: "Set the regions, replicas, retention, key groups and quota of a prefix"}
 	command.AddCommand(newRuleSetCommand(options), newRuleListCommand(options), newRuleDeleteCommand(options))
 	return command
 }
 
 func newRuleSetCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N] [--cross-cell] [--quota SIZE]",
+		Use: "set PREFIX [--region R | --voters R,...] [--replicas N] [--mirror R,...] [--retention D] " +
+			"[--group-depth N] [--cross-cell] [--quota SIZE]",
 		Short: "Create or change the rule of a prefix",
 		Long: `Create or change the rule of a prefix.
 
 An omitted flag keeps its value. An empty or zero value, which a new rule starts with,
-inherits from the rule with the next shorter prefix.`,
-		Example: "  cutline rule set tenants/acme/ --region r01 --retention 24h",
-		Args:    cobra.ExactArgs(1),
+inherits from the rule with the next shorter prefix.
+
+With --voters, the keys survive the loss of a region, and each read and write needs a
+majority of those regions. Three regions and five replicas give 2+2+1 voters.
+--region puts all voters in one region again.`,
+		Example: "  cutline rule set tenants/acme/ --region r01 --retention 24h\n" +
+			"  cutline rule set policy/ --voters r00,r01,r02 --wait",
+		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	region := flags.String("region", "", "home region; existing keys move there online")
+	voterRegions := flags.StringSlice("voters", nil, "`REGIONS` of 3 or 5 voters; the first one leads")
+	replicaCount := flags.Uint32("replicas", 0, "number `N` of voters of each cell: 3 or 5")
 	retention := flags.Duration("retention", 0, "how long the history of the keys stays readable")
 	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
 	mirrors := flags.StringSlice("mirror", nil, "`REGIONS` that hold a copy for snapshot reads and for recovery")
 	isCrossCell := flags.Bool("cross-cell", false, "permit transactions across cells; this cannot be withdrawn")
 	var quotaBytes int64
 	flags.Var((*byteSize)(&quotaBytes), "quota", "limit of the live data of the prefix; 0 removes it")
-	isWaiting := flags.Bool("wait", false, "return only once the keys and their mirrors are in their regions")
-	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth", "cross-cell", "quota")
+	isWaiting := flags.Bool("wait", false, "return only once the keys have their voters and mirrors")
+	command.MarkFlagsOneRequired("region", "voters", "replicas", "mirror", "retention", "group-depth", "cross-cell", "quota")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if flags.Changed("cross-cell") && !*isCrossCell {
 			return newUsageError("--cross-cell cannot be withdrawn")
@@ -48,6 +56,12 @@ inherits from the rule with the next shorter prefix.`,
 		settings := client.RuleSettings{CrossCell: *isCrossCell}
 		if flags.Changed("region") {
 			settings.Region = region
+		}
+		if flags.Changed("voters") {
+			settings.VoterRegions = voterRegions
+		}
+		if flags.Changed("replicas") {
+			settings.ReplicaCount = replicaCount
 		}
 		if flags.Changed("retention") {
 			settings.Retention = retention
@@ -83,14 +97,14 @@ func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
 		if !(keyspace.Range{Start: cell.Start, End: cell.End}).Contains([]byte(rule.Prefix)) {
 			continue
 		}
-		regions := []string{cell.Region}
+		regions := append([]string{cell.Region}, cell.VoterRegions...)
 		for _, mirror := range cell.Mirrors {
 			regions = append(regions, mirror.Region)
 		}
-		expectedRegions := append([]string{rule.Region}, rule.Mirrors...)
+		expectedRegions := slices.Concat([]string{rule.Region}, rule.VoterRegions, rule.Mirrors)
 		slices.Sort(expectedRegions)
 		slices.Sort(regions)
-		return cell.Region == rule.Region && slices.Equal(regions, slices.Compact(expectedRegions))
+		return cell.Region == rule.Region && slices.Equal(slices.Compact(regions), slices.Compact(expectedRegions))
 	}
 	return true
 }
@@ -145,11 +159,14 @@ func formatQuota(rule client.Rule) string {
 }
 
 func (o *globalOptions) printRules(rules ...client.Rule) error {
-	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS", "CROSS-CELL", "QUOTA BYTES"}}
+	table := [][]string{
+		{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS", "CROSS-CELL", "QUOTA BYTES", "VOTERS"},
+	}
 	for _, rule := range rules {
 		table = append(table, []string{
 			cmp.Or(rule.Prefix, "(all keys)"), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
 			formatNames(rule.Mirrors...), strconv.FormatBool(rule.CrossCell), formatQuota(rule),
+			formatNames(rule.VoterRegions...),
 		})
 		if !o.isJSON() {
 			continue
@@ -159,6 +176,7 @@ func (o *globalOptions) printRules(rules ...client.Rule) error {
 			{"group_depth", rule.GroupDepth}, {"inherited", append([]string{}, rule.Inherited...)},
 			{"mirrors", append([]string{}, rule.Mirrors...)}, {"cross_cell", rule.CrossCell},
 			{"quota_bytes", rule.QuotaBytes}, {"used_bytes", rule.UsedBytes},
+			{"voter_regions", append([]string{}, rule.VoterRegions...)},
 		})
 		if err != nil {
 			return err

@@ -68,7 +68,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"id", cell.Id}, {"start", string(cell.Start)}, {"end", string(cell.End)}, {"region", cell.Region},
 			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)}, {"state", formatCellState(cell.State)},
 			{"reads_per_s", cell.ReadsPerS}, {"writes_per_s", cell.WritesPerS}, {"table_bytes", cell.TableBytes},
-			{"mirrors", convertAll(cell.Mirrors, convertMirror)},
+			{"mirrors", convertAll(cell.Mirrors, convertMirror)}, {"voter_regions", convertNames(cell.VoterRegions)},
 		}
 	}
 	return object{

@@ -14,11 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/root"
 )
 
-const (
-	epochCheckInterval = 200 * time.Millisecond
-	// A recovered root gets recoveredRootVoterCount voters in the region of its source. Its leader then spreads them.
-	recoveredRootVoterCount = 3
-)
+const epochCheckInterval = 200 * time.Millisecond
 
 // epochState belongs to controlLoop.
 type epochState struct {
@@ -98,13 +94,18 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 
 // mayBeSuperseded is multiraft.Config.MayBeSuperseded.
 func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
+	awaited := newest.ListReplicas()
+	if !newest.IsJoint() && n.GetDirectory().SpansRegions(newest.Voters) {
+		// Like the root, a majority of such voters must restart without the region of the others.
+		awaited = newest.ListMirrors()
+	}
 	// This includes a mirror that a move is promoting.
-	hasMirrors := slices.ContainsFunc(newest.ListReplicas(), func(replica directory.ReplicaID) bool {
+	hasMirrors := slices.ContainsFunc(awaited, func(replica directory.ReplicaID) bool {
 		return n.GetDirectory().GetNode(replica.GetNode()) != nil && !n.endpoint.IsRegional(replica.GetNode())
 	}) || len(newest.ListMirrors()) > 0
 	// The endpoint gets each directory after the node, so it is asked first.
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
-		hasMirrors && n.endpoint.KnowsRecoveriesOf(newest.ListReplicas())
+		hasMirrors && n.endpoint.KnowsRecoveriesOf(awaited)
 	current := n.GetDirectory()
 	if group.GetID() == directory.RootGroupID || knowsRecoveries && current.RecoveryVersion == 0 {
 		return false
@@ -183,14 +184,21 @@ func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft
 	}
 }
 
-// planGrowth returns the voters that the group with id should have next after a recovery, or nil.
+// planGrowth returns the voters that the group with id should have next after a recovery, or nil. A group that
+// should span regions first gets directory.MinVoterCount voters in the region of its source, and is spread later.
 func (n *Node) planGrowth(id directory.GroupID, current directory.Membership) []directory.NodeID {
 	if current.GetEpoch() == 0 {
 		return nil
 	}
-	cluster, voterCount := n.GetDirectory(), recoveredRootVoterCount
+	cluster, voterCount := n.GetDirectory(), directory.MinVoterCount
 	if id != directory.RootGroupID {
-		voterCount = cluster.ResolveRule(n.Replicas.GetRange(id).Start).ReplicaCount
+		// Voters in other regions are left to the balancer. More in this one could give it a majority.
+		if cluster.SpansRegions(current.Voters) {
+			return nil
+		}
+		if rule := cluster.ResolveRule(n.Replicas.GetRange(id).Start); !rule.SpansRegions() {
+			voterCount = rule.ReplicaCount
+		}
 	}
 	if len(current.Voters) >= voterCount {
 		return nil

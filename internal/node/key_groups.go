@@ -22,8 +22,7 @@ func (n *Node) awaitKeyGroups(update policy.RuleUpdate, groupsVersion uint64, ti
 	n.Gateway.SurveyCells(keyspace.NewPrefixRange(prefix), groupsVersion, timeout, func(survey gateway.CellSurvey, err error) {
 		for _, boundary := range survey.Boundaries {
 			if conflict := policy.CheckCellBoundary(declared, boundary); conflict != nil {
-				if update.Region != nil || update.RetentionMs != nil || update.Mirrors != nil ||
-					update.DeclaresCrossCell || update.QuotaBytes != nil {
+				if update.HasSettingsBesideKeyGroups() {
 					conflict = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 						"the other settings of the rule have changed, but %v", conflict)
 				}

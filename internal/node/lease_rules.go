@@ -12,7 +12,8 @@ import (
 )
 
 // listDisplacedLeaseRegions returns the regions that have their own leases only by inheritance, and would lose them
-// through update. An update within the prefix of leases is meant to move them.
+// through update. An update within the prefix of leases is meant to move them, and one that gives them voters in several
+// regions is meant to protect them.
 func listDisplacedLeaseRegions(current *directory.Directory, update policy.RuleUpdate) []directory.LeaseRegion {
 	if len(update.Prefix) >= len(lease.KeyPrefix) || !bytes.HasPrefix(lease.Keys.Start, update.Prefix) {
 		return nil
@@ -23,9 +24,10 @@ func listDisplacedLeaseRegions(current *directory.Directory, update policy.RuleU
 	}
 	return slices.DeleteFunc(current.ListLeaseRegions(), func(region directory.LeaseRegion) bool {
 		prefix := region.Number.BuildPrefix()
-		return current.ResolveRule(prefix).Region != region.Name ||
-			current.Cells[current.FindCellIndex(prefix)].Region != region.Name ||
-			directory.ResolveRule(rules, prefix).Region == region.Name
+		isInRegion := current.ResolveRule(prefix).Region == region.Name &&
+			current.Cells[current.FindCellIndex(prefix)].Region == region.Name
+		updated := directory.ResolveRule(rules, prefix)
+		return !isInRegion || updated.Region == region.Name || updated.SpansRegions()
 	})
 }
 

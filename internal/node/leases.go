@@ -54,12 +54,13 @@ func (n *Node) newLeaseService() *leases.Service {
 }
 
 // addLeaseRule places the leases that this region grants in this region, unless a rule already names
-// their prefix. Until the balancer has moved them, the cell that has them serves them.
+// their prefix or gives them voters in several regions. Until the balancer has moved them, their cell serves them.
 func (n *Node) addLeaseRule() {
 	region := n.config.Identity.Region
 	prefix := n.Leases.GetRegionPrefix()
 	current := n.GetDirectory()
-	if current.ResolveRule(prefix).Region == region || current.FindRuleIndex(prefix) >= 0 {
+	rule := current.ResolveRule(prefix)
+	if rule.Region == region || rule.SpansRegions() || current.FindRuleIndex(prefix) >= 0 {
 		return
 	}
 	request := &cutlinev1.SetRuleRequest{Prefix: prefix, Region: &region}

@@ -34,11 +34,25 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 		update.QuotaBytes = request.QuotaBytes
 		done = n.addConfirmation(n.clock.GetElapsed()+timeout, done)
 	}
-	if request.Mirrors != nil {
-		// An empty list must not be encoded as null, which would keep the mirrors.
-		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
+	if request.VoterRegions != nil || request.ReplicaCount != nil {
+		const feature = "voter regions and replica counts"
+		if err := n.requireFeatureLevel(directory.FeatureLevelVoterRules, feature); err != nil {
+			done(nil, err)
+			return
+		}
+		update.VoterRegions = convertRegionList(request.VoterRegions)
+		update.ReplicaCount = request.ReplicaCount
 	}
+	update.Mirrors = convertRegionList(request.Mirrors)
 	n.updateRule(authorID, update, timeout, done)
+}
+
+func convertRegionList(list *cutlinev1.RegionList) *[]string {
+	if list == nil {
+		return nil
+	}
+	// An empty list must not be encoded as null, which would keep the regions.
+	return new(append([]string{}, list.Regions...))
 }
 
 // addConfirmation delays a success until the reachable nodes have the rule. A node whose last sync has failed would

@@ -34,8 +34,8 @@ func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.N
 				"without node %q, the mirror region %q of prefix %q has no node; first add a node there, or change the mirrors of the prefix",
 				update.Name, found.Region, rule.Prefix)
 		}
-		if target := FindTarget(cluster.Rules, rule.Prefix); target.Region == found.Region && !update.IsCancel {
-			if err := validateTarget(rule.Prefix, target, nodes); err != nil {
+		if !update.IsCancel {
+			if err := validateZones(cluster.ResolveRule(rule.Prefix), found.Region, nodes); err != nil {
 				return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 					"without node %q, %v; first add a node in zone %q, or move the prefix to another region", update.Name, err, found.Zone)
 			}

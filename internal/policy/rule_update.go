@@ -26,6 +26,9 @@ type RuleUpdate struct {
 	Region      *string `json:"region,omitempty"`
 	RetentionMs *uint64 `json:"retention_ms,omitempty"`
 	GroupDepth  *uint32 `json:"group_depth,omitempty"`
+	// VoterRegions and ReplicaCount need directory.FeatureLevelVoterRules. Setting Region alone clears VoterRegions.
+	VoterRegions *[]string `json:"voter_regions,omitempty"`
+	ReplicaCount *uint32   `json:"replica_count,omitempty"`
 	// Mirrors needs directory.FeatureLevelRecovery.
 	Mirrors *[]string `json:"mirrors,omitempty"`
 	// DeclaresCrossCell needs directory.FeatureLevelCrossCellTransactions.
@@ -37,6 +40,13 @@ type RuleUpdate struct {
 	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs
 	// directory.FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
+}
+
+// HasSettingsBesideKeyGroups reports whether u changes a setting other than the group depth.
+func (u RuleUpdate) HasSettingsBesideKeyGroups() bool {
+	changesVoters := u.Region != nil || u.VoterRegions != nil || u.ReplicaCount != nil
+	changesStorage := u.RetentionMs != nil || u.Mirrors != nil || u.QuotaBytes != nil
+	return changesVoters || changesStorage || u.DeclaresCrossCell
 }
 
 // UpdateRules returns the rules of cluster after update, sorted by prefix. Its errors
@@ -70,10 +80,13 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 	}
 	slices.SortFunc(rules, func(left, right directory.Rule) int { return bytes.Compare(left.Prefix, right.Prefix) })
 	previous, updated := directory.NewRuleIndex(cluster.Rules), directory.NewRuleIndex(rules)
+	if err := update.checkReplicaCountApplies(updated.ResolveRule(update.Prefix)); err != nil {
+		return nil, err
+	}
 	for _, rule := range rules {
 		// A region that has lost a zone does not prevent changes that leave its keys where they are.
-		if target := getTarget(updated.ResolveRule(rule.Prefix)); target != getTarget(previous.ResolveRule(rule.Prefix)) {
-			if err := validateTarget(rule.Prefix, target, cluster.Nodes); err != nil {
+		if resolved := updated.ResolveRule(rule.Prefix); !haveSameVoters(resolved, previous.ResolveRule(rule.Prefix)) {
+			if err := validateVoters(resolved, cluster.Nodes); err != nil {
 				return nil, err
 			}
 		}
@@ -85,11 +98,8 @@ func (u RuleUpdate) applyTo(rule *directory.Rule, level directory.FeatureLevel) 
 	if err := validatePrefix(u.Prefix); err != nil {
 		return err
 	}
-	if u.Region != nil {
-		if *u.Region == "" && len(u.Prefix) == 0 {
-			return newInvalid("the rule of the empty prefix needs a region")
-		}
-		rule.Region = *u.Region
+	if err := u.applyVotersTo(rule); err != nil {
+		return err
 	}
 	if u.RetentionMs != nil {
 		if *u.RetentionMs > uint64(maxRetention.Milliseconds()) {

@@ -11,30 +11,46 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// Target is what a rule requires of the voters of a cell.
-type Target struct {
-	Region       string
-	ReplicaCount int
+// ListVoterRegions returns the region of each voter that rules require of the cell of key, the preferred leader first.
+func ListVoterRegions(rules []directory.Rule, key []byte) []string {
+	return directory.ResolveRule(rules, key).ListVoterRegions()
 }
 
-// ListMirrorRegions returns the regions that need a mirror of the cell of key, whose voters are in voterRegion.
-func ListMirrorRegions(rules []directory.Rule, key []byte, voterRegion string) []string {
+// ListMirrorRegions returns the regions that need a mirror of the cell of key, whose voters are in voterRegions.
+func ListMirrorRegions(rules []directory.Rule, key []byte, voterRegions ...string) []string {
 	regions := directory.ResolveMirrors(rules, key)
-	return slices.DeleteFunc(regions, func(region string) bool { return region == voterRegion })
+	return slices.DeleteFunc(regions, func(region string) bool { return slices.Contains(voterRegions, region) })
 }
 
-// ListRuleRegions returns the distinct regions that need a replica of the cell of key. That of the voters is first.
+// ListRuleRegions returns the distinct regions that need a replica of the cell of key. Those of the voters are first.
 func ListRuleRegions(rules []directory.Rule, key []byte) []string {
-	voterRegion := FindTarget(rules, key).Region
-	return append([]string{voterRegion}, ListMirrorRegions(rules, key, voterRegion)...)
+	voterRegions := slices.Compact(ListVoterRegions(rules, key))
+	return slices.Concat(voterRegions, ListMirrorRegions(rules, key, voterRegions...))
 }
 
-// FindTarget returns what rules require of the cell that owns key.
-func FindTarget(rules []directory.Rule, key []byte) Target {
-	return getTarget(directory.ResolveRule(rules, key))
+// RuleSummary is what the rules of one node require of the replicas of a cell. Nodes exchange it to detect that one of
+// them has outdated rules. A nil field is unknown, as in a message of an earlier release.
+type RuleSummary struct {
+	RuleRegions      []string `json:"rule_regions,omitempty"`
+	RuleVoterRegions []string `json:"rule_voter_regions,omitempty"`
 }
 
-func getTarget(resolved directory.Rule) Target { return Target{resolved.Region, resolved.ReplicaCount} }
+// SummarizeRule returns the results of ListRuleRegions and ListVoterRegions.
+func SummarizeRule(rules []directory.Rule, key []byte) RuleSummary {
+	return RuleSummary{RuleRegions: ListRuleRegions(rules, key), RuleVoterRegions: ListVoterRegions(rules, key)}
+}
+
+// MatchesRules reports whether rules give the cell of key each known field of s.
+func (s RuleSummary) MatchesRules(rules []directory.Rule, key []byte) bool {
+	own := SummarizeRule(rules, key)
+	return (s.RuleRegions == nil || slices.Equal(s.RuleRegions, own.RuleRegions)) &&
+		(s.RuleVoterRegions == nil || slices.Equal(s.RuleVoterRegions, own.RuleVoterRegions))
+}
+
+// haveSameVoters reports whether two resolved rules require the same of the voters of a cell.
+func haveSameVoters(left, right directory.Rule) bool {
+	return slices.Equal(left.ListVoterRegions(), right.ListVoterRegions())
+}
 
 // ListRuleBoundaries returns the start keys, in order, of the fewest cells that
 // satisfy rules. The first is the empty key.
@@ -52,7 +68,7 @@ func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 	index := directory.NewRuleIndex(rules)
 	boundaries := slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
 		leftRule, rightRule := index.ResolveRule(left), index.ResolveRule(right)
-		return getTarget(leftRule) == getTarget(rightRule) && slices.Equal(leftRule.Mirrors, rightRule.Mirrors)
+		return haveSameVoters(leftRule, rightRule) && slices.Equal(leftRule.Mirrors, rightRule.Mirrors)
 	})
 	return SortKeys(append(boundaries, quotaBounds...))
 }
@@ -95,29 +111,12 @@ func ValidateRules(rules []directory.Rule, nodes []directory.Node) error {
 			return newInvalid("two placement rules have the prefix %q", rule.Prefix)
 		}
 		prefixes[string(rule.Prefix)] = true
-		if err := validateTarget(rule.Prefix, FindTarget(rules, rule.Prefix), nodes); err != nil {
+		if err := validateVoters(directory.ResolveRule(rules, rule.Prefix), nodes); err != nil {
 			return err
 		}
 	}
 	if !prefixes[""] {
 		return newInvalid("no placement rule has the empty prefix")
-	}
-	return nil
-}
-
-func validateTarget(prefix []byte, target Target, nodes []directory.Node) error {
-	if target.ReplicaCount != 3 && target.ReplicaCount != 5 {
-		return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", prefix, target.ReplicaCount)
-	}
-	var zones []string
-	for _, node := range nodes {
-		if node.Region == target.Region && node.IsActive() && !slices.Contains(zones, node.Zone) {
-			zones = append(zones, node.Zone)
-		}
-	}
-	if len(zones) < target.ReplicaCount {
-		return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
-			prefix, target.ReplicaCount, target.Region, len(zones), zones)
 	}
 	return nil
 }

@@ -371,13 +371,15 @@ type CellStatus struct {
 	// The size of the live rows in the memory of one replica.
 	TableBytes uint64    `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	State      CellState `protobuf:"varint,15,opt,name=state,proto3,enum=cutline.v1.CellState" json:"state,omitempty"`
-	// Set while a rule puts keys of the cell, or its mirrors, in another region, or its leader does not know that rule yet.
+	// Set while a rule requires other voters or mirrors for keys of the cell, or its leader does not know that rule yet.
 	Misplaced bool            `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
 	Mirrors   []*MirrorStatus `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The names of the retired nodes that have a voting replica. replicas omits them.
 	RetiredReplicas []string `protobuf:"bytes,17,rep,name=retired_replicas,json=retiredReplicas,proto3" json:"retired_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The region of each voter, retired or not, in the order of preference for leadership. region is the first.
+	VoterRegions  []string `protobuf:"bytes,18,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -504,6 +506,13 @@ func (x *CellStatus) GetMirrors() []*MirrorStatus {
 func (x *CellStatus) GetRetiredReplicas() []string {
 	if x != nil {
 		return x.RetiredReplicas
+	}
+	return nil
+}
+
+func (x *CellStatus) GetVoterRegions() []string {
+	if x != nil {
+		return x.VoterRegions
 	}
 	return nil
 }
@@ -1183,7 +1192,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
-	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xb9\x03\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xde\x03\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1202,7 +1211,8 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x0f \x01(\x0e2\x15.cutline.v1.CellStateR\x05state\x12\x1c\n" +
 	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\x122\n" +
 	"\amirrors\x18\x10 \x03(\v2\x18.cutline.v1.MirrorStatusR\amirrors\x12)\n" +
-	"\x10retired_replicas\x18\x11 \x03(\tR\x0fretiredReplicas\"a\n" +
+	"\x10retired_replicas\x18\x11 \x03(\tR\x0fretiredReplicas\x12#\n" +
+	"\rvoter_regions\x18\x12 \x03(\tR\fvoterRegions\"a\n" +
 	"\fMirrorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +

@@ -101,7 +101,10 @@ type Rule struct {
 	// The limit of the live data of the prefix, or 0. It is never inherited.
 	QuotaBytes int64 `protobuf:"varint,10,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// What counts against quota_bytes. Only ListRules sets it, if a node of the first cell of the prefix answers.
-	UsedBytes     *int64 `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3,oneof" json:"used_bytes,omitempty"`
+	UsedBytes *int64 `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3,oneof" json:"used_bytes,omitempty"`
+	// The region of each voter, the leading one first, or empty if all voters are in region.
+	// It is inherited together with region.
+	VoterRegions  []string `protobuf:"bytes,12,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +216,13 @@ func (x *Rule) GetUsedBytes() int64 {
 	return 0
 }
 
+func (x *Rule) GetVoterRegions() []string {
+	if x != nil {
+		return x.VoterRegions
+	}
+	return nil
+}
+
 type RegionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -269,7 +279,13 @@ type SetRuleRequest struct {
 	// Declares the prefix, of at most 128 bytes, for transactions across cells. That cannot be withdrawn.
 	CrossCell bool `protobuf:"varint,6,opt,name=cross_cell,json=crossCell,proto3" json:"cross_cell,omitempty"`
 	// 0 removes the quota. A change needs the admin grant on all keys.
-	QuotaBytes    *int64 `protobuf:"varint,7,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	QuotaBytes *int64 `protobuf:"varint,7,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	// The regions of 3 or 5 voters, of which no region may have a majority. The first region leads.
+	// With 3 regions and 5 replicas, the first two regions get two voters each.
+	// A request with region and without this field clears it.
+	VoterRegions *RegionList `protobuf:"bytes,8,opt,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	// The number of voters of each cell: 3 or 5.
+	ReplicaCount  *uint32 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3,oneof" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +365,20 @@ func (x *SetRuleRequest) GetCrossCell() bool {
 func (x *SetRuleRequest) GetQuotaBytes() int64 {
 	if x != nil && x.QuotaBytes != nil {
 		return *x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *SetRuleRequest) GetVoterRegions() *RegionList {
+	if x != nil {
+		return x.VoterRegions
+	}
+	return nil
+}
+
+func (x *SetRuleRequest) GetReplicaCount() uint32 {
+	if x != nil && x.ReplicaCount != nil {
+		return *x.ReplicaCount
 	}
 	return 0
 }
@@ -1316,7 +1346,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\xf7\x02\n" +
+	"cutline.v1\"\x9c\x03\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -1333,11 +1363,12 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"quotaBytes\x12\"\n" +
 	"\n" +
-	"used_bytes\x18\v \x01(\x03H\x00R\tusedBytes\x88\x01\x01B\r\n" +
+	"used_bytes\x18\v \x01(\x03H\x00R\tusedBytes\x88\x01\x01\x12#\n" +
+	"\rvoter_regions\x18\f \x03(\tR\fvoterRegionsB\r\n" +
 	"\v_used_bytes\"&\n" +
 	"\n" +
 	"RegionList\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xc6\x02\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xbf\x03\n" +
 	"\x0eSetRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12&\n" +
@@ -1348,11 +1379,14 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"cross_cell\x18\x06 \x01(\bR\tcrossCell\x12$\n" +
 	"\vquota_bytes\x18\a \x01(\x03H\x03R\n" +
-	"quotaBytes\x88\x01\x01B\t\n" +
+	"quotaBytes\x88\x01\x01\x12;\n" +
+	"\rvoter_regions\x18\b \x01(\v2\x16.cutline.v1.RegionListR\fvoterRegions\x12(\n" +
+	"\rreplica_count\x18\t \x01(\rH\x04R\freplicaCount\x88\x01\x01B\t\n" +
 	"\a_regionB\x0f\n" +
 	"\r_retention_msB\x0e\n" +
 	"\f_group_depthB\x0e\n" +
-	"\f_quota_bytes\"\x12\n" +
+	"\f_quota_bytesB\x10\n" +
+	"\x0e_replica_count\"\x12\n" +
 	"\x10ListRulesRequest\";\n" +
 	"\x11ListRulesResponse\x12&\n" +
 	"\x05rules\x18\x01 \x03(\v2\x10.cutline.v1.RuleR\x05rules\"+\n" +
@@ -1468,31 +1502,32 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
-	1,  // 1: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
-	0,  // 2: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
-	16, // 3: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
-	15, // 4: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	19, // 5: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	18, // 6: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
-	3,  // 7: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 8: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 9: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 10: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 11: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	12, // 12: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	14, // 13: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 14: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 15: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 16: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 17: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 18: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	13, // 19: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	17, // 20: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2,  // 1: cutline.v1.SetRuleRequest.voter_regions:type_name -> cutline.v1.RegionList
+	1,  // 2: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
+	0,  // 3: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
+	16, // 4: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
+	15, // 5: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	19, // 6: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	18, // 7: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 8: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 9: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 10: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 11: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 12: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	12, // 13: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	14, // 14: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 15: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 16: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 17: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 18: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 19: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	13, // 20: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	17, // 21: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }

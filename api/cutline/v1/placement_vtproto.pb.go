@@ -51,6 +51,11 @@ func (m *Rule) CloneVT() *Rule {
 		tmpVal := *rhs
 		r.UsedBytes = &tmpVal
 	}
+	if rhs := m.VoterRegions; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VoterRegions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -90,6 +95,7 @@ func (m *SetRuleRequest) CloneVT() *SetRuleRequest {
 	r := new(SetRuleRequest)
 	r.Mirrors = m.Mirrors.CloneVT()
 	r.CrossCell = m.CrossCell
+	r.VoterRegions = m.VoterRegions.CloneVT()
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -110,6 +116,10 @@ func (m *SetRuleRequest) CloneVT() *SetRuleRequest {
 	if rhs := m.QuotaBytes; rhs != nil {
 		tmpVal := *rhs
 		r.QuotaBytes = &tmpVal
+	}
+	if rhs := m.ReplicaCount; rhs != nil {
+		tmpVal := *rhs
+		r.ReplicaCount = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -549,6 +559,15 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VoterRegions) > 0 {
+		for iNdEx := len(m.VoterRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VoterRegions[iNdEx])
+			copy(dAtA[i:], m.VoterRegions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VoterRegions[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.UsedBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UsedBytes))
 		i--
@@ -695,6 +714,21 @@ func (m *SetRuleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicaCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplicaCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.VoterRegions != nil {
+		size, err := m.VoterRegions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.QuotaBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
@@ -1665,6 +1699,12 @@ func (m *Rule) SizeVT() (n int) {
 	if m.UsedBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UsedBytes))
 	}
+	if len(m.VoterRegions) > 0 {
+		for _, s := range m.VoterRegions {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1714,6 +1754,13 @@ func (m *SetRuleRequest) SizeVT() (n int) {
 	}
 	if m.QuotaBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
+	}
+	if m.VoterRegions != nil {
+		l = m.VoterRegions.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplicaCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2351,6 +2398,38 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsedBytes = &v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterRegions = append(m.VoterRegions, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2668,6 +2747,62 @@ func (m *SetRuleRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.QuotaBytes = &v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterRegions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterRegions == nil {
+				m.VoterRegions = &RegionList{}
+			}
+			if err := m.VoterRegions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplicaCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4876,6 +5011,42 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsedBytes = &v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.VoterRegions = append(m.VoterRegions, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5198,6 +5369,62 @@ func (m *SetRuleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.QuotaBytes = &v
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterRegions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterRegions == nil {
+				m.VoterRegions = &RegionList{}
+			}
+			if err := m.VoterRegions.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplicaCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

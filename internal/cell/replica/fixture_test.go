@@ -102,6 +102,8 @@ func (f *fixture) ConfirmReadWith(
 	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { done(tag, err) })
 }
 
+func (f *fixture) SpansRegions() bool { return false }
+
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
 func (*fixture) GetAppliedTerm() uint64      { return 1 }

@@ -40,6 +40,7 @@ type raftGroup interface {
 	Propose(data []byte) error
 	ProposeSplit(data []byte) error
 	CountUncommittedEntries() int
+	SpansRegions() bool
 	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
 	IsBehind() bool
@@ -322,7 +323,7 @@ func (r *replica) Flush() {
 	if r.awaitsEarlierEntries() {
 		return
 	}
-	if r.group.CountUncommittedEntries() < maxUncommittedEntries {
+	if r.group.CountUncommittedEntries() < maxUncommittedEntries || r.admitPacedEntry() {
 		r.proposeWrites()
 	} else {
 		r.group.RequestFlushAfterCommit()

@@ -41,6 +41,7 @@ type writeQueue struct {
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
 	pace      advancePace
+	pacing    entryPacing
 	// lastEntryTime is the cluster time of the last entry that this replica has built, or 0.
 	lastEntryTime int64
 }

@@ -72,6 +72,9 @@ type election struct {
 	transferDeadline time.Duration
 }
 
+// SpansRegions reports whether the voters of the group are in several regions. It is safe for concurrent use.
+func (g *Group) SpansRegions() bool { return g.spansRegions.Load() }
+
 func (g *Group) getTiming() *timing {
 	if g.spansRegions.Load() {
 		return &globalTiming

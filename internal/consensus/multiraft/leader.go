@@ -126,7 +126,8 @@ func (l *leadership) selectSuccessor(
 	var congested, avoided directory.ReplicaID
 	for index, voter := range membership.Voters {
 		known := l.readiness[voter]
-		isPreferred := index == 0 && now-known.since >= preferredLeaderDelay && !known.isCongested
+		hasPriority := index == 0 || l.returnsToFirstRegion(membership, voter)
+		isPreferred := hasPriority && now-known.since >= preferredLeaderDelay && !known.isCongested
 		switch {
 		case !isLeaving && !isPreferred || !l.canSucceed(voter, now):
 		case !g.isAvoided(voter) && !known.isCongested:
@@ -138,6 +139,16 @@ func (l *leadership) selectSuccessor(
 		}
 	}
 	return cmp.Or(congested, avoided)
+}
+
+// returnsToFirstRegion reports whether voter is in the region of the preferred leader of a cell, and this replica is not.
+func (l *leadership) returnsToFirstRegion(membership *directory.Membership, voter directory.ReplicaID) bool {
+	g, preferred := l.group, membership.Voters[0]
+	if !g.SpansRegions() || g.options.SpansRegions {
+		return false
+	}
+	endpoint := g.host.config.Endpoint
+	return !endpoint.IsRegional(preferred.GetNode()) && !endpoint.SpansRegions([]directory.ReplicaID{preferred, voter})
 }
 
 // isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has

@@ -275,10 +275,8 @@ func (c *membershipChanges) publishMembership(membership directory.Membership) {
 	if membership.HasRemoved(g.replicaID) {
 		g.removal.recordRemoval(&membership)
 	}
-	// The voters of a regional group span regions only while it moves to another one.
-	isRemote := func(voter directory.ReplicaID) bool { return !g.host.config.Endpoint.IsRegional(voter.GetNode()) }
-	isLeavingRegion := membership.IsJoint() && slices.ContainsFunc(membership.ListVoters(), isRemote)
-	g.spansRegions.Store(g.options.SpansRegions || isLeavingRegion)
+	spansRegions := g.host.config.Endpoint.SpansRegions(membership.ListVoters())
+	g.spansRegions.Store(g.options.SpansRegions || spansRegions)
 }
 
 // getNewestMembership returns the newest membership that is known to be committed.

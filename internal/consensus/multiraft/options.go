@@ -2,9 +2,9 @@ package multiraft
 
 import "time"
 
-// GroupOptions adapts the host to one group. The zero value suits a group whose voters share a region.
+// GroupOptions adapts the host to one group. The zero value suits a cell.
 type GroupOptions struct {
-	// SpansRegions selects the timeouts for voters in different regions.
+	// SpansRegions selects the timeouts for voters in different regions, whatever the membership.
 	SpansRegions bool
 	// SilenceTimeout, unless it is 0, is the silence after which a leader whose node also answers no pings is
 	// forgotten, although that node does not count as lost yet.

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +24,6 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/policy"
 )
 
 const (
@@ -117,8 +115,7 @@ func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]b
 
 // matchesRule reports whether this node has the rule from which move follows, if there is one.
 func (s *Service) matchesRule(move placement.Move) bool {
-	regions := policy.ListRuleRegions(s.config.GetDirectory().Rules, s.config.Replicas.GetRange(move.Cell).Start)
-	return move.RuleRegions == nil || slices.Equal(move.RuleRegions, regions)
+	return move.MatchesRules(s.config.GetDirectory().Rules, s.config.Replicas.GetRange(move.Cell).Start)
 }
 
 func (s *Service) listNames(nodes []directory.NodeID) (names []string) {

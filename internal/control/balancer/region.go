@@ -83,7 +83,7 @@ func buildCellStates(cluster *directory.Directory, regions []string, reports rep
 			cells = append(cells, placement.CellState{
 				ID: id, Range: led.Range, Membership: led.Membership, Leader: led.leader, IsCaughtUp: len(led.CaughtUp) >= len(led.Membership.Voters),
 				ReadRate: float64(readRates[id]), WriteRate: float64(led.WriteRate), MemoryBytes: led.MemoryBytes, DiskBytes: led.CheckpointBytes,
-				TransientBytes: led.TransientBytes,
+				TransientBytes: led.TransientBytes, LaggingVoters: led.listLaggingVoters(),
 			})
 		}
 	}

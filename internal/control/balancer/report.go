@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -37,6 +38,16 @@ type ledGroup struct {
 	WriteRate      int64          `json:"write_rate,omitempty"`
 	MemoryBytes    int64          `json:"memory_bytes,omitempty"`
 	TransientBytes int64          `json:"transient_bytes,omitempty"`
+}
+
+// listLaggingVoters returns the nodes of the voters that are not caught up.
+func (g *ledGroup) listLaggingVoters() (nodes []directory.NodeID) {
+	for _, voter := range g.Membership.Voters {
+		if !slices.Contains(g.CaughtUp, voter) {
+			nodes = append(nodes, voter.GetNode())
+		}
+	}
+	return nodes
 }
 
 func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte, error)) {

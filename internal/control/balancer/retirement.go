@@ -55,7 +55,9 @@ func (s *Service) listConfirmingNodes(cluster *directory.Directory, drained []di
 	for _, node := range slices.DeleteFunc(slices.Clone(drained), s.config.Endpoint.IsLive) {
 		regions[cluster.GetNode(node).Region] = true
 		for _, cell := range listCandidateCells(cluster, node, s.config.Endpoint.IsLive) {
-			regions[cell.Region] = true
+			for _, region := range cluster.ListRegions(cell.Membership.Voters) {
+				regions[region] = true
+			}
 		}
 	}
 	for index := range cluster.Nodes {
@@ -68,7 +70,7 @@ func (s *Service) listConfirmingNodes(cluster *directory.Directory, drained []di
 
 // mayMoveTo reports whether a balancer may give one of nodes a replica of cell.
 func mayMoveTo(cluster *directory.Directory, cell *directory.Cell, nodes []directory.NodeID) bool {
-	regions := append(policy.ListRuleRegions(cluster.Rules, cell.Range.Start), cell.Region)
+	regions := append(policy.ListRuleRegions(cluster.Rules, cell.Range.Start), cluster.ListRegions(cell.Membership.Voters)...)
 	return slices.ContainsFunc(nodes, func(node directory.NodeID) bool { return slices.Contains(regions, cluster.GetNode(node).Region) })
 }
 

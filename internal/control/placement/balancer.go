@@ -59,6 +59,8 @@ type CellState struct {
 	Leader directory.NodeID
 	// IsCaughtUp is set if all voters follow the leader closely.
 	IsCaughtUp bool
+	// LaggingVoters are the nodes of the voters that do not.
+	LaggingVoters []directory.NodeID
 	// ReadRate is the sum over all replicas.
 	ReadRate, WriteRate    float64
 	MemoryBytes, DiskBytes int64
@@ -66,7 +68,7 @@ type CellState struct {
 	TransientBytes int64
 }
 
-// View is the input of one round. It covers Region, and the regions that its cells must move to.
+// View is the input of one round. It covers Region, and the regions in which its cells have or need replicas.
 type View struct {
 	Directory *directory.Directory
 	Region    string
@@ -97,11 +99,11 @@ type Move struct {
 	Generation uint32             `json:"generation"`
 	Voters     []directory.NodeID `json:"voters"`
 	Mirrors    []directory.NodeID `json:"mirrors,omitempty"`
-	// RuleRegions is the result of policy.ListRuleRegions, if the move follows from it. A leader with another
-	// result refuses the move, so that an outdated rule removes no replica.
-	RuleRegions []string         `json:"rule_regions,omitempty"`
-	Leader      directory.NodeID `json:"-"`
-	Reason      string           `json:"-"`
+	// RuleSummary is set if the move follows from a rule. A leader with another one refuses the move, so that an
+	// outdated rule removes no replica.
+	policy.RuleSummary
+	Leader directory.NodeID `json:"-"`
+	Reason string           `json:"-"`
 }
 
 // Plan is the output of one round.
@@ -208,24 +210,6 @@ func ListBalancerCandidates(cluster *directory.Directory, region string) []direc
 	return append(withoutRoot, withRoot...)
 }
 
-// ListTargetRegions returns region, and the other regions that rules name for keys in its cells.
-func ListTargetRegions(cluster *directory.Directory, region string) []string {
-	regions := []string{region}
-	for index := range cluster.Cells {
-		cell := &cluster.Cells[index]
-		if cell.Region != region {
-			continue
-		}
-		rule := cluster.ResolveRule(cell.Range.Start)
-		for _, named := range append([]string{rule.Region}, rule.Mirrors...) {
-			if !slices.Contains(regions, named) {
-				regions = append(regions, named)
-			}
-		}
-	}
-	return regions
-}
-
 func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 	cell.addToVoters(-1)
 	cell.voters, cell.isMovable, cell.isSettled = voters, false, false
@@ -237,7 +221,7 @@ func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 	}
 	move.Mirrors = r.listKeptMirrors(cell)
 	if reason == ReasonRule {
-		move.RuleRegions = policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
+		move.RuleSummary = policy.SummarizeRule(r.view.Directory.Rules, cell.Range.Start)
 	}
 	r.plan.Moves = append(r.plan.Moves, move)
 }
@@ -252,11 +236,16 @@ func (r *round) isLost(node *modelNode) bool {
 	return node.IsDead || node.Decommissioning && !node.IsLive
 }
 
-// selectNode returns the best node of region for the voter of cell at index, or nil.
+// selectNode returns the best node of region for the element of voters at index, or nil. voters are those that cell
+// will have, and may be more than it has.
 func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) *modelNode {
 	var healthy, slow []*modelNode
-	source := cell.voters[index]
-	isForSpace := source.isAvailable() && source.Region == region && source.lacksSpace()
+	var isForSpace, isRepair bool
+	if index < len(cell.voters) {
+		source := cell.voters[index]
+		isForSpace = source.isAvailable() && source.Region == region && source.lacksSpace()
+		isRepair = r.isLost(source)
+	}
 	for _, node := range r.nodes {
 		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
 			continue
@@ -272,7 +261,7 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 	}
 	candidates := healthy
 	// Without this exception, the cell would lack a replica for as long as the node is slow.
-	if len(healthy) == 0 && r.isLost(cell.voters[index]) {
+	if len(healthy) == 0 && isRepair {
 		candidates = slow
 	}
 	var selected *modelNode
@@ -288,7 +277,7 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 		return nil
 	}
 	moveCount := selected.incomingCount
-	if r.isLost(cell.voters[index]) {
+	if isRepair {
 		moveCount = selected.repairCount
 	}
 	if moveCount >= maxRepairCount {
@@ -317,7 +306,8 @@ func (r *round) replaceVoters(cell *modelCell, reason string, matches func(*mode
 	}
 	// The first voter is the preferred leader.
 	if voters[0].IsSlow && voters[0] != cell.voters[0] {
-		if healthy := slices.IndexFunc(voters, (*modelNode).isHealthy); healthy > 0 {
+		healthy := slices.IndexFunc(voters, (*modelNode).isHealthy)
+		if healthy > 0 && voters[healthy].Region == voters[0].Region {
 			voters[0], voters[healthy] = voters[healthy], voters[0]
 		}
 	}
@@ -352,29 +342,6 @@ func (r *round) cancelIfTargetIsFull(cell *modelCell) {
 		!membership.RestoresVoter(r.isMissing) {
 		r.addCancellation(cell, ReasonCancel)
 	}
-}
-
-// followRules splits cell where its rules differ, and then moves it to their region.
-func (r *round) followRules(cell *modelCell) {
-	if !cell.isSettled {
-		return
-	}
-	if key := policy.FindBoundary(r.boundaries, cell.Range); key != nil {
-		r.plan.SplitKeys, cell.isSettled = append(r.plan.SplitKeys, key), false
-		return
-	}
-	target := policy.FindTarget(r.view.Directory.Rules, cell.Range.Start)
-	if target.Region == r.view.Region {
-		return
-	}
-	cell.isSettled = false
-	voters := make([]*modelNode, len(cell.voters))
-	for index := range voters {
-		if voters[index] = r.selectNode(cell, voters, index, target.Region); voters[index] == nil {
-			return
-		}
-	}
-	r.addMove(cell, voters, ReasonRule)
 }
 
 // relieveFullNodes moves one replica from each node that is near a budget, the largest that fits elsewhere.

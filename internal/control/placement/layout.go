@@ -1,7 +1,7 @@
 // Package placement decides which nodes hold the replicas of each group. Its
 // functions are deterministic and perform no I/O.
 //
-// The replicas of a cell are in distinct zones of the cell's region.
+// The voters of a cell are in distinct zones of the regions that its rule names.
 package placement
 
 import (
@@ -18,7 +18,7 @@ import (
 
 // Layout describes the initial cells of a cluster.
 type Layout struct {
-	// Rules includes one with the empty prefix.
+	// Rules includes one with the empty prefix. Each cell starts in one region, and the balancer applies VoterRegions.
 	Rules []directory.Rule
 	// SplitKeys are cell boundaries in addition to those that Rules need.
 	SplitKeys [][]byte
@@ -96,16 +96,21 @@ func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error)
 		starts = append(starts, bytes.Clone(key))
 	}
 	starts = policy.SortKeys(starts)
-	allocators := make(map[policy.Target]*allocator)
+	type allocationTarget struct {
+		region       string
+		replicaCount int
+	}
+	allocators := make(map[allocationTarget]*allocator)
 	cells := make([]directory.Cell, len(starts))
 	for index, start := range starts {
-		target := policy.FindTarget(layout.Rules, start)
+		rule := directory.ResolveRule(layout.Rules, start)
+		target := allocationTarget{region: rule.Region, replicaCount: rule.ReplicaCount}
 		if allocators[target] == nil {
-			allocators[target] = newAllocator(filterByRegion(nodes, target.Region), target.ReplicaCount)
+			allocators[target] = newAllocator(filterByRegion(nodes, target.region), target.replicaCount)
 		}
 		cells[index] = directory.Cell{
 			ID: directory.FirstCellID + directory.GroupID(index), Range: keyspace.Range{Start: start},
-			Region: target.Region,
+			Region: target.region,
 		}
 		allocators[target].addCell(&cells[index].Membership)
 		if index > 0 {

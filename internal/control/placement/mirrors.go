@@ -35,14 +35,25 @@ func (m *regionModel) countMirrors(cell *modelCell) {
 	}
 }
 
-// listKeptMirrors returns the nodes of the mirrors that cell has after its move to cell.voters. A cell that leaves its
-// region keeps its leader as a mirror, if its rule names that region, or more regions than would have a replica.
+// listKeptMirrors returns the nodes of the mirrors that cell has after its move to cell.voters. In each region that it
+// leaves, it keeps one voter as a mirror if its rule names that region, or more regions than would have a replica.
 func (r *round) listKeptMirrors(cell *modelCell) (kept []directory.NodeID) {
-	voterRegion := cell.voters[0].Region
-	kept = r.listMirrorsOutside(cell, voterRegion)
+	regions := slices.Compact(cell.listVoterRegions())
+	kept = r.listMirrorsOutside(cell, regions...)
 	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
-	if voterRegion != r.view.Region && (slices.Contains(ruleRegions, r.view.Region) || 1+len(kept) < len(ruleRegions)) {
-		kept = append(kept, cell.Leader)
+	mirrorCount := len(ruleRegions) - len(regions)
+	// The leader is certainly caught up.
+	formerVoters := append([]directory.NodeID{cell.Leader}, directory.ListNodes(cell.Membership.Voters)...)
+	for _, id := range formerVoters {
+		// The move would wait for a mirror that is down.
+		node := r.nodesByID[id]
+		if node == nil || slices.Contains(regions, node.Region) || id != cell.Leader && !node.isAvailable() {
+			continue
+		}
+		if slices.Contains(ruleRegions, node.Region) || len(kept) < mirrorCount {
+			kept = append(kept, id)
+			regions = append(regions, node.Region)
+		}
 	}
 	return kept
 }
@@ -63,13 +74,14 @@ func (r *round) updateMirrors(cell *modelCell) {
 		return
 	}
 	var mirrors []directory.NodeID
-	mirrorRegions := policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, r.view.Region)
+	voterRegions := slices.Compact(cell.listVoterRegions())
+	mirrorRegions := policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, voterRegions...)
 	for _, region := range mirrorRegions {
 		if node := r.placeMirror(cell, region); node != nil {
 			mirrors = append(mirrors, node.ID)
 		}
 	}
-	if 1+len(mirrors) < len(policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)) {
+	if len(voterRegions)+len(mirrors) < len(policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)) {
 		mirrors = append(mirrors, r.listMirrorsOutside(cell, mirrorRegions...)...)
 	}
 	if !slices.Equal(mirrors, directory.ListNodes(cell.Membership.Learners)) {
@@ -83,7 +95,7 @@ func (r *round) addMirrorMove(cell *modelCell, mirrors []directory.NodeID, reaso
 	r.plan.Moves = append(r.plan.Moves, Move{
 		Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: reason,
 		Voters: directory.ListNodes(cell.Membership.Voters), Mirrors: mirrors,
-		RuleRegions: policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start),
+		RuleSummary: policy.SummarizeRule(r.view.Directory.Rules, cell.Range.Start),
 	})
 }
 

@@ -99,7 +99,9 @@ func (c *call) getSizeBytes() int {
 // isReroutable reports whether the current attempt of c may be abandoned for one on another replica if it is late.
 func (c *call) isReroutable() bool {
 	isGet := c.operation == sharedGet || c.isSnapshotGet()
-	return isGet && c.failureCount == 0 && c.requiredNode == 0 && c.scope != scopeReplica
+	// By the measure of one region, every read that needs another one is late.
+	hasFasterReplica := c.requiredNode == 0 && c.scope != scopeReplica && !c.route.spansRegions
+	return isGet && c.failureCount == 0 && hasFasterReplica
 }
 
 // Prefetch implements replica.ReadHandler.

@@ -48,7 +48,7 @@ func (g *Gateway) FindCellRange(key []byte) keyspace.Range {
 func (g *Gateway) HasRegionalReplica(key []byte) bool {
 	owner := g.routes.Load().findRoute(key)
 	isRegional := func(node directory.NodeID) bool { return node == g.self || g.config.Endpoint.IsRegional(node) }
-	return owner.remoteNodes == nil || findMirror(owner.cell, 0, isRegional) != 0
+	return findVoter(owner.cell, 0, isRegional) != 0 || findMirror(owner.cell, 0, isRegional) != 0
 }
 
 // CheckRevision returns an error if revision, the value of the field name, is negative or

@@ -34,8 +34,8 @@ type ledGroup struct {
 	LaggingVoters []directory.ReplicaID `json:"lagging_voters,omitempty"`
 	// IsQuorumLive is set if the leader reaches a quorum, whether or not the caller does.
 	IsQuorumLive bool `json:"is_quorum_live,omitempty"`
-	// RuleRegions is the result of policy.ListRuleRegions on the leader of a cell.
-	RuleRegions []string `json:"rule_regions,omitempty"`
+	// RuleSummary is that of the leader of a cell.
+	policy.RuleSummary
 }
 
 // divideReplicas returns the voters on which the group's availability rests, and its other
@@ -90,7 +90,7 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 				return g.config.Endpoint.IsLive(voter.GetNode())
 			})
 			if group.GetID() != directory.RootGroupID {
-				described.RuleRegions = policy.ListRuleRegions(rules, g.config.Replicas.GetRange(group.GetID()).Start)
+				described.RuleSummary = policy.SummarizeRule(rules, g.config.Replicas.GetRange(group.GetID()).Start)
 			}
 			led[group.GetID()] = described
 		}

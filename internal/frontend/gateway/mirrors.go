@@ -20,11 +20,15 @@ func findMirror(cell *directory.Cell, rotation int, matches func(directory.NodeI
 	return 0
 }
 
-// selectRegionalMirror returns a live node of this region, other than this one, that mirrors cell, or 0.
+// selectRegionalMirror returns a live node of this region, other than this one, that mirrors cell, or 0. If the voters
+// of cell span regions, one in this region takes the place of the mirror.
 func (g *Gateway) selectRegionalMirror(cell *directory.Cell) directory.NodeID {
-	return findMirror(cell, 0, func(node directory.NodeID) bool {
-		return node != g.self && g.config.Endpoint.IsRegional(node) && g.config.Endpoint.IsLive(node)
-	})
+	isRegionalPeer := func(node directory.NodeID) bool { return node != g.self && g.isLiveInRegion(node) }
+	mirror := findMirror(cell, 0, isRegionalPeer)
+	if mirror == 0 && g.routes.Load().directory.SpansRegions(cell.Membership.Voters) {
+		return findVoter(cell, int(g.self), isRegionalPeer)
+	}
+	return mirror
 }
 
 // selectHistorySource returns the peer for a read of the history of cell, or 0. Attempts alternate between the
@@ -69,7 +73,7 @@ func describeMirrors(
 
 // hasExpectedMirrors reports whether the mirrors of cell are in exactly the regions that its rule names.
 func hasExpectedMirrors(current *directory.Directory, cell *cutlinev1.CellStatus) bool {
-	expectedRegions := policy.ListMirrorRegions(current.Rules, cell.Start, cell.Region)
+	expectedRegions := policy.ListMirrorRegions(current.Rules, cell.Start, cell.VoterRegions...)
 	return slices.EqualFunc(cell.Mirrors, expectedRegions, func(mirror *cutlinev1.MirrorStatus, region string) bool {
 		return mirror.Region == region
 	})

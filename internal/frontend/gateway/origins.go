@@ -101,6 +101,10 @@ func (f *FrontEnd) addReply(recipient *origin, answered *route, result *cutlinev
 		reply.leader = f.gateway.self
 	} else if answered != nil {
 		reply.leader = f.findLeaderHint(answered.cellID)
+		if reply.leader == 0 && answered.spansRegions {
+			// The origin selects the region by this hint, and a paired node may have no replica.
+			reply.leader = directory.NodeID(answered.leaderHint.Load())
+		}
 	}
 	if len(recipient.message) == 0 {
 		f.openTurn()

@@ -22,16 +22,15 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 			nodes[described.Name].Decommissioning = described.Decommissioning
 		}
 	}
-	isLivenessKnown := func(name string) bool { return !nodes[name].LivenessUnknown }
 	boundaries := policy.ListRuleBoundaries(current.Rules)
 	for _, cell := range status.Cells {
-		rule, liveCount := current.ResolveRule(cell.Start), 0
-		fullCount := 0
+		ruleRegions := policy.ListVoterRegions(current.Rules, cell.Start)
+		liveCount, fullCount := 0, 0
 		isMoving := len(cell.Learners) > 0
 		cell.Misplaced = policy.FindBoundary(boundaries, keyspace.Range{Start: cell.Start, End: cell.End}) != nil
 		for _, name := range cell.Replicas {
 			node := nodes[name]
-			if cell.Region = node.Region; node.Live {
+			if node.Live {
 				liveCount++
 			}
 			if node.Live && reports[name].HasWarning(health.KindRefusingPuts) {
@@ -40,7 +39,7 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 			isMoving = isMoving || node.Decommissioning
 		}
 		for _, name := range slices.Concat(cell.Replicas, cell.Learners) {
-			cell.Misplaced = cell.Misplaced || nodes[name].Region != rule.Region
+			cell.Misplaced = cell.Misplaced || !slices.Contains(ruleRegions, nodes[name].Region)
 			nodes[name].ReplicaCount++
 		}
 		for _, mirror := range cell.Mirrors {
@@ -48,17 +47,23 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		}
 		group := groups[directory.GroupID(cell.Id)]
 		// A leader with another rule may still start a move for it.
-		hasOtherRule := group.RuleRegions != nil && !slices.Equal(group.RuleRegions, policy.ListRuleRegions(current.Rules, cell.Start))
-		cell.Misplaced = cell.Misplaced || hasOtherRule || !hasExpectedMirrors(current, cell)
+		hasOtherRule := !group.MatchesRules(current.Rules, cell.Start)
+		isPlaced := hasExpectedVoters(current, group, ruleRegions) && hasExpectedMirrors(current, cell)
+		cell.Misplaced = cell.Misplaced || hasOtherRule || !isPlaced
+		expectedCount := len(ruleRegions)
+		if group.GetEpoch() == 0 {
+			// A cell whose rule has just raised its replica count has lost no voter.
+			expectedCount = min(expectedCount, max(len(cell.VoterRegions), directory.MinVoterCount))
+		}
 		needsFullReplica := fullCount > 0 && liveCount-fullCount <= len(cell.Replicas)/2
 		switch {
-		case cell.Leader == "" && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
+		case cell.Leader == "" && mayServeUnseen(cell, nodes):
 			cell.State = cutlinev1.CellState_CELL_STATE_UNKNOWN
 		case cell.Leader == "":
 			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE
 		case needsFullReplica || reports[cell.Leader].HasWarning(health.KindRefusingPuts):
 			cell.State = cutlinev1.CellState_CELL_STATE_REFUSING_PUTS
-		case liveCount < rule.ReplicaCount || len(group.LaggingVoters) > 0:
+		case liveCount < expectedCount || len(group.LaggingVoters) > 0:
 			cell.State = cutlinev1.CellState_CELL_STATE_DEGRADED
 		case isMoving || cell.Misplaced:
 			cell.State = cutlinev1.CellState_CELL_STATE_MOVING
@@ -69,6 +74,30 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 	for _, name := range status.Root.Replicas {
 		nodes[name].ReplicaCount++
 	}
+}
+
+// hasExpectedVoters reports whether the voters of group are in ruleRegions, and stay there after its running change.
+func hasExpectedVoters(current *directory.Directory, group ledGroup, ruleRegions []string) bool {
+	isPlaced := func(voters []directory.ReplicaID) bool { return slices.Equal(current.ListRegions(voters), ruleRegions) }
+	voters, _ := group.divideReplicas()
+	finalVoters := group.Voters
+	if group.IsChanging() {
+		finalVoters = group.NextVoters
+	}
+	return isPlaced(voters) && isPlaced(finalVoters)
+}
+
+// mayServeUnseen reports whether the voters of cell whose liveness is unknown may have a leader. Those must be all
+// voters of a cell in one region, and a majority of any other.
+func mayServeUnseen(cell *cutlinev1.CellStatus, nodes map[string]*cutlinev1.NodeStatus) bool {
+	unknownCount := 0
+	for _, name := range cell.Replicas {
+		if nodes[name].LivenessUnknown {
+			unknownCount++
+		}
+	}
+	spansRegions := slices.ContainsFunc(cell.VoterRegions, func(region string) bool { return region != cell.Region })
+	return unknownCount == len(cell.Replicas) || spansRegions && health.HasQuorum(unknownCount, len(cell.VoterRegions))
 }
 
 // listPlacementWarnings names the nodes whose replicas are down, or must leave and cannot.

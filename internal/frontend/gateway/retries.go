@@ -87,7 +87,8 @@ func (f *FrontEnd) runRetries() {
 	for _, c := range due {
 		c.route = f.routes.findRoute(c.key)
 		// The paired node resolves the routes of another region.
-		if c.route.remoteNodes == nil || c.scope != scopeOrigin || c.requiredNode != 0 {
+		isInOtherRegion := c.route.remoteNodes != nil && !c.route.spansRegions
+		if !isInOtherRegion || c.scope != scopeOrigin || c.requiredNode != 0 {
 			f.gateway.lookUpRoute(c.route, c.key)
 		}
 		f.startAttempt(c)

@@ -27,14 +27,19 @@ type routingTable struct {
 	rangeIndex keyspace.RangeIndex
 	// remoteRegions holds the nodes of each other region that has cells, or will have.
 	remoteRegions [][]directory.NodeID
+	// nodesByRegion has the same values, and nil for the region of this node.
+	nodesByRegion map[string][]directory.NodeID
 }
 
 // route holds hints. The replica validates whatever reaches it.
 type route struct {
 	cell   *directory.Cell
 	cellID directory.GroupID
-	// remoteNodes are the nodes of the cell's region; nil if that is this node's region.
+	// remoteNodes are the nodes of the cell's region; nil if that is this node's region. If the voters span regions,
+	// they are the nodes of the first other one, because no call is then as fast as a regional one.
 	remoteNodes []directory.NodeID
+	// spansRegions is set if the voters of cell are in several regions.
+	spansRegions bool
 	// hasLocalMember is set if the membership of cell has a replica on this node.
 	hasLocalMember bool
 	// leaderHint is the leader that a peer named last, or 0.
@@ -51,6 +56,7 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
 	table.keyGroups = current.GetKeyGroups()
 	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
+	table.nodesByRegion = nodesByRegion
 	addRegion := func(region string) {
 		if _, found := nodesByRegion[region]; !found {
 			nodesByRegion[region] = current.ListRegionNodes(region)
@@ -64,6 +70,15 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 		cell := &current.Cells[index]
 		addRegion(cell.Region)
 		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
+		if current.SpansRegions(cell.Membership.Voters) {
+			table.routes[index].spansRegions = true
+			for _, region := range current.ListRegions(cell.Membership.Voters) {
+				addRegion(region)
+				if table.routes[index].remoteNodes == nil {
+					table.routes[index].remoteNodes = nodesByRegion[region]
+				}
+			}
+		}
 		table.routes[index].hasLocalMember = cell.Membership.HasNode(g.self)
 		table.starts = append(table.starts, cell.Range.Start)
 		if previous != nil {
@@ -126,6 +141,8 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		return c.requiredNode, scopeReplica
 	case c.requiredNode != 0:
 		return 0, scopeReplica
+	case c.route.spansRegions:
+		return f.selectSpanningTarget(c)
 	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}

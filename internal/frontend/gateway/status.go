@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func describeGroups(status *cutlinev1.Status, current *directory.Directory, grou
 	described := map[directory.GroupID]health.Group{directory.RootGroupID: describeGroup(directory.RootGroupID)}
 	for _, cell := range status.Cells {
 		group := describeGroup(directory.GroupID(cell.Id))
-		mirrorRegions := policy.ListMirrorRegions(current.Rules, cell.Start, cell.Region)
+		mirrorRegions := policy.ListMirrorRegions(current.Rules, cell.Start, cell.VoterRegions...)
 		group.MissingMirrorRegions = slices.DeleteFunc(mirrorRegions, func(region string) bool {
 			return slices.ContainsFunc(cell.Mirrors, func(mirror *cutlinev1.MirrorStatus) bool { return mirror.Region == region })
 		})
@@ -111,9 +112,12 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev
 		mirrors := newest.ListMirrors()
 		isMirror := func(other directory.ReplicaID) bool { return slices.Contains(mirrors, other) }
 		others = slices.DeleteFunc(others, isMirror)
+		voterRegions := current.ListRegions(voters)
+		region := cmp.Or(cmp.Or(voterRegions...), cell.Region)
 		status.Cells = append(status.Cells, &cutlinev1.CellStatus{
-			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: cell.Region, Leader: leaders[cell.ID],
+			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: region, Leader: leaders[cell.ID],
 			Replicas: listNodeNames(current, voters, false), Learners: listNodeNames(current, others, false),
+			VoterRegions:    voterRegions,
 			RetiredReplicas: listNodeNames(current, voters, true),
 			Mirrors:         describeMirrors(current, cell.ID, mirrors, answers),
 		})

@@ -54,11 +54,12 @@ func (m Membership) ListJoining() []ReplicaID {
 	})
 }
 
-// RestoresVoter reports whether the change of m is a repair: it raises the number of voters, or removes a voter
+// RestoresVoter reports whether the change of m is a repair: it adds a voter to a recovered group, or removes a voter
 // for which isMissing returns true. It is false from joint consensus on.
 func (m Membership) RestoresVoter(isMissing func(NodeID) bool) bool {
 	removedNodes := ListNodes(excludeReplicas(m.Voters, m.NextVoters))
-	return m.IsChanging() && (len(m.NextVoters) > len(m.Voters) || slices.ContainsFunc(removedNodes, isMissing))
+	isGrowing := len(m.NextVoters) > len(m.Voters) && (m.GetEpoch() > 0 || len(m.Voters) < MinVoterCount)
+	return m.IsChanging() && (isGrowing || slices.ContainsFunc(removedNodes, isMissing))
 }
 
 // IsRecoveryGrowth reports whether the change of m only adds voters to a recovered group. It is false from joint

@@ -147,7 +147,7 @@ func (d *Directory) SelectRegionSegment(region string) string {
 			return segment
 		}
 		ruleIndex := d.FindRuleIndex(prefix)
-		if (ruleIndex < 0 || d.Rules[ruleIndex].Region == "") && !slices.ContainsFunc(d.Namespaces, hasSegment) {
+		if (ruleIndex < 0 || !d.Rules[ruleIndex].SetsRegion()) && !slices.ContainsFunc(d.Namespaces, hasSegment) {
 			return segment
 		}
 	}

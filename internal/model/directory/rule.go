@@ -15,7 +15,10 @@ type Rule struct {
 	Prefix       []byte `json:"prefix"`
 	Region       string `json:"region,omitempty"`
 	ReplicaCount int    `json:"replica_count,omitempty"`
-	// Mirrors holds sorted regions. Each one, other than the region of a cell's voters, gets a learner of the cell.
+	// VoterRegions spreads the voters over regions; see ListVoterRegions. Its first element takes the place of Region,
+	// and a longer prefix that sets only Region does not inherit it. It needs FeatureLevelVoterRules.
+	VoterRegions []string `json:"voter_regions,omitempty"`
+	// Mirrors holds sorted regions. Each one, other than the regions of a cell's voters, gets a learner of the cell.
 	Mirrors []string `json:"mirrors,omitempty"`
 	// Retention is how long the history of the keys stays readable.
 	Retention time.Duration `json:"retention,omitempty"`
@@ -75,7 +78,14 @@ func ResolveMirrors(rules []Rule, key []byte) []string {
 // overrideSettings applies rule, whose prefix is longer, to the effective settings r.
 func (r *Rule) overrideSettings(rule Rule) {
 	r.Prefix = rule.Prefix
-	r.Region = cmp.Or(rule.Region, r.Region)
+	switch {
+	case rule.SpansRegions():
+		r.Region = rule.VoterRegions[0]
+		r.VoterRegions = rule.VoterRegions
+	case rule.Region != "":
+		r.Region = rule.Region
+		r.VoterRegions = nil
+	}
 	r.ReplicaCount = cmp.Or(rule.ReplicaCount, r.ReplicaCount)
 	r.Retention = cmp.Or(rule.Retention, r.Retention)
 	r.GroupDepth = cmp.Or(rule.GroupDepth, r.GroupDepth)

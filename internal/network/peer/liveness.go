@@ -109,6 +109,11 @@ func (e *Endpoint) IsRegional(node directory.NodeID) bool {
 	return described != nil && described.Region == current.GetNode(e.config.Self).Region
 }
 
+// SpansRegions reports whether the directory has replicas in more than one region.
+func (e *Endpoint) SpansRegions(replicas []directory.ReplicaID) bool {
+	return e.directory.Load().SpansRegions(replicas)
+}
+
 func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	// While this node did not run, it could not receive pongs.
 	ownDelay := max(0, now-e.lastTickAt-tickInterval-2*tickJitter)

@@ -77,7 +77,11 @@ func createNamespace(next *directory.Directory, created directory.Namespace, hom
 	if homeRegion != "" {
 		created.Region = next.SelectRegionSegment(homeRegion)
 		update := policy.RuleUpdate{Prefix: keyspace.BuildNamespaceRegionPrefix(created.Region), Region: &homeRegion}
-		if index := next.FindRuleIndex(update.Prefix); index < 0 || next.Rules[index].Region == "" {
+		// A rule with a region would take the inherited voters out of the other regions.
+		inherited := next.ResolveRule(update.Prefix)
+		inheritsVoters := inherited.SpansRegions() && inherited.Region == homeRegion
+		index := next.FindRuleIndex(update.Prefix)
+		if !inheritsVoters && (index < 0 || !next.Rules[index].SetsRegion()) {
 			rules, err := policy.UpdateRules(next, update)
 			if err != nil {
 				return cutlinev1.ConvertError(err)

@@ -20,6 +20,7 @@ import (
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
@@ -39,9 +40,10 @@ type Reporter interface {
 type Config struct {
 	Seed           uint64
 	RegionCount    int // (3)
-	NodesPerRegion int // (3); node i is in zone i mod ReplicaCount
+	NodesPerRegion int // (3); node i is in zone i mod ZoneCount
 	CellsPerRegion int // (2)
 	ReplicaCount   int // (3)
+	ZoneCount      int // (ReplicaCount)
 	// Each start of a node draws its number of cores from CoreCounts (2 and 4).
 	CoreCounts []int
 	// Retention (8 s) and the sizes in Tuning are small, so that a short run flushes,
@@ -77,12 +79,15 @@ type Cluster struct {
 	// nodesByName also has the nodes that were removed.
 	nodesByName     map[string]*Node
 	newestDirectory *directory.Directory
+	// hasVoterRules is set once a client has asked for voter regions or a replica count.
+	hasVoterRules bool
 }
 
 // StartCluster returns a healthy cluster without load.
 func StartCluster(reporter Reporter, config Config) *Cluster {
 	config.RegionCount, config.NodesPerRegion = cmp.Or(config.RegionCount, 3), cmp.Or(config.NodesPerRegion, 3)
 	config.CellsPerRegion, config.ReplicaCount = cmp.Or(config.CellsPerRegion, 2), cmp.Or(config.ReplicaCount, 3)
+	config.ZoneCount = cmp.Or(config.ZoneCount, config.ReplicaCount)
 	config.Retention = cmp.Or(config.Retention, 8*time.Second)
 	if config.CoreCounts == nil {
 		config.CoreCounts = []int{2, 4}
@@ -130,7 +135,7 @@ func (c *Cluster) createNodes() {
 		for index := range c.config.NodesPerRegion {
 			name := fmt.Sprintf("%s-n%d", region, index)
 			created := newNode(c, regionIndex, &cutlinev1.NodeIdentity{
-				Name: name, Region: region, Zone: fmt.Sprintf("z%d", index%c.config.ReplicaCount), PeerAddress: name + ":peer", ClientAddress: name + ":client",
+				Name: name, Region: region, Zone: fmt.Sprintf("z%d", index%c.config.ZoneCount), PeerAddress: name + ":peer", ClientAddress: name + ":client",
 			})
 			disk, err := created.openDisk(created.Machine.GetDisk().Mount())
 			c.requireSuccess(err)
@@ -267,6 +272,7 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 		voterCount, learnerCount = len(voters), len(learners)
 	}
 	if group != directory.RootGroupID {
+		voterCount = len(policy.ListVoterRegions(current.Rules, c.invariants.groups[group].cell.GetRange().Start))
 		learnerCount = len(c.listMirrorRegions(group))
 	}
 	if len(membership.Voters) != voterCount || len(membership.Learners) != learnerCount || membership.IsChanging() {

@@ -10,12 +10,17 @@ import (
 
 // requireWholeTTL waits for the expiry of key, whose TTL has started at startedAt or later.
 func (s *scenario) requireWholeTTL(store *leaseStore, key string, startedAt, ttl time.Duration) {
-	const maxDelay = 4 * time.Second
+	s.requireExpiry(store, key, startedAt, ttl, 4*time.Second)
+}
+
+// requireExpiry is requireWholeTTL for an expiry that is at most maxDelay late.
+func (s *scenario) requireExpiry(store *leaseStore, key string, startedAt, ttl, maxDelay time.Duration) {
 	for !store.isAbsent(key) {
 		s.require(s.Scheduler.GetTime() < startedAt+ttl+maxDelay, "%q remains %v after its deadline", key, maxDelay)
 		s.Scheduler.RunFor(20 * time.Millisecond)
 	}
 	age := s.Scheduler.GetTime() - startedAt
+	s.Logf("the TTL %v of %q ended after %v", ttl, key, age)
 	s.require(age >= ttl, "the TTL %v of %q ended after %v", ttl, key, age)
 }
 

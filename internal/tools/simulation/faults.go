@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -109,6 +110,12 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 		// Nodes with four cores divide every apply, as under a backlog.
 		config.Tuning.ParallelApplyBytes = 1
 	}
+	changesVoters := seed%3 == 1
+	if changesVoters && config.ReplicaCount == 0 && config.RegionCount == 0 && shape.IntN(4) == 0 {
+		// A cell of one region can then grow to five voters.
+		config.NodesPerRegion = directory.MaxVoterCount
+		config.ZoneCount = directory.MaxVoterCount
+	}
 	config.Tuning.Balancer = randomBalancerSettings
 	adjustConfig(&config)
 	c := StartCluster(reporter, config)
@@ -125,6 +132,10 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.Scheduler.RunFor(2 * time.Second)
 	initialCounts := checker.CountRequests(&c.History)
 	stopSplits, stopPlacementEvents := i.startSplits(), i.startPlacementEvents()
+	stopVoterRules := func() {}
+	if changesVoters {
+		stopVoterRules = i.startVoterRules()
+	}
 	for faultCount := 0; faultCount < MinFaultCount || c.countOperationsWithoutTransfers() < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
@@ -137,6 +148,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	}
 	stopSplits()
 	stopPlacementEvents()
+	stopVoterRules()
 	c.Scheduler.RunFor(maxFaultDuration)
 	c.Heal()
 	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)

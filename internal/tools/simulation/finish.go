@@ -128,7 +128,7 @@ func (c *Cluster) scanReplicas(cell directory.Cell) {
 	for _, operation := range c.History.Operations {
 		lastRevision = max(lastRevision, operation.Revision)
 	}
-	for index := range c.config.ReplicaCount {
+	for index := range len(c.GetMembership(cell.ID).Voters) {
 		client := c.NewClient("final", c.ListReplicaNodes(cell.ID)[index])
 		scan := func(target Target, keys keyspace.Range) (checker.Outcome, string) {
 			// The balancer may move the replica meanwhile.

@@ -11,7 +11,7 @@ import (
 )
 
 // checkMembership records a membership that applier has applied. All replicas must agree on
-// each generation, voters must change by joint consensus, and those of a cell must be in distinct zones of one region.
+// each generation, voters must change by joint consensus, and those of a cell must pass checkVoterLayout.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
 	c, log := i.cluster, i.groups[group]
 	if !c.config.HasRecoveries && (log == nil || membership.GetEpoch() != 0) {
@@ -38,18 +38,7 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 	c.checkSuccessors(group, previous, membership)
 	if group != directory.RootGroupID {
 		c.checkRegionCount(group, log.memberships)
-		zones := make(map[string]bool)
-		for _, voter := range c.findNodes(membership.Voters) {
-			if voter.RegionIndex == c.findNode(membership.Voters[0].GetNode()).RegionIndex {
-				zones[voter.Identity.Zone] = true
-			}
-		}
-		// A recovered cell grows from one voter.
-		isRecovered := membership.GetEpoch() != 0
-		isGrowing := isRecovered && len(previous.Voters) < c.config.ReplicaCount && len(zones) >= len(previous.Voters)
-		if len(zones) != c.config.ReplicaCount && !isGrowing || len(membership.Voters) != len(zones) {
-			c.Failf("the voters of membership %v of cell %d are in %d zones of one region", membership, group, len(zones))
-		}
+		c.checkVoterLayout(group, previous, membership)
 	}
 	if i.onMembership != nil {
 		i.onMembership(applier, group, membership)
@@ -106,9 +95,10 @@ func (c *Cluster) checkPlacement() error {
 	}
 	boundaries := policy.ListRuleBoundaries(current.Rules)
 	for _, cell := range c.ListCells() {
-		region := c.findNode(c.GetMembership(cell.ID).Voters[0].GetNode()).Identity.Region
-		if region != current.ResolveRule(cell.Range.Start).Region || policy.FindBoundary(boundaries, cell.Range) != nil {
-			return fmt.Errorf("cell %d with range %v is in region %s, against its rules", cell.ID, cell.Range, region)
+		regions := current.ListRegions(c.GetMembership(cell.ID).Voters)
+		isPlaced := slices.Equal(regions, policy.ListVoterRegions(current.Rules, cell.Range.Start))
+		if !isPlaced || policy.FindBoundary(boundaries, cell.Range) != nil {
+			return fmt.Errorf("cell %d with range %v has voters in %v, against its rules", cell.ID, cell.Range, regions)
 		}
 	}
 	for _, holder := range c.Nodes {

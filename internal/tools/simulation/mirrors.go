@@ -15,8 +15,8 @@ func (c *Client) SetMirrors(prefix string, regions []string, done func(error)) {
 // listMirrorRegions returns the regions in which the rules require a mirror of the cell with id.
 func (c *Cluster) listMirrorRegions(id directory.GroupID) []string {
 	start := c.invariants.groups[id].cell.GetRange().Start
-	voterRegion := c.findNode(c.GetMembership(id).Voters[0].GetNode()).Identity.Region
-	return policy.ListMirrorRegions(c.GetDirectory().Rules, start, voterRegion)
+	current := c.GetDirectory()
+	return policy.ListMirrorRegions(current.Rules, start, current.ListRegions(c.GetMembership(id).Voters)...)
 }
 
 // MirrorPrefix sets the mirror regions of prefix, and waits until all mirrors follow their cells.

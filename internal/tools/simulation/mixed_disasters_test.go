@@ -15,7 +15,23 @@ import (
 //
 // The returning nodes reach the survivors, because a cell without mirrors could otherwise serve its earlier epoch.
 func TestDisastersAmongChanges(t *testing.T) {
-	options := scenarioOptions{Config: recoveryOptions.Config, seedCount: 12, meanDelay: 150 * time.Millisecond}
+	runDisastersAmongChanges(t, 12, (*disaster).startChanges)
+}
+
+// TestDisastersAmongVoterRules also spreads voters over regions, and changes their number.
+func TestDisastersAmongVoterRules(t *testing.T) {
+	runDisastersAmongChanges(t, 4, func(d *disaster) (stop func()) {
+		d.setVoters(chooseElement(d.random, []string{"", "r01"}), chooseElement(d.random, []int{3, 5}), spanningRegions...)
+		stopVoterRules, stopChanges := d.injector.startVoterRules(), d.startChanges()
+		return func() {
+			stopVoterRules()
+			stopChanges()
+		}
+	})
+}
+
+func runDisastersAmongChanges(t *testing.T, seedCount uint64, startChanges func(*disaster) (stop func())) {
+	options := scenarioOptions{Config: recoveryOptions.Config, seedCount: seedCount, meanDelay: 150 * time.Millisecond}
 	options.CellsPerRegion, options.CoreCounts = 1, []int{1, 2, 8}
 	options.Tuning = node.Tuning{ReportInterval: 100 * time.Millisecond, Balancer: randomBalancerSettings}
 	runSeeds(t, options, func(s *scenario) {
@@ -25,7 +41,7 @@ func TestDisastersAmongChanges(t *testing.T) {
 			s.MirrorPrefix("", "r00", "r01", "r02")
 		}
 		s.startAllLoads()
-		stopChanges := d.startChanges()
+		stopChanges := startChanges(d)
 		d.stallWorkers(4)
 		if d.random.IntN(2) == 0 {
 			copied := chooseElement(d.random, d.Nodes)

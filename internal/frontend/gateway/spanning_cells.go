@@ -1,0 +1,83 @@
+package gateway
+
+import "github.com/muralto/cutline/internal/model/directory"
+
+// Any region of its voters may lead a cell that spans regions, and the directory does not tell which. An attempt
+// therefore goes to the first of these that this node reaches:
+//
+//  1. For the first attempt of a read, a voter in this region. That needs one round trip to confirm the read, and a
+//     remote leader would need two.
+//  2. The leader that the local replica follows, or that a peer has named.
+//  3. After a failure, a voter in this region, which learns of a new leader without a further round trip.
+//  4. Each voter in turn. Every third attempt starts here, because the known leader may be deposed, and this region may
+//     be cut off from the leader but not from another voter.
+//
+// A region whose paired nodes do not respond is skipped, so a node that knows only a lost leader waits for no timeout.
+
+// selectSpanningTarget is selectTarget for a cell whose voters span regions.
+func (f *FrontEnd) selectSpanningTarget(c *call) (directory.NodeID, callScope) {
+	g := f.gateway
+	isFirstAttempt := c.failureCount == 0
+	if isFirstAttempt && !c.operation.Type.IsWrite() {
+		if voter := g.selectRegionalVoter(c.route.cell); voter != 0 {
+			return voter, scopeReplica
+		}
+	}
+	if c.failureCount%3 != 2 {
+		if target, scope := f.selectHop(c, g.findKnownLeader(c.route)); target != 0 {
+			return target, scope
+		}
+		if voter := g.selectRegionalVoter(c.route.cell); voter != 0 && !isFirstAttempt {
+			return voter, scopeReplica
+		}
+	}
+	voters := c.route.cell.Membership.Voters
+	for offset := range voters {
+		voter := voters[(int(c.failureCount+1)/3+offset)%len(voters)]
+		if target, scope := f.selectHop(c, voter.GetNode()); target != 0 {
+			return target, scope
+		}
+	}
+	return 0, scopeReplica
+}
+
+// selectHop returns the node through which c reaches voter, or 0, and the scope that c has there. voter may be 0.
+func (f *FrontEnd) selectHop(c *call, voter directory.NodeID) (directory.NodeID, callScope) {
+	described := f.routes.directory.GetNode(voter)
+	if described == nil {
+		return 0, scopeReplica
+	}
+	if remoteNodes := f.routes.nodesByRegion[described.Region]; remoteNodes != nil {
+		paired := f.gateway.selectPairedNode(remoteNodes, int(c.failureCount))
+		// Only the origin passes on the routing of c, so no call travels in a cycle.
+		if paired == 0 || c.scope == scopeOrigin {
+			return paired, scopeRegion
+		}
+	}
+	if !f.config.Endpoint.IsLive(voter) {
+		return 0, scopeReplica
+	}
+	return voter, scopeReplica
+}
+
+// findKnownLeader returns the leader that the local replica of target follows, or else the hint of target, or 0.
+func (g *Gateway) findKnownLeader(target *route) directory.NodeID {
+	if group := g.config.Host.GetGroup(target.cellID); group != nil && group.GetLeader() != 0 {
+		return group.GetLeader()
+	}
+	return directory.NodeID(target.leaderHint.Load())
+}
+
+// selectRegionalVoter returns a live voter of cell in this region, preferably on this node, or 0.
+func (g *Gateway) selectRegionalVoter(cell *directory.Cell) directory.NodeID {
+	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.IsServingVoter() && !group.IsFarBehind() {
+		return g.self
+	}
+	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
+		return node != g.self && g.isLiveInRegion(node)
+	})
+}
+
+func (g *Gateway) isLiveInRegion(node directory.NodeID) bool {
+	return g.config.Endpoint.IsRegional(node) && g.config.Endpoint.IsLive(node)
+}

@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const maxVoterRuleDelay = 5 * time.Second
+
+// SetVoters asks one node to set the replica count and the voter regions of prefix. Without regions, all voters return
+// to the region of the prefix.
+func (c *Client) SetVoters(prefix string, replicaCount int, regions []string, done func(error)) {
+	c.cluster.hasVoterRules = true
+	c.changeRule(&cutlinev1.SetRuleRequest{
+		Prefix:       []byte(prefix),
+		ReplicaCount: new(uint32(replicaCount)),
+		VoterRegions: &cutlinev1.RegionList{Regions: regions},
+	}, done)
+}
+
+// startVoterRules gives the keys of the load in two initial cells voters in three regions at once. It then keeps
+// changing their regions and their replica count, also back to one region.
+func (i *injector) startVoterRules() (stop func()) {
+	operator, isStopped := i.NewClient("operator", i.Nodes...), false
+	var scheduleChange func(prefix string, delay time.Duration, spansRegions bool)
+	scheduleChange = func(prefix string, delay time.Duration, spansRegions bool) {
+		i.Scheduler.Schedule(delay, func() {
+			if !isStopped {
+				i.changeVoters(operator, prefix, spansRegions)
+				scheduleChange(prefix, chooseDuration(i.random, 0, 2*maxVoterRuleDelay), i.random.IntN(3) != 0)
+			}
+		})
+	}
+	for _, index := range i.random.Perm(len(i.Initial.Cells))[:2] {
+		scheduleChange(GetKeyPrefix(i.Initial.Cells[index]), 0, true)
+	}
+	return func() { isStopped = true }
+}
+
+func (i *injector) changeVoters(operator *Client, prefix string, spansRegions bool) {
+	var regions []string
+	if spansRegions {
+		for _, regionIndex := range i.random.Perm(i.config.RegionCount)[:directory.MinVoterCount] {
+			regions = append(regions, formatRegion(regionIndex))
+		}
+	}
+	replicaCount := directory.MinVoterCount
+	if (spansRegions || i.config.ZoneCount >= directory.MaxVoterCount) && i.random.IntN(2) == 0 {
+		replicaCount = directory.MaxVoterCount
+	}
+	i.Logf("giving prefix %s %d voters in regions %v", prefix, replicaCount, regions)
+	operator.SetVoters(prefix, replicaCount, regions, func(err error) {
+		if err == nil {
+			i.counts["voter_rule"]++
+		}
+	})
+}
+
+// checkVoterLayout requires that the voters of next, which follows previous in cell, are in distinct zones. They
+// must be as many as a rule can require, and either share one region or keep a majority without any one region.
+func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next directory.Membership) {
+	zones := make(map[[2]string]bool)
+	countsByRegion := make(map[string]int)
+	largestCount := 0
+	for _, voter := range c.findNodes(next.Voters) {
+		region := voter.Identity.Region
+		zones[[2]string{region, voter.Identity.Zone}] = true
+		countsByRegion[region]++
+		largestCount = max(largestCount, countsByRegion[region])
+	}
+	validCounts := []int{c.config.ReplicaCount}
+	if c.hasVoterRules {
+		validCounts = []int{directory.MinVoterCount, directory.MaxVoterCount}
+	}
+	voterCount := len(next.Voters)
+	isComplete := slices.Contains(validCounts, voterCount)
+	// A recovered cell grows from one voter.
+	isGrowing := next.GetEpoch() != 0 && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
+	isSpread := c.hasVoterRules && (largestCount <= voterCount/2 || !isComplete)
+	hasValidRegions := len(countsByRegion) == 1 || isSpread
+	if len(zones) != voterCount || !isComplete && !isGrowing || !hasValidRegions {
+		c.Failf("the voters of membership %v of cell %d are in %d zones of regions %v",
+			next, cell, len(zones), countsByRegion)
+	}
+}
