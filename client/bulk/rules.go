@@ -17,17 +17,25 @@ import (
 
 // Rule holds the settings that a placement rule sets by itself. The others are zero.
 type Rule struct {
-	Prefix      []byte   `json:"prefix"`
-	Region      string   `json:"region,omitempty"`
-	RetentionMs int64    `json:"retention_ms,omitempty"`
-	GroupDepth  uint32   `json:"group_depth,omitempty"`
-	Mirrors     []string `json:"mirrors,omitempty"`
-	CrossCell   bool     `json:"cross_cell,omitempty"`
-	QuotaBytes  int64    `json:"quota_bytes,omitempty"`
+	Prefix []byte `json:"prefix"`
+	Region string `json:"region,omitempty"`
+	// VoterRegions is empty, or starts with Region.
+	VoterRegions []string `json:"voter_regions,omitempty"`
+	// ReplicaCount is 0 if it equals that of the empty prefix, which a cluster selects for itself.
+	ReplicaCount uint32   `json:"replica_count,omitempty"`
+	RetentionMs  int64    `json:"retention_ms,omitempty"`
+	GroupDepth   uint32   `json:"group_depth,omitempty"`
+	Mirrors      []string `json:"mirrors,omitempty"`
+	CrossCell    bool     `json:"cross_cell,omitempty"`
+	QuotaBytes   int64    `json:"quota_bytes,omitempty"`
 }
 
 // selectRules returns the rules of listed that apply to a part of keys, shorter prefixes first.
 func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
+	var defaultReplicaCount int
+	if index := slices.IndexFunc(listed, func(rule client.Rule) bool { return rule.Prefix == "" }); index >= 0 {
+		defaultReplicaCount = listed[index].ReplicaCount
+	}
 	for _, rule := range listed {
 		if client.Prefix(rule.Prefix).Intersect(keys).IsEmpty() {
 			continue
@@ -35,6 +43,11 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 		own := Rule{Prefix: []byte(rule.Prefix), QuotaBytes: rule.QuotaBytes}
 		if !slices.Contains(rule.Inherited, "region") {
 			own.Region = rule.Region
+			own.VoterRegions = rule.VoterRegions
+		}
+		hasOtherCount := defaultReplicaCount != 0 && rule.ReplicaCount != defaultReplicaCount
+		if hasOtherCount && !slices.Contains(rule.Inherited, "replica_count") {
+			own.ReplicaCount = uint32(rule.ReplicaCount)
 		}
 		if !slices.Contains(rule.Inherited, "retention_ms") {
 			own.RetentionMs = rule.Retention.Milliseconds()
@@ -74,10 +87,20 @@ func (s *Settings) listRulesWithDefault(targetDefaultMs int64) []Rule {
 	return append([]Rule{outermost}, inner...)
 }
 
+func (r *Rule) hasRegionsOf(other Rule) bool {
+	return r.Region == other.Region && slices.Equal(r.VoterRegions, other.VoterRegions)
+}
+
 // removeSettings clears the settings of r that other has. It reports whether any of those differed.
 func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 	if other.Region != "" {
-		hasConflict, r.Region = r.Region != "" && r.Region != other.Region, ""
+		hasConflict = r.Region != "" && !r.hasRegionsOf(other)
+		r.Region = ""
+		r.VoterRegions = nil
+	}
+	if other.ReplicaCount != 0 {
+		hasConflict = hasConflict || r.ReplicaCount != 0 && r.ReplicaCount != other.ReplicaCount
+		r.ReplicaCount = 0
 	}
 	if other.RetentionMs != 0 {
 		hasConflict, r.RetentionMs = hasConflict || r.RetentionMs != 0 && r.RetentionMs != other.RetentionMs, 0
@@ -98,7 +121,11 @@ func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 
 // addInnerRule adds the settings of inner, whose prefix is longer than that of each rule that was added before.
 func (r *Rule) addInnerRule(inner Rule) {
-	r.Region = cmp.Or(inner.Region, r.Region)
+	if inner.Region != "" {
+		r.Region = inner.Region
+		r.VoterRegions = inner.VoterRegions
+	}
+	r.ReplicaCount = cmp.Or(inner.ReplicaCount, r.ReplicaCount)
 	r.RetentionMs = cmp.Or(inner.RetentionMs, r.RetentionMs)
 	r.CrossCell = r.CrossCell || inner.CrossCell
 	// The quota of an enclosing prefix is shared with other keys.
@@ -117,6 +144,12 @@ func (r *Rule) addInnerRule(inner Rule) {
 func (r *Rule) buildSettings() (settings client.RuleSettings) {
 	if r.Region != "" {
 		settings.Region = &r.Region
+	}
+	if len(r.VoterRegions) > 0 {
+		settings.VoterRegions = &r.VoterRegions
+	}
+	if r.ReplicaCount != 0 {
+		settings.ReplicaCount = &r.ReplicaCount
 	}
 	if r.RetentionMs != 0 {
 		settings.Retention = new(time.Duration(r.RetentionMs) * time.Millisecond)
@@ -198,7 +231,7 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 		}
 		return regions, err
 	})
-	if err := unsetInitialRegion(existingRules, findRule(rules, "").Region, listRegions); err != nil {
+	if err := unsetInitialRegion(existingRules, findRule(rules, ""), listRegions); err != nil {
 		return err
 	}
 	planned, conflictingPrefixes := planRules(rules, existingRules, r.keys)
@@ -239,22 +272,24 @@ func (r *settingsRestorer) confirmKeyGroups(ctx context.Context, backedUp, exist
 // the prefix REGION/ in REGION.
 func unsetRegionalRules(existing, backedUp []Rule) {
 	for index, rule := range existing {
-		backedUpRegion := findRule(backedUp, string(rule.Prefix)).Region
-		if string(rule.Prefix) == rule.Region+"/" && backedUpRegion != "" && backedUpRegion != rule.Region {
+		source := findRule(backedUp, string(rule.Prefix))
+		isInitial := string(rule.Prefix) == rule.Region+"/" && len(rule.VoterRegions) == 0
+		if isInitial && source.Region != "" && !source.hasRegionsOf(rule) {
 			existing[index].Region = ""
 		}
 	}
 }
 
-// unsetInitialRegion lets backedUpRegion replace the default region in existing if that is the one which init
+// unsetInitialRegion lets the regions of backedUp replace the default region in existing if that is the one which init
 // selects: the first by name.
-func unsetInitialRegion(existing []Rule, backedUpRegion string, listRegions func() ([]string, error)) error {
-	defaultRegion := findRule(existing, "").Region
-	if defaultRegion == "" || backedUpRegion == "" || defaultRegion == backedUpRegion {
+func unsetInitialRegion(existing []Rule, backedUp Rule, listRegions func() ([]string, error)) error {
+	outermost := findRule(existing, "")
+	isInOneRegion := outermost.Region != "" && len(outermost.VoterRegions) == 0
+	if !isInOneRegion || backedUp.Region == "" || backedUp.hasRegionsOf(outermost) {
 		return nil
 	}
 	regions, err := listRegions()
-	if len(regions) > 0 && slices.Min(regions) == defaultRegion {
+	if len(regions) > 0 && slices.Min(regions) == outermost.Region {
 		existing[0].Region = ""
 	}
 	if errors.Is(err, client.ErrPermissionDenied) {
@@ -283,13 +318,24 @@ func (r *settingsRestorer) removeMissingRegions(rule *Rule, listRegions func() (
 	if rule.Region != "" && isMissing(rule.Region) {
 		rule.Region = ""
 	}
+	if len(slices.DeleteFunc(slices.Clone(rule.VoterRegions), isMissing)) < len(rule.VoterRegions) {
+		rule.VoterRegions = nil
+	}
 	rule.Mirrors = slices.DeleteFunc(slices.Clone(rule.Mirrors), isMissing)
 	return nil
 }
 
-// setRuleWithFallback omits a placement that the cluster rejects, if the caller may not list its regions beforehand.
+// setRuleWithFallback omits the voters for which the cluster has too few zones. It also omits a placement that the
+// cluster rejects, if the caller may not list its regions beforehand.
 func (r *settingsRestorer) setRuleWithFallback(ctx context.Context, rule Rule, listRegions func() ([]string, error)) error {
 	err := r.setRule(ctx, rule)
+	if errors.Is(err, client.ErrInvalid) && (len(rule.VoterRegions) > 0 || rule.ReplicaCount != 0) {
+		const deviation = "rules lack their voter regions and replica count, which the cluster rejects"
+		r.deviations.addDeviation(deviation, string(rule.Prefix))
+		rule.VoterRegions = nil
+		rule.ReplicaCount = 0
+		err = r.setRule(ctx, rule)
+	}
 	if !errors.Is(err, client.ErrInvalid) || rule.Region == "" && len(rule.Mirrors) == 0 {
 		return err
 	}
@@ -325,12 +371,14 @@ func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 		rule.QuotaBytes = 0
 		return r.setRule(ctx, rule)
 	}
-	hasPlacement := rule.Region != "" || len(rule.Mirrors) > 0
+	hasPlacement := rule.Region != "" || len(rule.Mirrors) > 0 || rule.ReplicaCount != 0
 	if !hasPlacement || !errors.Is(err, client.ErrPermissionDenied) || !r.canAdminister(ctx, prefix) {
 		return err
 	}
 	r.deviations.addDeviation("rules lack their region and mirrors, which need a split by an administrator of all keys", prefix)
 	rule.Region, rule.Mirrors = "", nil
+	rule.VoterRegions = nil
+	rule.ReplicaCount = 0
 	return r.setRule(ctx, rule)
 }
 

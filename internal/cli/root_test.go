@@ -157,7 +157,7 @@ func TestCommandOutput(t *testing.T) {
 		"verify --pin audit -o json":                                   `{"as_of":5,"range_count":1,"row_count":2,"mismatch_count":0,"unreachable_count":0}`,
 		"status -o json": `{"cluster_id":"","observer":"","cut_off":false,"restoring":false,"warnings":[],"nodes":[{"name":"n1","region":"r","zone":"z","live":false,"endpoint":"","decommissioning":false,"replica_count":0,"disk_free_bytes":0,"memory_bytes":0,"history_bytes":0,"liveness_unknown":false}],` +
 			`"cells":[{"id":1,"start":"","end":"","region":"r","leader":"n1","replicas":["n1","n2"],"learners":[],"state":"unspecified","reads_per_s":0,"writes_per_s":0,"table_bytes":0,` +
-			`"mirrors":[]}],` +
+			`"mirrors":[],"voter_regions":[]}],` +
 			`"root":{"leader":"","replicas":[],"voters":[],"cuts_advancing":false},"retention":{"configured_window_ms":0,"window_ms":0,"shrunk_by":"","oldest_cut":0}}`,
 	} {
 		if exitCode, stdout, stderr := runCommandLine(t, commandLine); exitCode != exitSuccess || strings.TrimSuffix(stdout, "\n") != expected {

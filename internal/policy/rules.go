@@ -49,6 +49,10 @@ func (s RuleSummary) MatchesRules(rules []directory.Rule, key []byte) bool {
 
 // haveSameVoters reports whether two resolved rules require the same of the voters of a cell.
 func haveSameVoters(left, right directory.Rule) bool {
+	if left.ReplicaCount == right.ReplicaCount && slices.Equal(left.VoterRegions, right.VoterRegions) {
+		// Each change compares all rules, so the usual case does not allocate.
+		return left.Region == right.Region
+	}
 	return slices.Equal(left.ListVoterRegions(), right.ListVoterRegions())
 }
 

@@ -73,6 +73,8 @@ var scenarios = map[string]scenario{
 	"mirror":      measureMirror,
 	"recover":     measureRecovery,
 	"incremental": measureIncrementalBackup,
+	"voters":      newVoterScenario(3),
+	"five-voters": newVoterScenario(5),
 
 	"access":       measureAccess,
 	"operations":   measureOperations,

@@ -263,8 +263,8 @@ func (n *modelNode) lacksSpace() bool { return n.FreeMemoryBytes < 0 || n.FreeDi
 // fitsAmong reports whether n can be in one cell with voters, apart from the one at index and nil elements.
 func (n *modelNode) fitsAmong(voters []*modelNode, index int) bool {
 	for otherIndex, other := range voters {
-		sharesZone := other != nil && other.Zone == n.Zone && other.Region == n.Region
-		if other == n || sharesZone && otherIndex != index {
+		isRegionalPeer := other != nil && otherIndex != index && other.Region == n.Region
+		if other == n || isRegionalPeer && other.Zone == n.Zone {
 			return false
 		}
 	}

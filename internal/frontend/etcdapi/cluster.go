@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -13,15 +14,15 @@ import (
 // Version is the version of etcd whose API is served. Clients select features by it.
 const Version = "3.7.0"
 
-// listMembers returns the nodes of the namespace's region, from this node's copy of the directory.
+// listMembers returns the nodes of the namespace's regions, from this node's copy of the directory.
 func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
 	self, err := c.service.backend.DescribeMember()
 	if err != nil {
 		return nil, self, convertError(err)
 	}
-	region := self.Directory.GetHomeRegion(c.selected)
+	regions := self.Directory.ResolveRule(c.selected.GetPrefix()).ListVoterRegions()
 	for index := range self.Directory.Nodes {
-		if node := &self.Directory.Nodes[index]; !node.Retired && node.Region == region {
+		if node := &self.Directory.Nodes[index]; !node.Retired && slices.Contains(regions, node.Region) {
 			members = append(members, node)
 		}
 	}
@@ -32,7 +33,7 @@ func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
 	return members, self, nil
 }
 
-// MemberList lists the nodes of the namespace's region.
+// MemberList lists the nodes of the namespace's regions.
 func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	started, err := s.startCall(ctx, readLevel)
 	if err != nil {

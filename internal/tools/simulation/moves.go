@@ -214,6 +214,9 @@ func (i *injector) moveBehindStaleReplica(target faultTarget) {
 			voters, zones = append(voters, other.GetID()), append(zones, other.Identity.Zone)
 		}
 	}
+	if current := i.GetMembership(cell.ID).Voters; i.GetDirectory().SpansRegions(current) {
+		voters = i.listNodesInNextRegions(current)
+	}
 	unblock := i.blockLinks([]*Node{stale}, i.Nodes, true)
 	generation := i.GetMembership(cell.ID).Generation
 	target.leader.GetGroup(cell.ID).ChangeMembership(generation, voters, nil)

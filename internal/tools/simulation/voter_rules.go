@@ -59,6 +59,16 @@ func (i *injector) changeVoters(operator *Client, prefix string, spansRegions bo
 	})
 }
 
+// listNodesInNextRegions returns, for each of voters, a node in the same zone of the next region.
+func (c *Cluster) listNodesInNextRegions(voters []directory.ReplicaID) (nodes []directory.NodeID) {
+	for _, voter := range c.findNodes(voters) {
+		others := c.ListRegionNodes((voter.RegionIndex + 1) % c.config.RegionCount)
+		index := slices.IndexFunc(others, func(other *Node) bool { return other.Identity.Zone == voter.Identity.Zone })
+		nodes = append(nodes, others[index].GetID())
+	}
+	return nodes
+}
+
 // checkVoterLayout requires that the voters of next, which follows previous in cell, are in distinct zones. They
 // must be as many as a rule can require, and either share one region or keep a majority without any one region.
 func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next directory.Membership) {

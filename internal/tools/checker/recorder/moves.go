@@ -18,7 +18,8 @@ type moveState struct {
 }
 
 // runMoveStep waits until the next move is due. It then gives the keys of the run in one cell
-// another region, which splits them off and moves them.
+// another region, which splits them off and moves them. Every second move spreads their voters, if there are enough
+// regions.
 func (w *worker) runMoveStep(ctx context.Context) checker.Outcome {
 	moves := &w.moves
 	if moves.confirmedCount >= w.config.MoveCount || time.Since(w.startTime) < time.Duration(moves.attemptCount+1)*w.config.MoveInterval {
@@ -31,7 +32,12 @@ func (w *worker) runMoveStep(ctx context.Context) checker.Outcome {
 	cell := chooseElement(w.random, w.cells)
 	regions := slices.DeleteFunc(slices.Sorted(maps.Keys(w.endpointsByRegion)), func(region string) bool { return region == cell.region })
 	moves.prefixes = append(moves.prefixes, cell.prefix)
-	_, err := w.client.SetRule(ctx, cell.prefix, client.RuleSettings{Region: new(chooseElement(w.random, regions))})
+	w.random.Shuffle(len(regions), func(left, right int) { regions[left], regions[right] = regions[right], regions[left] })
+	settings := client.RuleSettings{Region: &regions[0]}
+	if moves.attemptCount%2 == 0 && len(regions) >= 2 {
+		settings.VoterRegions = &[]string{regions[0], cell.region, regions[1]}
+	}
+	_, err := w.client.SetRule(ctx, cell.prefix, settings)
 	if err == nil {
 		moves.confirmedCount++
 	}
