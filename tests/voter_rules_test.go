@@ -113,8 +113,8 @@ func TestRestoreKeepsVoterRules(t *testing.T) {
 	source.runCommand("backup", backup).requireExitCode(t, 0)
 	requireNoError(t, source.Stop())
 
-	target := startCluster(t, config)
-	target.runCommand("restore", backup, "--prefix", "").requireExitCode(t, 0)
+	target := startRestoreTarget(t, config)
+	target.runCommand("restore", backup).requireExitCode(t, 0)
 	rules, err := target.client.ListRules(t.Context())
 	requireNoError(t, err)
 	restored := rules[slices.IndexFunc(rules, func(rule client.Rule) bool { return rule.Prefix == "r01/" })]
@@ -122,7 +122,7 @@ func TestRestoreKeepsVoterRules(t *testing.T) {
 	requireNoError(t, target.Stop())
 
 	// This cluster has neither the regions nor five zones.
-	small := startCluster(t, devcluster.Config{})
-	small.runCommand("restore", backup, "--prefix", "").requireExitCode(t, 0)
+	small := startRestoreTarget(t, devcluster.Config{})
+	small.runCommand("restore", backup).requireMessage(t, 1, "rules lack their voter regions and replica count")
 	small.runCommand("get", "r01/key").requireExitCode(t, 0)
 }

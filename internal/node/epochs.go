@@ -95,7 +95,7 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 // mayBeSuperseded is multiraft.Config.MayBeSuperseded.
 func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
 	awaited := newest.ListReplicas()
-	if !newest.IsJoint() && n.GetDirectory().SpansRegions(newest.Voters) {
+	if group.GetID() != directory.RootGroupID && !newest.IsJoint() && n.GetDirectory().SpansRegions(newest.Voters) {
 		// Like the root, a majority of such voters must restart without the region of the others.
 		awaited = newest.ListMirrors()
 	}

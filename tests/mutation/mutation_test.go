@@ -47,7 +47,7 @@ var safetyChecks = []struct {
 	{"invariant: reports are committed", regexp.MustCompile(`above its committed revision`)},
 	{"invariant: a child is saved before its parent moves on", regexp.MustCompile(`has given up the keys of`)},
 	{"invariant: no split divides a key group", regexp.MustCompile(`a split inside the declared key group`)},
-	{"invariant: voters are in distinct zones", regexp.MustCompile(`are in \d+ zones of one region`)},
+	{"invariant: voters are spread over zones and regions", regexp.MustCompile(`are in \d+ zones of regions `)},
 	{"invariant: voters change by joint consensus", regexp.MustCompile(`changes its voters without joint consensus`)},
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
