@@ -19,6 +19,8 @@ type NamespaceSettings struct {
 	AdoptedPrefix string
 	// SourcePrefix, unless it is nil, creates a loading namespace, which bulk.ConvertPrefix fills and opens.
 	SourcePrefix *string
+	// EtcdSource, unless it is nil, does the same for bulk.ImportEtcd.
+	EtcdSource *cutlinev1.EtcdSource
 }
 
 // CreateNamespace creates a namespace, or returns ErrConditionFailed if name is in use. After ErrOutcomeUnknown,
@@ -26,6 +28,7 @@ type NamespaceSettings struct {
 func (c *Client) CreateNamespace(ctx context.Context, name string, settings NamespaceSettings) (*Namespace, error) {
 	request := &cutlinev1.CreateNamespaceRequest{
 		Name: name, Region: settings.Region, QuotaBytes: settings.QuotaBytes, AdoptedPrefix: []byte(settings.AdoptedPrefix),
+		EtcdSource: settings.EtcdSource,
 	}
 	if settings.SourcePrefix != nil {
 		request.SourcePrefix = append([]byte{}, *settings.SourcePrefix...)

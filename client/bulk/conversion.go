@@ -26,9 +26,9 @@ const (
 	targetLoadBytes = 256 << 10
 )
 
-// ConversionOptions configure ConvertPrefix.
+// ConversionOptions configure ConvertPrefix and ImportEtcd.
 type ConversionOptions struct {
-	// Region is by default that of the prefix.
+	// Region is by default that of the prefix, or for an import that of the node.
 	Region string
 	// QuotaBytes is 2 GiB by default.
 	QuotaBytes     int64
@@ -41,16 +41,23 @@ type ConversionOptions struct {
 func ConvertPrefix(
 	ctx context.Context, store *client.Client, name, prefix string, options ConversionOptions,
 ) (*client.Namespace, error) {
-	namespace, err := startConversion(ctx, store, name, prefix, options)
+	settings := client.NamespaceSettings{Region: options.Region, QuotaBytes: options.QuotaBytes, SourcePrefix: &prefix}
+	namespace, err := startConversion(ctx, store, name, settings)
 	if err != nil {
 		return nil, err
 	}
-	c := converter{store: store, namespace: namespace, leases: map[int64]*cutlinev1.LoadedLease{}}
-	err = c.copyKeys(ctx, client.Prefix(prefix), options.ReportProgress)
+	c := converter{store: store, namespace: namespace}
+	err = c.loadRows(ctx, options.ReportProgress, c.scanPrefix)
 	if err == nil {
 		// The leases are last, so that they lose the least time before their holders can renew them.
-		err = c.copyLeases(ctx)
+		err = c.copyLeases(ctx, c.readLease)
 	}
+	return c.finishConversion(ctx, err)
+}
+
+// finishConversion opens the namespace, unless the copy has failed with err.
+func (c *converter) finishConversion(ctx context.Context, err error) (*client.Namespace, error) {
+	namespace := c.namespace
 	if err == nil {
 		err = c.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{IsLast: true})
 	}
@@ -61,15 +68,14 @@ func ConvertPrefix(
 	case errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrOutcomeUnknown) || code == 0:
 		return nil, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the conversion is incomplete; repeat it: %v", err)
 	default:
-		return nil, fmt.Errorf("%w; namespace %q stays closed, so delete it before the next conversion", err, name)
+		return nil, fmt.Errorf("%w; namespace %q stays closed, so delete it before the next attempt", err, namespace.Name)
 	}
 }
 
-// startConversion returns the loading namespace of name and prefix, which it creates unless that exists.
+// startConversion returns the loading namespace of name and the source in settings, which it creates unless that exists.
 func startConversion(
-	ctx context.Context, store *client.Client, name, prefix string, options ConversionOptions,
+	ctx context.Context, store *client.Client, name string, settings client.NamespaceSettings,
 ) (*client.Namespace, error) {
-	settings := client.NamespaceSettings{Region: options.Region, QuotaBytes: options.QuotaBytes, SourcePrefix: &prefix}
 	created, err := store.CreateNamespace(ctx, name, settings)
 	if !errors.Is(err, client.ErrConditionFailed) {
 		return created, err
@@ -78,7 +84,12 @@ func startConversion(
 	switch {
 	case lookupErr != nil || existing.State != cutlinev1.NamespaceState_NAMESPACE_STATE_LOADING:
 		return nil, err
-	case string(existing.SourcePrefix) != prefix:
+	case existing.EtcdSource != nil:
+		if settings.EtcdSource == nil || settings.EtcdSource.ClusterId != existing.EtcdSource.ClusterId {
+			return nil, fmt.Errorf("%w, from the etcd with cluster ID %x", err, existing.EtcdSource.ClusterId)
+		}
+		return existing, nil
+	case settings.SourcePrefix == nil || string(existing.SourcePrefix) != *settings.SourcePrefix:
 		return nil, fmt.Errorf("%w, from prefix %q", err, existing.SourcePrefix)
 	default:
 		return existing, nil
@@ -88,14 +99,34 @@ func startConversion(
 type converter struct {
 	store     *client.Client
 	namespace *client.Namespace
-	// leases holds those of the rows so far. A native one has only its ID.
+	// leases holds those of the rows so far. Unless it stands for a TTL, each has only its ID.
 	leases map[int64]*cutlinev1.LoadedLease
 }
 
-// copyKeys loads the rows of keys, except those of other namespaces.
-func (c *converter) copyKeys(ctx context.Context, keys client.Range, reportProgress ProgressFunc) error {
+// scanPrefix passes the rows of the source prefix to addRow, except those of other namespaces.
+func (c *converter) scanPrefix(ctx context.Context, addRow func(*cutlinev1.Row)) (err error) {
+	keys := client.Prefix(string(c.namespace.SourcePrefix))
 	snapshot := client.AsOf(c.namespace.SourceTime)
 	defer c.store.KeepSnapshot(keys, snapshot, 0)()
+	visitRow := func(row *cutlinev1.Row) bool {
+		addRow(row)
+		return true
+	}
+	reserved := client.Prefix(cutlinev1.NamespaceKeyPrefix)
+	for _, outside := range []client.Range{{End: reserved.Start}, {Start: reserved.End}} {
+		if part := keys.Intersect(outside); err == nil && !part.IsEmpty() {
+			err = c.store.ScanBorrowing(ctx, part, snapshot, visitRow,
+				client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
+		}
+	}
+	return err
+}
+
+// loadRows loads a copy of each row of scanRows.
+func (c *converter) loadRows(
+	ctx context.Context, reportProgress ProgressFunc, scanRows func(context.Context, func(*cutlinev1.Row)) error,
+) error {
+	c.leases = map[int64]*cutlinev1.LoadedLease{}
 	rowCount, stopPhase := reportProgress.startPhase(PhaseWriting, 0)
 	defer stopPhase()
 	group, ctx := errgroup.WithContext(ctx)
@@ -110,7 +141,7 @@ func (c *converter) copyKeys(ctx context.Context, keys client.Range, reportProgr
 			return c.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{Rows: rows})
 		})
 	}
-	addRow := func(row *cutlinev1.Row) bool {
+	addRow := func(row *cutlinev1.Row) {
 		if len(pending) == maxLoadRowCount || len(pending) > 0 && pendingBytes+len(row.Key)+len(row.Value) > targetLoadBytes {
 			flushRows()
 		}
@@ -119,16 +150,8 @@ func (c *converter) copyKeys(ctx context.Context, keys client.Range, reportProgr
 			CreateRevision: row.CreateRevision, Version: row.Version, Lease: c.addLease(row),
 		})
 		pendingBytes += len(row.Key) + len(row.Value)
-		return true
 	}
-	var err error
-	reserved := client.Prefix(cutlinev1.NamespaceKeyPrefix)
-	for _, outside := range []client.Range{{End: reserved.Start}, {Start: reserved.End}} {
-		if part := keys.Intersect(outside); err == nil && !part.IsEmpty() {
-			err = c.store.ScanBorrowing(ctx, part, snapshot, addRow,
-				client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
-		}
-	}
+	err := scanRows(ctx, addRow)
 	if err == nil && len(pending) > 0 {
 		flushRows()
 	}
@@ -151,7 +174,9 @@ func (c *converter) addLease(row *cutlinev1.Row) (id int64) {
 }
 
 // copyLeases omits the leases that have ended since the snapshot, so the namespace deletes their keys when it opens.
-func (c *converter) copyLeases(ctx context.Context) error {
+func (c *converter) copyLeases(
+	ctx context.Context, readLease func(context.Context, *cutlinev1.LoadedLease) error,
+) error {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.leases)), maxLoadRowCount) {
 		request := new(cutlinev1.LoadNamespaceRequest)
 		group, leaseContext := errgroup.WithContext(ctx)
@@ -160,13 +185,13 @@ func (c *converter) copyLeases(ctx context.Context) error {
 			loaded := c.leases[id]
 			request.Leases = append(request.Leases, loaded)
 			if loaded.ExpiresAt == 0 {
-				group.Go(func() error { return c.readLease(leaseContext, loaded) })
+				group.Go(func() error { return readLease(leaseContext, loaded) })
 			}
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		hasEnded := func(loaded *cutlinev1.LoadedLease) bool { return loaded.ExpiresAt == 0 }
+		hasEnded := func(loaded *cutlinev1.LoadedLease) bool { return loaded.ExpiresAt == 0 && loaded.RemainingMs == 0 }
 		request.Leases = slices.DeleteFunc(request.Leases, hasEnded)
 		if err := c.sendLoad(ctx, request); err != nil {
 			return err

@@ -24,14 +24,16 @@ func newNamespaceCommand(options *globalOptions) *cobra.Command {
 
 func newNamespaceCreateCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "create NAME [--region R] [--quota SIZE] [--from-prefix P]",
+		Use:   "create NAME [--region R] [--quota SIZE] [--from-prefix P | --from-etcd ENDPOINTS]",
 		Short: "Create a namespace",
 		Long: `Create a namespace.
 
 --from-prefix copies the native keys with a prefix, with their revisions and leases, and then opens the
-namespace. The native keys stay. Repeat the command to complete an interrupted conversion.`,
+namespace. The native keys stay. --from-etcd does the same with all keys of a running etcd, whose clients
+must be stopped; $ETCDCTL_USER may hold NAME:PASSWORD. Repeat the command to complete an interrupted copy.`,
 		Example: "  cutline namespace create acme --region r01 --quota 8GiB\n" +
-			"  cutline namespace create default --from-prefix /registry/",
+			"  cutline namespace create default --from-prefix /registry/\n" +
+			"  cutline namespace create acme --from-etcd 10.0.0.5:2379",
 		Args: cobra.ExactArgs(1),
 	}
 	var settings client.NamespaceSettings
@@ -40,11 +42,16 @@ namespace. The native keys stay. Repeat the command to complete an interrupted c
 	flags.Var((*byteSize)(&settings.QuotaBytes), "quota", "limit of the keys and their history (default 2GiB)")
 	flags.StringVar(&settings.AdoptedPrefix, "adopt", "", "name the rows with this `PREFIX`, which list shows without a name")
 	sourcePrefix := flags.String("from-prefix", "", "convert the native keys with this `PREFIX`, which may be empty")
+	var source etcdSourceOptions
+	source.addFlags(flags)
 	command.MarkFlagsMutuallyExclusive("adopt", "region")
-	command.MarkFlagsMutuallyExclusive("adopt", "from-prefix")
+	command.MarkFlagsMutuallyExclusive("adopt", "from-prefix", "from-etcd")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if flags.Changed("quota") && settings.QuotaBytes == 0 {
 			return newUsageError("--quota is 0; it must be positive")
+		}
+		if source.hasFiles() && !flags.Changed("from-etcd") {
+			return newUsageError("--etcd-cacert, --etcd-cert and --etcd-key need --from-etcd")
 		}
 		if flags.Changed("adopt") {
 			if err := requireNamespaceRows(ctx, store, settings.AdoptedPrefix); err != nil {
@@ -53,11 +60,15 @@ namespace. The native keys stay. Repeat the command to complete an interrupted c
 		}
 		var created *client.Namespace
 		var err error
-		if flags.Changed("from-prefix") {
-			created, err = bulk.ConvertPrefix(ctx, store, arguments[0], *sourcePrefix, bulk.ConversionOptions{
-				Region: settings.Region, QuotaBytes: settings.QuotaBytes, ReportProgress: options.printProgress,
-			})
-		} else {
+		conversion := bulk.ConversionOptions{
+			Region: settings.Region, QuotaBytes: settings.QuotaBytes, ReportProgress: options.printProgress,
+		}
+		switch {
+		case flags.Changed("from-prefix"):
+			created, err = bulk.ConvertPrefix(ctx, store, arguments[0], *sourcePrefix, conversion)
+		case flags.Changed("from-etcd"):
+			created, err = source.importNamespace(ctx, store, arguments[0], conversion)
+		default:
 			created, err = store.CreateNamespace(ctx, arguments[0], settings)
 		}
 		if err == nil && created.IsMoving {

@@ -21,7 +21,7 @@ var maxFieldBytes = map[protoreflect.FullName]int{
 	"cutline.v1.SplitCellRequest.key":                 MaxKeyBytes,
 	"cutline.v1.Grant.prefix":                         MaxKeyBytes,
 	"cutline.v1.CreateNamespaceRequest.source_prefix": MaxKeyBytes,
-	"cutline.v1.Row.value":                            MaxValueBytes,
+	"cutline.v1.Row.value":                            MaxNamespaceValueBytes,
 	"cutline.v1.SetRuleRequest.prefix":                MaxKeyBytes,
 	"cutline.v1.DeleteRuleRequest.prefix":             MaxKeyBytes,
 	"cutline.v1.Snapshot.pin":                         MaxPinNameBytes,

@@ -26,7 +26,7 @@ type NamespaceState int32
 const (
 	// In a list: rows whose namespace has no record, and so no name.
 	NamespaceState_NAMESPACE_STATE_UNSPECIFIED NamespaceState = 0
-	// The conversion of a prefix has not ended. etcd calls are refused.
+	// A conversion or an import has not ended. etcd calls are refused.
 	NamespaceState_NAMESPACE_STATE_LOADING NamespaceState = 1
 	NamespaceState_NAMESPACE_STATE_OPEN    NamespaceState = 2
 	// The deletion has not ended. etcd calls are refused.
@@ -93,7 +93,9 @@ type Namespace struct {
 	// Absent unless it was requested, and the cell has answered.
 	Usage *NamespaceUsage `protobuf:"bytes,9,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The voters are still in another region, as for a few seconds after the first creation in region.
-	IsMoving      bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
+	IsMoving bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
+	// If present, a loading namespace receives the keys of this etcd instead of native ones.
+	EtcdSource    *EtcdSource `protobuf:"bytes,11,opt,name=etcd_source,json=etcdSource,proto3" json:"etcd_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,66 @@ func (x *Namespace) GetIsMoving() bool {
 	return false
 }
 
+func (x *Namespace) GetEtcdSource() *EtcdSource {
+	if x != nil {
+		return x.EtcdSource
+	}
+	return nil
+}
+
+// EtcdSource is one revision of an etcd cluster.
+type EtcdSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EtcdSource) Reset() {
+	*x = EtcdSource{}
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EtcdSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EtcdSource) ProtoMessage() {}
+
+func (x *EtcdSource) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EtcdSource.ProtoReflect.Descriptor instead.
+func (*EtcdSource) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EtcdSource) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *EtcdSource) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type NamespaceUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What counts against the quota.
@@ -210,7 +272,7 @@ type NamespaceUsage struct {
 
 func (x *NamespaceUsage) Reset() {
 	*x = NamespaceUsage{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +284,7 @@ func (x *NamespaceUsage) String() string {
 func (*NamespaceUsage) ProtoMessage() {}
 
 func (x *NamespaceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[1]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +297,7 @@ func (x *NamespaceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceUsage.ProtoReflect.Descriptor instead.
 func (*NamespaceUsage) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{1}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NamespaceUsage) GetSizeBytes() int64 {
@@ -265,14 +327,16 @@ type CreateNamespaceRequest struct {
 	AdoptedPrefix []byte `protobuf:"bytes,4,opt,name=adopted_prefix,json=adoptedPrefix,proto3" json:"adopted_prefix,omitempty"`
 	// If present, the namespace is loading. Its source_time covers every write to this
 	// prefix that was acknowledged before the call. The default region is that of the prefix.
-	SourcePrefix  []byte `protobuf:"bytes,5,opt,name=source_prefix,json=sourcePrefix,proto3,oneof" json:"source_prefix,omitempty"`
+	SourcePrefix []byte `protobuf:"bytes,5,opt,name=source_prefix,json=sourcePrefix,proto3,oneof" json:"source_prefix,omitempty"`
+	// If present, the namespace is loading. It excludes adopted_prefix and source_prefix.
+	EtcdSource    *EtcdSource `protobuf:"bytes,6,opt,name=etcd_source,json=etcdSource,proto3" json:"etcd_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +348,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[2]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +361,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -335,6 +399,13 @@ func (x *CreateNamespaceRequest) GetSourcePrefix() []byte {
 	return nil
 }
 
+func (x *CreateNamespaceRequest) GetEtcdSource() *EtcdSource {
+	if x != nil {
+		return x.EtcdSource
+	}
+	return nil
+}
+
 type ListNamespacesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only the namespace with this name is listed.
@@ -349,7 +420,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +432,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[3]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +445,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListNamespacesRequest) GetName() string {
@@ -407,7 +478,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +490,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[4]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +503,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -447,14 +518,16 @@ type LoadedLease struct {
 	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	TtlMs uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The cluster time until which the lease lasts without a renewal.
-	ExpiresAt     int64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// If expires_at is 0, the lease lasts this long from its arrival, and at most ttl_ms.
+	RemainingMs   uint64 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadedLease) Reset() {
 	*x = LoadedLease{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +539,7 @@ func (x *LoadedLease) String() string {
 func (*LoadedLease) ProtoMessage() {}
 
 func (x *LoadedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[5]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +552,7 @@ func (x *LoadedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadedLease.ProtoReflect.Descriptor instead.
 func (*LoadedLease) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LoadedLease) GetId() int64 {
@@ -503,6 +576,13 @@ func (x *LoadedLease) GetExpiresAt() int64 {
 	return 0
 }
 
+func (x *LoadedLease) GetRemainingMs() uint64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 type LoadNamespaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Namespace.prefix.
@@ -519,7 +599,7 @@ type LoadNamespaceRequest struct {
 
 func (x *LoadNamespaceRequest) Reset() {
 	*x = LoadNamespaceRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +611,7 @@ func (x *LoadNamespaceRequest) String() string {
 func (*LoadNamespaceRequest) ProtoMessage() {}
 
 func (x *LoadNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[6]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +624,7 @@ func (x *LoadNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*LoadNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoadNamespaceRequest) GetPrefix() []byte {
@@ -583,7 +663,7 @@ type LoadNamespaceResponse struct {
 
 func (x *LoadNamespaceResponse) Reset() {
 	*x = LoadNamespaceResponse{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +675,7 @@ func (x *LoadNamespaceResponse) String() string {
 func (*LoadNamespaceResponse) ProtoMessage() {}
 
 func (x *LoadNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[7]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +688,7 @@ func (x *LoadNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*LoadNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{8}
 }
 
 type DeleteNamespaceRequest struct {
@@ -621,7 +701,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +713,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[8]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +726,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteNamespaceRequest) GetPrefix() []byte {
@@ -666,7 +746,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +758,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_namespaces_proto_msgTypes[9]
+	mi := &file_cutline_v1_namespaces_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +771,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteNamespaceResponse) GetIsComplete() bool {
@@ -706,7 +786,7 @@ var File_cutline_v1_namespaces_proto protoreflect.FileDescriptor
 const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\n" +
 	"\x1bcutline/v1/namespaces.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xd4\x02\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x8d\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -720,18 +800,27 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\tloaded_at\x18\b \x01(\x03R\bloadedAt\x120\n" +
 	"\x05usage\x18\t \x01(\v2\x1a.cutline.v1.NamespaceUsageR\x05usage\x12\x1b\n" +
 	"\tis_moving\x18\n" +
-	" \x01(\bR\bisMoving\"K\n" +
+	" \x01(\bR\bisMoving\x127\n" +
+	"\vetcd_source\x18\v \x01(\v2\x16.cutline.v1.EtcdSourceR\n" +
+	"etcdSource\"G\n" +
+	"\n" +
+	"EtcdSource\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"K\n" +
 	"\x0eNamespaceUsage\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xc8\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\x81\x02\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1f\n" +
 	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
 	"\x0eadopted_prefix\x18\x04 \x01(\fR\radoptedPrefix\x12(\n" +
-	"\rsource_prefix\x18\x05 \x01(\fH\x00R\fsourcePrefix\x88\x01\x01B\x10\n" +
+	"\rsource_prefix\x18\x05 \x01(\fH\x00R\fsourcePrefix\x88\x01\x01\x127\n" +
+	"\vetcd_source\x18\x06 \x01(\v2\x16.cutline.v1.EtcdSourceR\n" +
+	"etcdSourceB\x10\n" +
 	"\x0e_source_prefix\"q\n" +
 	"\x15ListNamespacesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -741,12 +830,13 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\x16ListNamespacesResponse\x125\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x15.cutline.v1.NamespaceR\n" +
-	"namespaces\"S\n" +
+	"namespaces\"v\n" +
 	"\vLoadedLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x03 \x01(\x03R\texpiresAt\"\x9d\x01\n" +
+	"expires_at\x18\x03 \x01(\x03R\texpiresAt\x12!\n" +
+	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"\x9d\x01\n" +
 	"\x14LoadNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.cutline.v1.LoadedLeaseR\x06leases\x12#\n" +
@@ -783,40 +873,43 @@ func file_cutline_v1_namespaces_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_namespaces_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_namespaces_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cutline_v1_namespaces_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cutline_v1_namespaces_proto_goTypes = []any{
 	(NamespaceState)(0),             // 0: cutline.v1.NamespaceState
 	(*Namespace)(nil),               // 1: cutline.v1.Namespace
-	(*NamespaceUsage)(nil),          // 2: cutline.v1.NamespaceUsage
-	(*CreateNamespaceRequest)(nil),  // 3: cutline.v1.CreateNamespaceRequest
-	(*ListNamespacesRequest)(nil),   // 4: cutline.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),  // 5: cutline.v1.ListNamespacesResponse
-	(*LoadedLease)(nil),             // 6: cutline.v1.LoadedLease
-	(*LoadNamespaceRequest)(nil),    // 7: cutline.v1.LoadNamespaceRequest
-	(*LoadNamespaceResponse)(nil),   // 8: cutline.v1.LoadNamespaceResponse
-	(*DeleteNamespaceRequest)(nil),  // 9: cutline.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil), // 10: cutline.v1.DeleteNamespaceResponse
-	(*Row)(nil),                     // 11: cutline.v1.Row
+	(*EtcdSource)(nil),              // 2: cutline.v1.EtcdSource
+	(*NamespaceUsage)(nil),          // 3: cutline.v1.NamespaceUsage
+	(*CreateNamespaceRequest)(nil),  // 4: cutline.v1.CreateNamespaceRequest
+	(*ListNamespacesRequest)(nil),   // 5: cutline.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),  // 6: cutline.v1.ListNamespacesResponse
+	(*LoadedLease)(nil),             // 7: cutline.v1.LoadedLease
+	(*LoadNamespaceRequest)(nil),    // 8: cutline.v1.LoadNamespaceRequest
+	(*LoadNamespaceResponse)(nil),   // 9: cutline.v1.LoadNamespaceResponse
+	(*DeleteNamespaceRequest)(nil),  // 10: cutline.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil), // 11: cutline.v1.DeleteNamespaceResponse
+	(*Row)(nil),                     // 12: cutline.v1.Row
 }
 var file_cutline_v1_namespaces_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Namespace.state:type_name -> cutline.v1.NamespaceState
-	2,  // 1: cutline.v1.Namespace.usage:type_name -> cutline.v1.NamespaceUsage
-	1,  // 2: cutline.v1.ListNamespacesResponse.namespaces:type_name -> cutline.v1.Namespace
-	6,  // 3: cutline.v1.LoadNamespaceRequest.leases:type_name -> cutline.v1.LoadedLease
-	11, // 4: cutline.v1.LoadNamespaceRequest.rows:type_name -> cutline.v1.Row
-	3,  // 5: cutline.v1.Namespaces.CreateNamespace:input_type -> cutline.v1.CreateNamespaceRequest
-	4,  // 6: cutline.v1.Namespaces.ListNamespaces:input_type -> cutline.v1.ListNamespacesRequest
-	7,  // 7: cutline.v1.Namespaces.LoadNamespace:input_type -> cutline.v1.LoadNamespaceRequest
-	9,  // 8: cutline.v1.Namespaces.DeleteNamespace:input_type -> cutline.v1.DeleteNamespaceRequest
-	1,  // 9: cutline.v1.Namespaces.CreateNamespace:output_type -> cutline.v1.Namespace
-	5,  // 10: cutline.v1.Namespaces.ListNamespaces:output_type -> cutline.v1.ListNamespacesResponse
-	8,  // 11: cutline.v1.Namespaces.LoadNamespace:output_type -> cutline.v1.LoadNamespaceResponse
-	10, // 12: cutline.v1.Namespaces.DeleteNamespace:output_type -> cutline.v1.DeleteNamespaceResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 1: cutline.v1.Namespace.usage:type_name -> cutline.v1.NamespaceUsage
+	2,  // 2: cutline.v1.Namespace.etcd_source:type_name -> cutline.v1.EtcdSource
+	2,  // 3: cutline.v1.CreateNamespaceRequest.etcd_source:type_name -> cutline.v1.EtcdSource
+	1,  // 4: cutline.v1.ListNamespacesResponse.namespaces:type_name -> cutline.v1.Namespace
+	7,  // 5: cutline.v1.LoadNamespaceRequest.leases:type_name -> cutline.v1.LoadedLease
+	12, // 6: cutline.v1.LoadNamespaceRequest.rows:type_name -> cutline.v1.Row
+	4,  // 7: cutline.v1.Namespaces.CreateNamespace:input_type -> cutline.v1.CreateNamespaceRequest
+	5,  // 8: cutline.v1.Namespaces.ListNamespaces:input_type -> cutline.v1.ListNamespacesRequest
+	8,  // 9: cutline.v1.Namespaces.LoadNamespace:input_type -> cutline.v1.LoadNamespaceRequest
+	10, // 10: cutline.v1.Namespaces.DeleteNamespace:input_type -> cutline.v1.DeleteNamespaceRequest
+	1,  // 11: cutline.v1.Namespaces.CreateNamespace:output_type -> cutline.v1.Namespace
+	6,  // 12: cutline.v1.Namespaces.ListNamespaces:output_type -> cutline.v1.ListNamespacesResponse
+	9,  // 13: cutline.v1.Namespaces.LoadNamespace:output_type -> cutline.v1.LoadNamespaceResponse
+	11, // 14: cutline.v1.Namespaces.DeleteNamespace:output_type -> cutline.v1.DeleteNamespaceResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_namespaces_proto_init() }
@@ -825,14 +918,14 @@ func file_cutline_v1_namespaces_proto_init() {
 		return
 	}
 	file_cutline_v1_cutline_proto_init()
-	file_cutline_v1_namespaces_proto_msgTypes[2].OneofWrappers = []any{}
+	file_cutline_v1_namespaces_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_namespaces_proto_rawDesc), len(file_cutline_v1_namespaces_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

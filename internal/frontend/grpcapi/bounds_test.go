@@ -129,7 +129,7 @@ func TestEveryFieldIsBoundedBeforeItsHandler(t *testing.T) {
 		oversizedLength := 2 * cutlinev1.MaxKeyBytes
 		unknownFieldHeaderBytes := 4
 		if leaf.FullName() == "cutline.v1.Row.value" {
-			oversizedLength = cutlinev1.MaxValueBytes + 1
+			oversizedLength = cutlinev1.MaxNamespaceValueBytes + 1
 			unknownFieldHeaderBytes = 5
 		}
 		oversized := [][]byte{encodeDelimited(1000, make([]byte, oversizedLength-unknownFieldHeaderBytes))}

@@ -99,7 +99,12 @@ func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNam
 	for _, lease := range message.Leases {
 		// etcd has whole seconds, and a renewal must not shorten the lease.
 		seconds := math.Ceil(float64(lease.TtlMs) / float64(time.Second.Milliseconds()))
-		request.Leases = append(request.Leases, namespace.Lease{ID: lease.Id, TTL: max(int64(seconds), 1), Deadline: lease.ExpiresAt})
+		loaded := namespace.Lease{ID: lease.Id, TTL: max(int64(seconds), 1), Deadline: lease.ExpiresAt}
+		if loaded.Deadline == 0 {
+			remaining := int64(min(lease.RemainingMs, lease.TtlMs)) * time.Millisecond.Microseconds()
+			loaded.Deadline = r.backend.keys.GetClusterTime() + remaining
+		}
+		request.Leases = append(request.Leases, loaded)
 	}
 	response, _, err := r.sendRequest(ctx, request)
 	if err != nil {

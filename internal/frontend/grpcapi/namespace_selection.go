@@ -59,6 +59,9 @@ func refreshDirectory(ctx context.Context, backend NamespaceBackend) error {
 // newNamespaceRefusal returns the error for name, whose namespace is nil or not open.
 func newNamespaceRefusal(name string, namespace *directory.Namespace) error {
 	switch {
+	case namespace != nil && namespace.SourceRevision != 0:
+		return status.Errorf(codes.FailedPrecondition, "cutline: the import into namespace %q has not ended; "+
+			"if it was interrupted, repeat: cutline namespace create %s --from-etcd ENDPOINTS", name, name)
 	case namespace != nil && namespace.State == directory.NamespaceLoading:
 		return status.Errorf(codes.FailedPrecondition, "cutline: the conversion into namespace %q has not ended; "+
 			"if it was interrupted, repeat: cutline namespace create %s --from-prefix %q",

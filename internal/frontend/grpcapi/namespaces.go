@@ -71,6 +71,17 @@ func buildCreation(backend NamespaceBackend, request *cutlinev1.CreateNamespaceR
 	created.Name = request.Name
 	created.QuotaBytes = cmp.Or(request.QuotaBytes, directory.DefaultNamespaceQuotaBytes)
 	created.State = directory.NamespaceOpen
+	if source := request.EtcdSource; source != nil {
+		// The namespace continues from the revision of its cell, which must not run ahead of the time.
+		if source.Revision > created.CreatedAt {
+			return state.NamespaceChange{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+				"the revision %d of the source exceeds the cluster time %d", source.Revision, created.CreatedAt)
+		}
+		created.State = directory.NamespaceLoading
+		created.SourceTime = created.CreatedAt
+		created.SourceClusterID = source.ClusterId
+		created.SourceRevision = source.Revision
+	}
 	if len(request.AdoptedPrefix) == 0 {
 		return state.NamespaceChange{Create: &created, HomeRegion: cmp.Or(request.Region, backend.GetRegion())}, nil
 	}
@@ -150,6 +161,10 @@ func (n *namespaceService) ListNamespaces(
 }
 
 func describeNamespace(current *directory.Directory, namespace *directory.Namespace) *cutlinev1.Namespace {
+	var source *cutlinev1.EtcdSource
+	if namespace.SourceRevision != 0 {
+		source = &cutlinev1.EtcdSource{ClusterId: namespace.SourceClusterID, Revision: namespace.SourceRevision}
+	}
 	return &cutlinev1.Namespace{
 		Name:         namespace.Name,
 		Region:       current.GetHomeRegion(namespace),
@@ -160,5 +175,6 @@ func describeNamespace(current *directory.Directory, namespace *directory.Namesp
 		SourceTime:   namespace.SourceTime,
 		IsMoving:     current.Cells[current.FindCellIndex(namespace.GetPrefix())].Region != current.GetHomeRegion(namespace),
 		LoadedAt:     namespace.LoadedAt,
+		EtcdSource:   source,
 	}
 }

@@ -29,7 +29,7 @@ type NamespaceState uint8
 
 // The values equal those of the public API.
 const (
-	// NamespaceLoading refuses etcd calls while the keys of Namespace.SourcePrefix are copied.
+	// NamespaceLoading refuses etcd calls while the keys of its source are copied.
 	NamespaceLoading NamespaceState = iota + 1
 	// NamespaceOpen serves etcd calls.
 	NamespaceOpen
@@ -52,6 +52,9 @@ type Namespace struct {
 	// A loading namespace receives the native keys with SourcePrefix, in hexadecimal, as of SourceTime.
 	SourcePrefix string `json:"source_prefix,omitempty"`
 	SourceTime   int64  `json:"source_time,omitempty"`
+	// With a SourceRevision, it instead receives the keys of the etcd with SourceClusterID at that revision.
+	SourceClusterID uint64 `json:"source_cluster_id,omitempty"`
+	SourceRevision  int64  `json:"source_revision,omitempty"`
 	// LoadedAt is the revision of the cell at which the load has ended, or 0. An earlier snapshot may lack keys.
 	LoadedAt int64 `json:"loaded_at,omitempty"`
 }

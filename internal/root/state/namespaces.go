@@ -106,6 +106,8 @@ func advanceNamespace(next *directory.Directory, id uint64, state directory.Name
 	advanced.State = state
 	advanced.SourcePrefix = ""
 	advanced.SourceTime = 0
+	advanced.SourceClusterID = 0
+	advanced.SourceRevision = 0
 	advanced.LoadedAt = cmp.Or(advanced.LoadedAt, loadedAt)
 	next.SetNamespace(advanced)
 	return nil
