@@ -139,6 +139,14 @@ func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 	return &cutlinev1.Operation{Type: r.GetOperationType(), Key: target.Prefix, Value: buffer}
 }
 
+// IsBackgroundStep reports whether operation is one of the repeated steps of a deletion or a compaction.
+func IsBackgroundStep(operation *cutlinev1.Operation) bool {
+	if operation.Type != cutlinev1.OperationShrinkNamespace || len(operation.Value) == 0 {
+		return false
+	}
+	return Kind(operation.Value[0]) == KindPurge || Kind(operation.Value[0]) == KindDestroy
+}
+
 // CheckKind returns an error if the value of an operation needs a later release.
 func CheckKind(encoded []byte) error {
 	if len(encoded) > 0 && encoded[0] >= cutlinev1.NamespaceKindCount {

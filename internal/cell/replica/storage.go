@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -96,6 +97,11 @@ func (r *replica) getBacklogLimit() int { return max(backlogFactor*r.getFlushByt
 // checkFlushBacklog refuses writes while flushes are far behind or failing.
 func (r *replica) checkFlushBacklog(operation *cutlinev1.Operation) *cutlinev1.Error {
 	unflushedBytes, limit := r.history.GetUnflushedBytes(), r.getBacklogLimit()
+	if namespace.IsBackgroundStep(operation) {
+		// A step can add history faster than a flush writes it. At the full limit it would cause the refusal of the writes
+		// of every other namespace in the cell.
+		limit /= 2
+	}
 	if limit *= getLimitFactor(operation); unflushedBytes > limit {
 		return newOverloadedError("cell %d has %d bytes of unflushed history; the limit is %d", r.id, unflushedBytes, limit)
 	}
