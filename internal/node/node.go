@@ -53,6 +53,8 @@ const (
 	FlushExecutor = "flush"
 	MergeExecutor = "merge"
 	ReadExecutor  = "read"
+	// FloorExecutor has the normal priority.
+	FloorExecutor = "floor"
 )
 
 // ErrDataLost means that the disk lacks state that the node had made durable. The
@@ -266,6 +268,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ReadWorkers: executors.NewExecutor(ReadExecutor, workerCount+1), DirectoryWorkers: directoryWorkers,
 		ResponseWorkers: executors.NewExecutor("cuts", workerCount), CoreCount: config.CoreCount,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
+		FloorWorkers:    executors.NewExecutor(FloorExecutor, 1),
 		GetMajorityTime: n.clock.GetMajorityTime,
 		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})

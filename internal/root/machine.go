@@ -90,7 +90,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
-		OnMergeError: m.handleMaintenanceError,
+		FloorWorkers: service.config.FloorWorkers, OnMergeError: m.handleMaintenanceError,
 	}, loaded.Floor.Number, loaded.Latest)
 	if err != nil {
 		return nil, err

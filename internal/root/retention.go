@@ -13,8 +13,9 @@ import (
 
 const (
 	collectInterval = 500 * time.Millisecond
-	// floorLookupTimeout is how long a leader waits for the cuts of the next floors before it transfers its role.
-	floorLookupTimeout = 5 * time.Second
+	// These bound the result of getFloorLookupTimeout.
+	minFloorLookupTimeout = 5 * time.Second
+	maxFloorLookupTimeout = time.Minute
 	// summaryInterval bounds the age of the summary in a cached retention.
 	summaryInterval = 10 * time.Second
 	// legacyCreationMargin is the time before the first watermark at which releases up to 14cca3b have recorded the creation
@@ -52,7 +53,7 @@ func (m *machine) collectCuts() {
 	}
 	if m.proposer.isCollecting {
 		// Only the leader raises floors, so its stalled read would stop collection on all nodes.
-		if duration := m.getElapsed() - m.proposer.lookupStartedAt; duration >= floorLookupTimeout {
+		if duration := m.getElapsed() - m.proposer.lookupStartedAt; duration >= m.getFloorLookupTimeout(now) {
 			m.group.YieldLeadership(newUnavailable("the look-up of the next floor has not returned for %v", duration))
 		}
 		return
@@ -104,8 +105,31 @@ func (m *machine) proposeFloors(now int64, expiryTimes []int64) {
 	if m.state.Latest.SealedAt <= expiryTimes[0] {
 		propose(m.state.Latest, nil)
 	} else {
-		m.findSealedBy(expiryTimes[0], propose)
+		m.findFloor(expiryTimes[0], propose)
 	}
+}
+
+// findFloor is findSealedBy without a wait for the reads of clients. It returns the current floor if no later cut
+// can be one.
+func (m *machine) findFloor(expiryTime int64, done cutCallback) {
+	finish := func(found *cut.Cut, err error) { done(found, m.convertLogError(err)) }
+	query := cut.Query{MinNumber: m.state.Floor.Number, MinSealedAt: expiryTime + 1}
+	m.log.FindFloor(query, func(successor *cut.Cut, err error) {
+		switch {
+		case err != nil:
+			finish(nil, err)
+		case successor.Number-1 <= m.state.Floor.Number || m.checkLostCuts(successor.Number-1) != nil:
+			done(m.state.Floor, nil)
+		default:
+			m.log.FindFloor(cut.Query{MinNumber: successor.Number - 1}, finish)
+		}
+	})
+}
+
+// getFloorLookupTimeout returns how long a leader waits for the cuts of the next floors before it transfers its role.
+// A transfer delays all cuts, whereas a late floor only lengthens the windows for a while.
+func (m *machine) getFloorLookupTimeout(now int64) time.Duration {
+	return min(max(m.state.GetDefaultWindow(now)/4, minFloorLookupTimeout), maxFloorLookupTimeout)
 }
 
 // retentionCache holds the encoded retention of each region for one state. Every node asks

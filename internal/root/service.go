@@ -60,6 +60,8 @@ type Config struct {
 	// DirectoryWorkers encode the directory for Sync and for the results of changes. Revocations reach the nodes
 	// that way, so no read of a client may delay them. nil selects ResponseWorkers.
 	DirectoryWorkers executor.Executor
+	// FloorWorkers read the cuts of the next floors, without which no node collects history. nil selects ReadWorkers.
+	FloorWorkers executor.Executor
 	// CoreCount scales the budgets of requests for cuts.
 	CoreCount int
 	Logger    *slog.Logger

@@ -38,6 +38,8 @@ var ErrOverloaded = errors.New("too many pending reads of the cut log")
 type Config struct {
 	Store                           *checkpoint.Store
 	Loop, FlushWorkers, ReadWorkers executor.Executor
+	// FloorWorkers run the reads of FindFloor; nil selects ReadWorkers.
+	FloorWorkers executor.Executor
 	// SegmentCutCount bounds the cuts in a segment, and those held decoded. 0
 	// selects the default.
 	SegmentCutCount int
@@ -61,10 +63,15 @@ type Log struct {
 	floorNumber        uint64
 	caches             fileCaches
 	// foundCuts holds old cuts by number, because reads at one cut come in series.
-	foundCuts        cache[uint64, *cut.Cut]
-	pendingReadCount int
-	isMerging        bool
-	verification     verificationSchedule
+	foundCuts               cache[uint64, *cut.Cut]
+	clientReads, floorReads readQueue
+	isMerging               bool
+	verification            verificationSchedule
+}
+
+type readQueue struct {
+	workers      executor.Executor
+	pendingCount int
 }
 
 // segment is the index entry of a cut.Segment, which is either in data or in a file.
@@ -101,6 +108,8 @@ func Open(config Config, floorNumber uint64, latest *cut.Cut) (*Log, error) {
 		return nil, fmt.Errorf("%w: the cut log holds cuts %d to %d, expected %d to %d", codec.ErrCorrupt, firstNumber, lastNumber, floorNumber, latest.Number)
 	}
 	log := &Log{config: config, floorNumber: floorNumber}
+	log.clientReads.workers = config.ReadWorkers
+	log.floorReads.workers = cmp.Or(config.FloorWorkers, config.ReadWorkers)
 	if latest.Number > 0 {
 		log.recent = []*cut.Cut{latest}
 	}
@@ -159,6 +168,10 @@ func (l *Log) ListRecent(first uint64) []*cut.Cut {
 // not be below the floor. visit runs inline or on a worker, and may retain only the
 // cut for which it returns false. done runs on the loop, possibly inline.
 func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error)) {
+	l.scanInQueue(&l.clientReads, query, visit, done)
+}
+
+func (l *Log) scanInQueue(queue *readQueue, query cut.Query, visit func(*cut.Cut) bool, done func(error)) {
 	first := sort.Search(len(l.recent), func(index int) bool { return query.IsSatisfiedBy(l.recent[index]) })
 	if first > 0 || l.recent[0].Number == max(query.MinNumber, 1) {
 		for _, current := range l.recent[first:] {
@@ -169,20 +182,20 @@ func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error))
 		done(nil)
 		return
 	}
-	if l.pendingReadCount >= maxPendingReadCount {
+	if queue.pendingCount >= maxPendingReadCount {
 		done(ErrOverloaded)
 		return
 	}
-	l.pendingReadCount++
+	queue.pendingCount++
 	snapshot := &view{unwritten: l.unwritten, caches: &l.caches, version: l.config.Store.Acquire()}
 	if l.builder != nil {
 		snapshot.unwritten = append(slices.Clip(l.unwritten), l.getOpenSegment())
 	}
-	l.config.ReadWorkers.Post(func() {
+	queue.workers.Post(func() {
 		err := snapshot.scanCuts(&query, visit)
 		snapshot.version.Release()
 		l.config.Loop.Post(func() {
-			l.pendingReadCount--
+			queue.pendingCount--
 			done(err)
 		})
 	})
@@ -190,6 +203,15 @@ func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error))
 
 // Find returns the first cut that satisfies query, under the rules of Scan.
 func (l *Log) Find(query cut.Query, done func(*cut.Cut, error)) {
+	l.findInQueue(&l.clientReads, query, done)
+}
+
+// FindFloor is Find for the next floor, which does not wait for the reads of clients.
+func (l *Log) FindFloor(query cut.Query, done func(*cut.Cut, error)) {
+	l.findInQueue(&l.floorReads, query, done)
+}
+
+func (l *Log) findInQueue(queue *readQueue, query cut.Query, done func(*cut.Cut, error)) {
 	isByNumber := query.MinSealedAt == 0 && query.MinWatermark == 0 && query.MinPosition == 0 && query.MinNumber < l.recent[0].Number
 	if isByNumber {
 		if found, isCached := l.foundCuts.findValue(query.MinNumber); isCached {
@@ -198,7 +220,7 @@ func (l *Log) Find(query cut.Query, done func(*cut.Cut, error)) {
 		}
 	}
 	var found *cut.Cut
-	l.Scan(query, func(first *cut.Cut) bool {
+	l.scanInQueue(queue, query, func(first *cut.Cut) bool {
 		found = first
 		return false
 	}, func(err error) {

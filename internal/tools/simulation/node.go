@@ -150,7 +150,9 @@ func (n *Node) ClearDiskFaults() {
 	n.SetDiskStalled(false)
 }
 
-var diskExecutors = []string{"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, "recovery", "disk"}
+var diskExecutors = []string{
+	"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, node.FloorExecutor, "recovery", "disk",
+}
 
 // SetDiskDelay slows each task of the running process that does I/O.
 func (n *Node) SetDiskDelay(delay time.Duration) {

@@ -80,10 +80,30 @@ func TestStalledReadsOfRootLeaderDoNotStopCollection(t *testing.T) {
 		s.Scheduler.RunFor(config.Retention)
 		leader, followers := s.getRoles(directory.RootGroupID)
 		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
+		leader.GetProcess().SetExecutorStalled(node.FloorExecutor, true)
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
 		s.WaitUntil(2*config.Retention, "the floor has passed a write after the fault", func() bool {
 			return followers[0].GetRunning().Replicas.GetRetention().GetFloor(s.cell.Range) >= write.Revision
 		})
+		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, false)
+		leader.GetProcess().SetExecutorStalled(node.FloorExecutor, false)
+	})
+}
+
+func TestFloorsDoNotWaitForReadsOfClients(t *testing.T) {
+	config := shortRetention
+	config.Retention, config.Tuning.SegmentCutCount = 10*time.Second, 4
+	runScenario(t, scenarioOptions{Config: config, seedCount: 2, meanDelay: 150 * time.Millisecond}, func(s *scenario) {
+		s.Scheduler.RunFor(config.Retention)
+		leader, followers := s.getRoles(directory.RootGroupID)
+		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
+		s.WaitUntil(2*config.Retention, "the floor has passed a write after the fault", func() bool {
+			return followers[0].GetRunning().Replicas.GetRetention().GetFloor(s.cell.Range) >= write.Revision
+		})
+		if current, _ := s.getRoles(directory.RootGroupID); current != leader {
+			s.Failf("the root leader changed, although only the reads of clients were stalled")
+		}
 		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, false)
 	})
 }
