@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type loop struct {
 	groups                []*Group
 	groupsByID            map[directory.GroupID]*Group
 	tickCount             uint64
+	ticks                 tickSlices
+	logBytesAtTick        int64
 	isStalled             bool
 	isFlushScheduled      bool
 	flushTask, finishTask func()
@@ -69,6 +72,7 @@ func newLoop(host *Host, port *peer.Port) *loop {
 		isFlushScheduled: true,
 	}
 	l.confirmer = host.NewConfirmer(port)
+	l.ticks = tickSlices{getNow: l.getNow, tickGroup: l.tickGroup, timer: l.executor.NewTimer(l.ticks.runDueSlices)}
 	l.flushTask = l.flushGroups
 	l.finishTask = l.finishOldestBatch
 	port.Subscribe(peer.KindGroup, l.handleFrame)
@@ -86,18 +90,27 @@ func (l *loop) addGroup(id directory.GroupID, image *replicaImage) *Group {
 func (l *loop) getNow() time.Duration { return l.host.config.Clock.GetElapsed() }
 
 func (l *loop) handleTick() {
+	l.ticks.finishTick()
 	now := l.getNow()
 	l.tickCount++
 	if isStalled := l.host.config.IsStalled(); isStalled != l.isStalled {
 		l.isStalled = isStalled
 		l.host.config.Logger.Warn("disk state changed", "is_stalled", isStalled)
 	}
-	for _, group := range l.groups {
-		group.handleTick(now)
-	}
+	logBytes := l.host.writtenLogBytes.Load()
+	isBusy := logBytes-l.logBytesAtTick >= minDividedTickLogBytes
+	l.logBytesAtTick = logBytes
+	// The stagger of campaigns requires that all voters of a group without a leader tick at the same time.
+	l.ticks.startTick(l.groups, isBusy && !slices.ContainsFunc(l.groups, func(g *Group) bool { return g.leader == 0 }))
 	l.links.handleTick(l.host.config.Endpoint.GetSpeedStatus(), now)
 	if l.batch.heldWriteCount > 0 {
 		l.scheduleFlush()
+	}
+}
+
+func (l *loop) tickGroup(group *Group, now time.Duration) {
+	if isRemoved := l.groupsByID[group.id] != group; !isRemoved {
+		group.handleTick(now)
 	}
 }
 
