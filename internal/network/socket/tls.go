@@ -33,6 +33,7 @@ var (
 type recordPipe struct {
 	net.Conn
 	isEstablished bool
+	limit         HandshakeLimit
 
 	// During the handshake no byte beyond the current record is read, because epoll would not
 	// report what crypto/tls has buffered.
@@ -58,10 +59,10 @@ func (p *recordPipe) Read(buffer []byte) (length int, err error) {
 	case p.isEstablished:
 		return p.Conn.Read(buffer)
 	case p.bodyBytes > 0:
-		length, err = p.Conn.Read(buffer[:min(len(buffer), p.bodyBytes)])
+		length, err = p.readHandshake(buffer[:min(len(buffer), p.bodyBytes)])
 		p.bodyBytes -= length
 	default:
-		length, err = p.Conn.Read(buffer[:min(len(buffer), recordHeaderBytes-p.headerLength)])
+		length, err = p.readHandshake(buffer[:min(len(buffer), recordHeaderBytes-p.headerLength)])
 		if p.headerLength += copy(p.header[p.headerLength:], buffer[:length]); p.headerLength == recordHeaderBytes {
 			p.headerLength, p.bodyBytes = 0, int(binary.BigEndian.Uint16(p.header[3:]))
 		}
@@ -69,8 +70,16 @@ func (p *recordPipe) Read(buffer []byte) (length int, err error) {
 	return length, err
 }
 
+func (p *recordPipe) readHandshake(buffer []byte) (int, error) {
+	p.limit.releaseSlot()
+	defer p.limit.acquireSlot()
+	return p.Conn.Read(buffer)
+}
+
 func (p *recordPipe) Write(record []byte) (int, error) {
 	if !p.isEstablished {
+		p.limit.releaseSlot()
+		defer p.limit.acquireSlot()
 		return p.Conn.Write(record)
 	}
 	p.mutex.Lock()
@@ -114,7 +123,16 @@ type TLSConn struct {
 // StartTLS performs the handshake of role, which is tls.Client or tls.Server, on socket. The
 // caller closes socket after an error.
 func StartTLS(ctx context.Context, socket net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*TLSConn, error) {
-	c := &TLSConn{Conn: socket, pipe: recordPipe{Conn: socket}}
+	return HandshakeLimit(nil).StartTLS(ctx, socket, role, config)
+}
+
+// StartTLS is the function StartTLS within the limit l.
+func (l HandshakeLimit) StartTLS(
+	ctx context.Context, socket net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) (*TLSConn, error) {
+	l.acquireSlot()
+	defer l.releaseSlot()
+	c := &TLSConn{Conn: socket, pipe: recordPipe{Conn: socket, limit: l}}
 	c.session = role(&c.pipe, config)
 	if err := c.session.HandshakeContext(ctx); err != nil {
 		return nil, err
