@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
+	"github.com/muralto/cutline/internal/platform/timeslice"
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
@@ -139,7 +140,7 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 
 // lockCell sets and returns isLocked. That stays false if the cell is applying an entry, and mayWait is not set.
 func (q *readQueue) lockCell(mayWait bool) bool {
-	if mayWait {
+	if mayWait && !timeslice.SpinUntil(q.cellMutex.TryRLock) {
 		q.cellMutex.RLock()
 	}
 	q.isLocked = mayWait || q.cellMutex.TryRLock()

@@ -37,3 +37,26 @@ func YieldEvery(stepCount, index int) {
 		Yield()
 	}
 }
+
+// maxSpinDuration exceeds the time for which a running thread holds a cell or applies a batch of small entries.
+const maxSpinDuration = 500 * time.Microsecond
+
+// SpinUntil polls isReady for up to maxSpinDuration, and returns its last result. An event loop calls it before it
+// blocks on another thread: a pinned loop can resume only after a third thread has passed it a Go processor, and all
+// its requests wait meanwhile (journal/tail-causes.md). Without Enable it polls once.
+func SpinUntil(isReady func() bool) bool {
+	if isReady() {
+		return true
+	}
+	if !isEnabled.Load() {
+		return false
+	}
+	for start := time.Now(); time.Since(start) < maxSpinDuration; {
+		if isReady() {
+			return true
+		}
+		// The awaited thread may be waiting for this core.
+		yieldCore()
+	}
+	return false
+}
