@@ -72,11 +72,15 @@ func newLoop(host *Host, port *peer.Port) *loop {
 		isFlushScheduled: true,
 	}
 	l.confirmer = host.NewConfirmer(port)
-	l.ticks = tickSlices{getNow: l.getNow, tickGroup: l.tickGroup, timer: l.executor.NewTimer(l.ticks.runDueSlices)}
+	l.bindTicks()
 	l.flushTask = l.flushGroups
 	l.finishTask = l.finishOldestBatch
 	port.Subscribe(peer.KindGroup, l.handleFrame)
 	return l
+}
+
+func (l *loop) bindTicks() {
+	l.ticks = tickSlices{getNow: l.getNow, tickGroup: l.tickGroup, timer: l.executor.NewTimer(l.ticks.runDueSlices)}
 }
 
 func (l *loop) addGroup(id directory.GroupID, image *replicaImage) *Group {

@@ -197,6 +197,7 @@ func newTestLoop(process *environment.Process, self directory.NodeID, config Con
 		confirmer:        new(Confirmer),
 		isFlushScheduled: true,
 	}
+	created.bindTicks()
 	host.loops = []*loop{created}
 	config.Endpoint.SubscribeLoss(created.handlePeerLoss)
 	return created
