@@ -19,7 +19,11 @@ const (
 	// is below stopRatePerNode.
 	startRatePerNode = 2000
 	stopRatePerNode  = 1500
-	ratePeriod       = 500 * time.Millisecond
+	// A lower rate suffices if it puts these numbers of operations into the request interval of a node. They are far
+	// apart, because routes shorten the queues of the network, and with them that interval.
+	startBatchSize = 8
+	stopBatchSize  = 2
+	ratePeriod     = 500 * time.Millisecond
 	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
 	routeLifetime       = 10 * time.Second
 	unusedRouteLifetime = time.Minute
@@ -128,8 +132,13 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 	d := &c.directRoutes
 	if elapsed := now - d.periodStartAt; elapsed >= ratePeriod {
 		rate := float64(d.operationCount) / elapsed.Seconds()
-		d.startPeriod(rate, now)
-		if rate >= 2*stopRatePerNode && now >= d.nextFetchAt && c.mayUseRoutes() {
+		var requestInterval time.Duration
+		if c.primary != nil {
+			requestInterval = c.getRequestedInterval(c.primary)
+		}
+		maxNodeCount := d.getMaxNodeCount(rate, requestInterval)
+		d.startPeriod(maxNodeCount, now)
+		if maxNodeCount >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
 			d.nextFetchAt = endOfTime
 			go c.fetchRoutes()
 		}
@@ -143,13 +152,18 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 	}
 }
 
-// startPeriod ends a period that had rate operations per second.
-func (d *directRoutes) startPeriod(rate float64, now time.Duration) {
-	ratePerNode := startRatePerNode
+// getMaxNodeCount returns among how many nodes the Client should divide rate operations per second.
+func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Duration) int {
+	batchSize := rate * requestInterval.Seconds()
 	if d.isActive {
-		ratePerNode = stopRatePerNode
+		return int(max(rate/stopRatePerNode, batchSize/stopBatchSize))
 	}
-	d.isActive = len(d.nodes) > 1 && rate >= float64(ratePerNode*len(d.nodes))
+	return int(max(rate/startRatePerNode, batchSize/startBatchSize))
+}
+
+// startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
+func (d *directRoutes) startPeriod(maxNodeCount int, now time.Duration) {
+	d.isActive = len(d.nodes) > 1 && len(d.nodes) <= maxNodeCount
 	d.operationCount = 0
 	d.periodStartAt = now
 	for _, node := range d.nodes {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -169,6 +170,29 @@ func TestOverloadIsRelativeToShareOfKeys(t *testing.T) {
 		table := routeTable{nodes: []*directNode{&test.checked, &test.other}}
 		if actual := table.isOverloaded(&test.checked); actual != test.expected {
 			t.Errorf("%s: isOverloaded is %t", test.name, actual)
+		}
+	}
+}
+
+func TestRequestIntervalLowersRateForRoutes(t *testing.T) {
+	routes := directRoutes{routeTable: routeTable{nodes: []*directNode{{}, {}, {}, {}}}}
+	for _, step := range []struct {
+		rate            float64
+		requestInterval time.Duration
+		isActive        bool
+	}{
+		{5000, 0, false},
+		{5000, 4 * time.Millisecond, false},
+		{5000, 8 * time.Millisecond, true},
+		{5000, 2 * time.Millisecond, true},
+		{5000, time.Millisecond, false},
+		{400, 16 * time.Millisecond, false},
+		{8000, 0, true},
+		{6000, 0, true},
+	} {
+		routes.startPeriod(routes.getMaxNodeCount(step.rate, step.requestInterval), 0)
+		if routes.isActive != step.isActive {
+			t.Errorf("isActive is %t after %+v", routes.isActive, step)
 		}
 	}
 }

@@ -37,7 +37,7 @@ type LinkLoad struct {
 func (l *LinkLoad) RecordRoundTrip(roundTrip, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	typical := time.Duration(l.typicalRoundTrip.Load())
+	typical := l.GetTypicalRoundTrip()
 	if roundTrip > typical {
 		typical += typical / riseDivisor
 	} else {
@@ -48,6 +48,11 @@ func (l *LinkLoad) RecordRoundTrip(roundTrip, now time.Duration) {
 	if typical >= congestedRoundTrip {
 		l.congestedUntil = now + congestionHoldTime
 	}
+}
+
+// GetTypicalRoundTrip returns 0 before the first measurement.
+func (l *LinkLoad) GetTypicalRoundTrip() time.Duration {
+	return time.Duration(l.typicalRoundTrip.Load())
 }
 
 // IsCongested reports whether frames to peers should be compressed.

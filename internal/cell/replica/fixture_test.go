@@ -88,6 +88,8 @@ func (f *fixture) Defer(task func())              { f.Post(task) }
 func (f *fixture) DeferOutput(task func())        { f.Post(task) }
 func (f *fixture) NewTimer(func()) executor.Timer { return nil }
 
+func (*fixture) SetRoundTrip(time.Duration) {}
+
 func (*fixture) GetFrameInterval(executor.Traffic) time.Duration { return 0 }
 
 func (*fixture) IsBehind() bool { return false }

@@ -47,6 +47,8 @@ func (l *manualLoop) Post(task func()) {
 	l.tasks = append(l.tasks, task)
 }
 
+func (*manualLoop) SetRoundTrip(time.Duration) {}
+
 func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
 	return l.frameIntervals[traffic]
 }

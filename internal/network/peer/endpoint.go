@@ -271,6 +271,7 @@ func (e *Endpoint) handleTick() {
 	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
 	e.config.Network.SetCompression(e.linkLoad.IsCongested(now))
+	e.config.Network.SetRoundTrip(e.linkLoad.GetTypicalRoundTrip())
 	e.tickVerification(now)
 	e.tickRecoveryQueries(peers)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })

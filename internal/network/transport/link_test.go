@@ -31,6 +31,8 @@ func (l *manualLoop) NewLoop(string) executor.Loop { return l }
 
 func (l *manualLoop) Post(task func()) { l.Defer(task) }
 
+func (*manualLoop) SetRoundTrip(time.Duration) {}
+
 func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
 	return l.frameIntervals[traffic]
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/socket"
@@ -156,6 +157,18 @@ func (m *Mesh) Flush(caller executor.Loop) {
 
 // SetCompression implements Network.
 func (m *Mesh) SetCompression(isEnabled bool) { m.isCompressing.Store(isEnabled) }
+
+// SetRoundTrip implements Network. The loop of pings is left out, because they measure roundTrip.
+func (m *Mesh) SetRoundTrip(roundTrip time.Duration) {
+	if !m.isRunning.Load() {
+		return
+	}
+	for _, owners := range [...][]*owner{m.owners.consensus, m.owners.client, m.owners.shared} {
+		for _, spaced := range owners {
+			spaced.loop.SetRoundTrip(roundTrip)
+		}
+	}
+}
 
 // GetQueuedBytes returns the size of the messages in the send queues of all peers.
 func (m *Mesh) GetQueuedBytes() (totalBytes int64) {

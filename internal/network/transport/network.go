@@ -6,6 +6,8 @@
 package transport
 
 import (
+	"time"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -71,6 +73,8 @@ type Network interface {
 	Flush(caller executor.Loop)
 	// SetCompression selects whether frames within the region are compressed. Those to other regions always are.
 	SetCompression(isEnabled bool)
+	// SetRoundTrip passes the typical round trip in the region to the loops that carry requests.
+	SetRoundTrip(roundTrip time.Duration)
 }
 
 // Handler receives the events of a Network, concurrently. It must not block.

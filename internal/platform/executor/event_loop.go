@@ -20,6 +20,7 @@ const (
 // is due or a task is posted.
 type EventLoop struct {
 	TurnEnd
+	NetworkSpacing
 	poller    *poller
 	startTime time.Time
 	timers    timerHeap
@@ -30,6 +31,8 @@ type EventLoop struct {
 	spareTasks []func()
 	scratch    []byte
 	budget     frameBudget
+	// turnStart is the elapsed time at which the last wait ended.
+	turnStart time.Duration
 
 	mutex sync.Mutex
 	tasks []func()
@@ -150,7 +153,7 @@ func (l *EventLoop) GetScratch() []byte {
 
 // GetFrameInterval implements Loop.
 func (l *EventLoop) GetFrameInterval(traffic Traffic) time.Duration {
-	return l.budget.intervals[traffic]
+	return max(l.budget.intervals[traffic], l.GetMinFrameInterval(traffic))
 }
 
 // ChargeFrame charges the budget of traffic for one read or write, which began when GetElapsed returned start.
@@ -187,6 +190,14 @@ func (l *EventLoop) runTurns() {
 // waitForWork fills l.ready, and returns false if the loop must stop. No wake-up is lost, because
 // the loop checks for tasks and sets wakeAt under the mutex that Post holds to add one.
 func (l *EventLoop) waitForWork() bool {
+	waitStart := l.GetElapsed()
+	now := waitStart
+	if pause := l.getTurnPause(waitStart - l.turnStart); pause > 0 {
+		// wakeAt is 0 during the pause, so Post makes no system call.
+		SleepThread(pause)
+		now = l.GetElapsed()
+	}
+
 	l.mutex.Lock()
 	for _, timer := range l.postedTimers {
 		l.timers.addTimer(timer)
@@ -200,9 +211,9 @@ func (l *EventLoop) waitForWork() bool {
 	l.wakeAt = deadline
 	l.mutex.Unlock()
 
-	waitStart := l.GetElapsed()
-	l.ready = l.poller.waitForEvents(waitStart, deadline)
-	l.budget.recordWait(waitStart, l.GetElapsed())
+	l.ready = l.poller.waitForEvents(now, deadline)
+	l.turnStart = l.GetElapsed()
+	l.budget.recordWait(waitStart, l.turnStart)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -9,7 +9,7 @@ import (
 // timers and the posted tasks, then the tasks of Defer, and last those of DeferOutput. Whatever
 // arrives during one turn therefore forms the batch of the next, without a timer.
 //
-// Post, PostAfter and NewTimer are safe for concurrent use. Only code that runs on the loop may
+// Post, PostAfter, NewTimer and SetRoundTrip are safe for concurrent use. Only code that runs on the loop may
 // call Defer, DeferOutput, GetFrameInterval and the methods of a Timer.
 type Loop interface {
 	Executor
@@ -20,8 +20,10 @@ type Loop interface {
 	// NewTimer returns a stopped Timer that runs task on the loop.
 	NewTimer(task func()) Timer
 	// GetFrameInterval returns the time that should separate the small frames of each socket of traffic. It is 0
-	// unless those sockets keep the loop busy. No result may depend on it.
+	// unless those sockets keep the loop busy, or the network has queues. No result may depend on it.
 	GetFrameInterval(traffic Traffic) time.Duration
+	// SetRoundTrip gives the loop the typical round trip in its region; see NetworkSpacing.
+	SetRoundTrip(roundTrip time.Duration)
 }
 
 // Timer runs one task on a Loop after a delay, and can be reused without allocation.

@@ -6,8 +6,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -80,7 +78,7 @@ func (p *pacer) runTurnsOnLoop(ctx context.Context) {
 	hasEnded := make(chan struct{})
 	var timer executor.Timer
 	var nextTurn time.Duration
-	sleepUntilTurn := func() { sleepThread(min(nextTurn-p.run.getElapsed(), minTurnInterval)) }
+	sleepUntilTurn := func() { executor.SleepThread(min(nextTurn-p.run.getElapsed(), minTurnInterval)) }
 	timer = p.loop.NewTimer(func() {
 		var arrivalCount int
 		nextTurn, arrivalCount = p.runTurn()
@@ -114,13 +112,5 @@ func (p *pacer) runTurn() (nextTurn time.Duration, arrivalCount int) {
 		return turnStart, arrivalCount
 	default:
 		return min(max(nextArrival, turnStart+minTurnInterval), turnStart+maxSleep), arrivalCount
-	}
-}
-
-// sleepThread sleeps for less than a millisecond, which time.Sleep rounds up in an idle process.
-func sleepThread(delay time.Duration) {
-	if delay > 0 {
-		timeout := unix.NsecToTimeval(int64(delay))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // A signal only shortens the sleep.
 	}
 }

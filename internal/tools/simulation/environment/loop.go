@@ -11,6 +11,7 @@ import (
 // started, and then the deferred ones. Each task keeps its own latency and CPU cost.
 type loop struct {
 	executor.TurnEnd
+	executor.NetworkSpacing
 	*taskQueue
 	// remainingCount is the number of tasks that the current turn has yet to finish.
 	remainingCount int
@@ -65,7 +66,9 @@ func (t *timer) Stop() { t.isSet = false }
 func (t *timer) IsSet() bool { return t.isSet }
 
 // GetFrameInterval implements executor.Loop.
-func (l *loop) GetFrameInterval(executor.Traffic) time.Duration { return l.process.frameInterval }
+func (l *loop) GetFrameInterval(traffic executor.Traffic) time.Duration {
+	return max(l.process.frameInterval, l.GetMinFrameInterval(traffic))
+}
 
 // SetFrameInterval sets the frame interval of all loops of p, as if their sockets kept them busy.
 func (p *Process) SetFrameInterval(interval time.Duration) { p.frameInterval = interval }

@@ -1,0 +1,62 @@
+package executor
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// journal/cost-of-packets.md has the measurements behind these values.
+const (
+	// The distance between zones explains a round trip of up to maxUnqueuedRoundTrip.
+	maxUnqueuedRoundTrip = 3 * time.Millisecond
+	// maxQueueDelay bounds all intervals of a NetworkSpacing.
+	maxQueueDelay = 16 * time.Millisecond
+	// A request crosses the links between peers about four times, and passes about sixteen turns of loops.
+	peerIntervalDivisor = 4
+	turnIntervalDivisor = 16
+	// minTurnPause is above the timer slack of a thread.
+	minTurnPause = 100 * time.Microsecond
+)
+
+// NetworkSpacing derives the least intervals of a loop from the time that packets wait in the network of its region.
+// The real and the simulated Loop both embed it. It is safe for concurrent use.
+//
+// A frameBudget sees only the time of the loop. Where a hypervisor or a tunnel is the bottleneck, each packet and each
+// wake-up is paid for elsewhere, and shows only as a longer round trip. Each kind of interval adds about half of that
+// queue delay to a request, and the larger batches shorten the queues by more.
+type NetworkSpacing struct {
+	queueDelay atomic.Int64
+}
+
+// SetRoundTrip implements Loop.
+func (s *NetworkSpacing) SetRoundTrip(roundTrip time.Duration) {
+	s.queueDelay.Store(int64(min(max(roundTrip-maxUnqueuedRoundTrip, 0), maxQueueDelay)))
+}
+
+// GetMinFrameInterval returns the lower bound of Loop.GetFrameInterval.
+func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
+	interval := time.Duration(s.queueDelay.Load())
+	if traffic == PeerTraffic {
+		return interval / peerIntervalDivisor
+	}
+	return interval
+}
+
+// getTurnPause returns how long a loop ignores all events after a turn that took turnDuration.
+func (s *NetworkSpacing) getTurnPause(turnDuration time.Duration) time.Duration {
+	pause := time.Duration(s.queueDelay.Load())/turnIntervalDivisor - turnDuration
+	if pause < minTurnPause {
+		return 0
+	}
+	return pause
+}
+
+// SleepThread sleeps for less than a millisecond, which time.Sleep rounds up in an idle process.
+func SleepThread(delay time.Duration) {
+	if delay > 0 {
+		timeout := unix.NsecToTimeval(int64(delay))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // A signal only shortens the sleep.
+	}
+}

@@ -1,0 +1,30 @@
+package executor
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSpacingFollowsQueueDelay(t *testing.T) {
+	const millisecond = time.Millisecond
+	var loop EventLoop
+	for _, test := range []struct {
+		name                    string
+		roundTrip, turnDuration time.Duration
+		// expected holds the interval of clients, that of peers, and the pause after the turn.
+		expected [3]time.Duration
+	}{
+		{"queues", 11 * millisecond, 0, [3]time.Duration{8 * millisecond, 2 * millisecond, millisecond / 2}},
+		{"long turn", 11 * millisecond, millisecond, [3]time.Duration{8 * millisecond, 2 * millisecond, 0}},
+		{"collapse", time.Second, millisecond / 2, [3]time.Duration{16 * millisecond, 4 * millisecond, millisecond / 2}},
+		{"distant zones", 3 * millisecond, 0, [3]time.Duration{}},
+	} {
+		loop.SetRoundTrip(test.roundTrip)
+		actual := [3]time.Duration{
+			loop.GetFrameInterval(ClientTraffic), loop.GetFrameInterval(PeerTraffic), loop.getTurnPause(test.turnDuration),
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the intervals and the pause are %v; expected %v", test.name, actual, test.expected)
+		}
+	}
+}
