@@ -15,6 +15,8 @@ const (
 	// An append in the region may take appendDelayFactor median round trips, and at least minAppendDelay.
 	appendDelayFactor = 4
 	minAppendDelay    = 50 * time.Millisecond
+	// maxRequiredPeerDelay bounds the queue that required appends can sustain at a peer that lacks bandwidth.
+	maxRequiredPeerDelay = 250 * time.Millisecond
 	// RemoteAppendDelay is the time that an append to another region may take.
 	RemoteAppendDelay = time.Second
 )
@@ -34,8 +36,13 @@ const (
 
 // GetAppendDelay returns the time that an append may take within a region. It follows the median round trip of that
 // region, so only a link that is much slower than the others lacks credit. If all are slow, admission bounds the load.
-func GetAppendDelay(medianRoundTrip time.Duration) time.Duration {
-	return min(max(appendDelayFactor*medianRoundTrip, minAppendDelay), RemoteAppendDelay)
+//
+// requiredPeerDelay is 0 unless commits wait for the peer, and then the delay that most nodes observe for it. Fewer
+// entries on one link do not shorten that delay, so a lower result would shrink the credit to its minimum.
+func GetAppendDelay(medianRoundTrip, requiredPeerDelay time.Duration) time.Duration {
+	linkDelay := max(appendDelayFactor*medianRoundTrip, minAppendDelay)
+	peerDelay := min(max(requiredPeerDelay-medianRoundTrip, 0), maxRequiredPeerDelay)
+	return min(linkDelay+peerDelay, RemoteAppendDelay)
 }
 
 // AppendCredit bounds the bytes of log entries that are in flight to one peer, over all groups, to what the link

@@ -9,6 +9,10 @@ const (
 	// A backlog that delays no commit does not slow its writers, so the replies behind it pile up. Its period and
 	// one transfer must fit in maxQueueDelay, after which admission refuses the writes that the transfer would relieve.
 	unthrottledBacklogPeriod = maxQueueDelay / 2
+	// A period also lasts periodRoundTripCount round trips of the region, up to maxBacklogPeriod. Where those are long,
+	// most backlogs come from a host that withholds processor time for a moment, and a transfer costs more.
+	periodRoundTripCount = 64
+	maxBacklogPeriod     = maxBacklogDuration / 2
 	// The groups with 1/shedDivisor of a persistent backlog change their leader in one period.
 	shedDivisor = 4
 	// A group dominates a link if it has 1/dominanceDivisor more of its bytes than all others together.
@@ -23,6 +27,11 @@ func IsTransferSlow(roundTrip, syncLatency, loopDelay time.Duration) bool {
 	return roundTrip > minSaturatedRoundTrip || syncLatency > minSlowLatency || loopDelay > minSaturatedDelay
 }
 
+// IsSlowForAllLeaders reports whether a node with answerDelay explains its backlogs itself, so no transfer helps.
+func IsSlowForAllLeaders(answerDelay, medianAnswerDelay time.Duration) bool {
+	return answerDelay > max(2*medianAnswerDelay, minAppendDelay)
+}
+
 // BacklogTrend tells a link that is catching up from one that carries less than its groups write. The leaders
 // of some of those groups must then move to other nodes. The zero value has no backlog. It is not safe for
 // concurrent use.
@@ -30,11 +39,17 @@ type BacklogTrend struct {
 	// startBytes is the backlog at the start of the period that ends at periodEndAt, or 0.
 	startBytes          int64
 	period, periodEndAt time.Duration
+	minPeriod           time.Duration
 
 	// If one group has most of the recent totalBytes, it is majorGroup, and it has about surplusBytes more than
 	// the others (the majority vote of Boyer and Moore).
 	majorGroup               uint64
 	surplusBytes, totalBytes int64
+}
+
+// SetRoundTrip sets the median round trip of the region for the following periods.
+func (t *BacklogTrend) SetRoundTrip(roundTrip time.Duration) {
+	t.minPeriod = min(periodRoundTripCount*roundTrip, maxBacklogPeriod)
 }
 
 // RecordAppend counts new entries of group for the link, whether they are sent or withheld.
@@ -67,6 +82,7 @@ func (t *BacklogTrend) RecordBacklog(sizeBytes int64, isDelayingCommits bool, no
 	if !isDelayingCommits {
 		t.period = unthrottledBacklogPeriod
 	}
+	t.period = max(t.period, t.minPeriod)
 	t.periodEndAt = now + t.period
 	// A hot cell would overload the links of its next leader too. Admission limits it instead.
 	hasHotGroup := t.surplusBytes > t.totalBytes/dominanceDivisor

@@ -76,6 +76,9 @@ type NodeReport struct {
 	Penalty   Penalty
 }
 
+// GetAnswerDelay returns the time until a loop of the node answers a peer. Unlike a ping, that includes LoopDelay.
+func (r NodeReport) GetAnswerDelay() time.Duration { return r.RoundTrip + r.LoopDelay }
+
 // Comparison holds the report of one node, and the recent ones of the live peers in its region.
 type Comparison struct {
 	Own   NodeReport

@@ -54,6 +54,7 @@ func (l *appendLinks) handleTick(speed peer.SpeedStatus, now time.Duration) {
 		l.slowUntil = now + congestionHoldTime
 	}
 	for _, link := range l.ordered {
+		link.trend.SetRoundTrip(speed.MedianRoundTrip)
 		link.handleTick(now)
 		if len(link.backlogs) > 0 && link.isRegional() {
 			l.congestedUntil = now + congestionHoldTime
@@ -87,17 +88,22 @@ type appendLink struct {
 	trend       flow.BacklogTrend
 	// lastReturnAt is when the peer last returned a mark.
 	lastReturnAt time.Duration
+	// requiredUntil is when a backlog last delayed a commit, plus congestionHoldTime.
+	requiredUntil time.Duration
 }
 
 func (k *appendLink) isRegional() bool { return k.loop.host.config.Endpoint.IsRegional(k.node) }
 
 func (k *appendLink) getMaxDelay() time.Duration {
-	if k.isRegional() {
-		// Unlike a ping, a mark also waits for the loops.
-		speed := k.loop.host.config.Endpoint.GetSpeedStatus()
-		return flow.GetAppendDelay(speed.MedianRoundTrip + speed.MedianLoopDelay)
+	if !k.isRegional() {
+		return flow.RemoteAppendDelay
 	}
-	return flow.RemoteAppendDelay
+	endpoint := k.loop.host.config.Endpoint
+	var requiredPeer flow.NodeReport
+	if k.loop.getNow() < k.requiredUntil {
+		requiredPeer = endpoint.GetPeerReport(k.node)
+	}
+	return flow.GetAppendDelay(endpoint.GetSpeedStatus().GetMedianAnswerDelay(), requiredPeer.GetAnswerDelay())
 }
 
 // sendAppend sends m, a MsgApp of group, and charges the credit.
@@ -143,6 +149,9 @@ func (k *appendLink) sendBacklogs() {
 	}
 	for _, waiting := range k.backlogs {
 		waiting.updatePriority()
+		if waiting.class == flow.AppendRequired {
+			k.requiredUntil = k.loop.getNow() + congestionHoldTime
+		}
 	}
 	slices.SortStableFunc(k.backlogs, func(left, right *backlog) int {
 		return cmp.Or(cmp.Compare(right.class, left.class), cmp.Compare(left.sizeBytes, right.sizeBytes))
@@ -176,11 +185,16 @@ func (k *appendLink) shedLeaderships(now time.Duration) {
 		return
 	}
 	// The successor may be overloaded too, although neither its heartbeat replies nor slowUntil show that yet.
-	if k.loop.host.config.Endpoint.GetOverloadOnset().IsActive(now) {
+	endpoint := k.loop.host.config.Endpoint
+	if endpoint.GetOverloadOnset().IsActive(now) {
 		return
 	}
 	// Another leader would not reach a silent or remote peer any faster.
-	if !k.isRegional() || !k.loop.host.config.Endpoint.IsLive(k.node) {
+	if !k.isRegional() || !endpoint.IsLive(k.node) {
+		return
+	}
+	peerDelay := endpoint.GetPeerReport(k.node).GetAnswerDelay()
+	if flow.IsSlowForAllLeaders(peerDelay, endpoint.GetSpeedStatus().GetMedianAnswerDelay()) {
 		return
 	}
 	// A node that returns is saturated by its catch-up, whichever leader supplies it.

@@ -44,6 +44,9 @@ type SpeedStatus struct {
 	HasFailedChannels bool
 }
 
+// GetMedianAnswerDelay is flow.NodeReport.GetAnswerDelay for the region.
+func (s SpeedStatus) GetMedianAnswerDelay() time.Duration { return s.MedianRoundTrip + s.MedianLoopDelay }
+
 type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
 	// hasAnyPenalty is set while this node or a peer has a penalty.
@@ -82,15 +85,20 @@ func (e *Endpoint) GetReturnPenalty() flow.Penalty { return flow.Penalty(e.speed
 // GetOverloadOnset returns the onset during which the result of GetSpeedStatus may be from before an overload.
 func (e *Endpoint) GetOverloadOnset() *flow.OverloadOnset { return &e.speed.overloadOnset }
 
+// GetPeerReport returns the last report of node, or the zero value.
+func (e *Endpoint) GetPeerReport(node directory.NodeID) flow.NodeReport {
+	known := (*e.peers.Load())[node]
+	if known == nil {
+		return flow.NodeReport{}
+	}
+	known.speed.mutex.Lock()
+	defer known.speed.mutex.Unlock()
+	return known.speed.report
+}
+
 // GetLateReadAge returns the age at which a read that waits for leader goes to a second replica.
 func (e *Endpoint) GetLateReadAge(leader directory.NodeID) time.Duration {
-	var leaderRoundTrip time.Duration
-	if known := (*e.peers.Load())[leader]; known != nil {
-		known.speed.mutex.Lock()
-		leaderRoundTrip = known.speed.report.RoundTrip
-		known.speed.mutex.Unlock()
-	}
-	return flow.GetLateReadAge(e.GetSpeedStatus().MedianRoundTrip, leaderRoundTrip)
+	return flow.GetLateReadAge(e.GetSpeedStatus().MedianRoundTrip, e.GetPeerReport(leader).RoundTrip)
 }
 
 // IsAvoided reports whether node, which may be this one, is too slow for the work with key.
