@@ -111,13 +111,16 @@ func (scriptedCluster) GetStatus(context.Context, *cutlinev1.GetStatusRequest) (
 }
 
 // startScriptedCluster points CUTLINE_ENDPOINTS at a new scriptedCluster.
-func startScriptedCluster(t *testing.T) {
+func startScriptedCluster(t *testing.T) { startScriptedStore(t, scriptedCluster{}) }
+
+// startScriptedStore is startScriptedCluster with store as its Store service.
+func startScriptedStore(t *testing.T, store cutlinev1.StoreServer) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := grpc.NewServer()
-	cutlinev1.RegisterStoreServer(server, scriptedCluster{})
+	cutlinev1.RegisterStoreServer(server, store)
 	cutlinev1.RegisterClusterServer(server, scriptedCluster{})
 	go func() { _ = server.Serve(frames.SplitListener(listener, serveScriptedFrames)) }()
 	t.Cleanup(server.Stop)

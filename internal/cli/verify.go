@@ -21,7 +21,7 @@ import (
 const verifyConcurrency = 24
 
 // maxVerifyAttemptCount is how often a range is read while its replicas keep moving.
-const maxVerifyAttemptCount = 5
+const maxVerifyAttemptCount = 8
 
 func newVerifyCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
@@ -45,7 +45,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			// The snapshot could expire before the digest of a later cell begins.
 			defer store.KeepSnapshot(client.Prefix(*prefix), snapshot, time.Second)()
 		}
-		cells, results, err := fetchAllDigests(ctx, store, keys, selected.selectView(snapshot))
+		cells, results, err := fetchAllDigests(ctx, store, keys, selected.selectView(snapshot), options.timeout)
 		if err != nil {
 			return err
 		}
@@ -91,10 +91,16 @@ type replicaDigest struct {
 	err    error
 }
 
+// isUnlisted reports whether the directory of the receiving node lacked the replica.
+func (d replicaDigest) isUnlisted() bool {
+	return cutlinev1.FindError(d.err).GetReason() == cutlinev1.ErrorReason_ERROR_REASON_NO_SUCH_REPLICA
+}
+
 // fetchAllDigests is fetchDigests for the cells of keys. A cell with a failed replica is read
-// again if it has moved or split meanwhile.
+// again if it has moved or split meanwhile. The status shows a move before the directory does, so
+// an unlisted replica is also read again, after delays whose sum is below timeout.
 func fetchAllDigests(
-	ctx context.Context, store *client.Client, keys keyspace.Range, snapshot client.Snapshot,
+	ctx context.Context, store *client.Client, keys keyspace.Range, snapshot client.Snapshot, timeout time.Duration,
 ) (cells []*cutlinev1.CellStatus, results [][]replicaDigest, err error) {
 	status, err := store.GetStatus(ctx)
 	if err != nil {
@@ -110,8 +116,17 @@ func fetchAllDigests(
 		hasFailed := func(results []replicaDigest) bool {
 			return slices.ContainsFunc(results, func(result replicaDigest) bool { return result.err != nil })
 		}
+		hasUnlistedReplica := func(results []replicaDigest) bool {
+			return slices.ContainsFunc(results, replicaDigest.isUnlisted)
+		}
 		var current, repeated []*cutlinev1.CellStatus
 		if attempt < maxVerifyAttemptCount && slices.ContainsFunc(digests, hasFailed) {
+			if slices.ContainsFunc(digests, hasUnlistedReplica) {
+				select {
+				case <-time.After(timeout >> (maxVerifyAttemptCount - attempt)):
+				case <-ctx.Done():
+				}
+			}
 			if status, err = store.GetStatus(ctx); err != nil {
 				return nil, nil, err
 			}
@@ -120,13 +135,14 @@ func fetchAllDigests(
 		for index, cell := range read {
 			if hasFailed(digests[index]) {
 				owners := clipCells(convertAll(current, (*cutlinev1.CellStatus).CloneVT), keyspace.Range{Start: cell.Start, End: cell.End})
-				if len(owners) > 1 || len(owners) == 1 && !slices.Equal(owners[0].Replicas, cell.Replicas) {
+				hasChanged := len(owners) > 1 || len(owners) == 1 && !slices.Equal(owners[0].Replicas, cell.Replicas)
+				if hasChanged || len(owners) == 1 && hasUnlistedReplica(digests[index]) {
 					repeated = append(repeated, owners...)
 					continue
 				}
 			}
 			for _, result := range digests[index] {
-				if errors.Is(result.err, client.ErrInvalid) {
+				if errors.Is(result.err, client.ErrInvalid) && !result.isUnlisted() {
 					return nil, nil, result.err
 				}
 			}

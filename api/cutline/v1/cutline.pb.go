@@ -128,6 +128,8 @@ const (
 	ErrorReason_ERROR_REASON_UNREAD_STREAMS ErrorReason = 8
 	// With UNAVAILABLE: a transaction across key groups has locked a key, and is not yet resolved.
 	ErrorReason_ERROR_REASON_KEY_LOCKED ErrorReason = 9
+	// With INVALID: the directory of the receiving node does not list the requested replica. It lags behind a move.
+	ErrorReason_ERROR_REASON_NO_SUCH_REPLICA ErrorReason = 15
 	// With PERMISSION_DENIED: the change would shorten or remove a retention that a wider administrator has set.
 	ErrorReason_ERROR_REASON_RETENTION_BOUND ErrorReason = 16
 )
@@ -145,6 +147,7 @@ var (
 		7:  "ERROR_REASON_LEGACY_VERIFIED_KEY",
 		8:  "ERROR_REASON_UNREAD_STREAMS",
 		9:  "ERROR_REASON_KEY_LOCKED",
+		15: "ERROR_REASON_NO_SUCH_REPLICA",
 		16: "ERROR_REASON_RETENTION_BOUND",
 	}
 	ErrorReason_value = map[string]int32{
@@ -158,6 +161,7 @@ var (
 		"ERROR_REASON_LEGACY_VERIFIED_KEY":   7,
 		"ERROR_REASON_UNREAD_STREAMS":        8,
 		"ERROR_REASON_KEY_LOCKED":            9,
+		"ERROR_REASON_NO_SUCH_REPLICA":       15,
 		"ERROR_REASON_RETENTION_BOUND":       16,
 	}
 )
@@ -3650,7 +3654,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\x81\x03\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xa3\x03\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_LEASE_NOT_FOUND\x10\x01\x12\x1e\n" +
@@ -3662,6 +3666,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	" ERROR_REASON_LEGACY_VERIFIED_KEY\x10\a\x12\x1f\n" +
 	"\x1bERROR_REASON_UNREAD_STREAMS\x10\b\x12\x1b\n" +
 	"\x17ERROR_REASON_KEY_LOCKED\x10\t\x12 \n" +
+	"\x1cERROR_REASON_NO_SUCH_REPLICA\x10\x0f\x12 \n" +
 	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10*\xac\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +

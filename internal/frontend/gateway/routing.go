@@ -116,7 +116,7 @@ func (t *routingTable) recordLeader(answered *route, leader directory.NodeID) {
 func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (directory.NodeID, error) {
 	node := t.directory.FindNodeByName(name)
 	if node == nil {
-		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "replica %q is not a node of this cluster", name)
+		return 0, newNoSuchReplicaError("replica %q is not a node of this cluster", name)
 	}
 	if cell.Membership.HasNode(node.ID) {
 		return node.ID, nil
@@ -126,7 +126,13 @@ func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (direc
 			return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of cell %d on node %q is being rebuilt", cell.ID, name)
 		}
 	}
-	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q has no replica of cell %d", name, cell.ID)
+	return 0, newNoSuchReplicaError("node %q has no replica of cell %d", name, cell.ID)
+}
+
+func newNoSuchReplicaError(format string, arguments ...any) error {
+	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+	err.Reason = cutlinev1.ErrorReason_ERROR_REASON_NO_SUCH_REPLICA
+	return err
 }
 
 // selectTarget returns the node for the next attempt of c, or 0 if none is
