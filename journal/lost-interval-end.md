@@ -17,6 +17,19 @@ A region that moved ahead while it was cut off issued revisions above that end. 
 
 The third row costs 43 s without writes for each day of silence, also with correct clocks.
 
+## The wrong answers
+
+Let R be a revision that the lost epoch gave to a put, above `lost_through`. `TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning` shows the first three rows; the last follows from the first.
+
+| Request | Answer | Promised answer |
+| --- | --- | --- |
+| A write or a lock after the recovery | A revision or token below R | One above R |
+| A read as of R, once that time has come | The state without the put, and with writes of the new epoch | `EXPIRED` |
+| `cut wait KEY R` | A cut that lacks the put | `EXPIRED` |
+| A watch from R | It omits the new writes up to R | `EXPIRED` |
+
+It takes two faults outside the fault model: wall clocks that are ahead on a majority that starts in isolation, and the loss of that majority before a running survivor has seen its time.
+
 ## Why the last row has no bound
 
 An end "by epoch and log position" is exact inside the cell: everything after the commit index of the source is lost. But clients hold a revision as one number, which is also a time, and
@@ -34,8 +47,24 @@ in both cases. The survivors are in the same state for every D. One of three pro
 Fencing tokens give the shortest form of the proof. An external resource compares them as numbers, so the first token of the new epoch must exceed every token of the lost one.
 The new token is the same for every D. The lost tokens must therefore have a bound that is independent of D, or not exist. They are revisions, so the first choice is the second row, and the second choice is the first.
 
+The proof needs only these four premises, so it covers every protocol and every format of the log.
+
+1. A majority that starts in isolation acknowledges writes (I8).
+2. With correct clocks, the revision of a write is near its real time. A snapshot as of a time depends on that.
+3. With correct clocks, a recovered cell accepts a write soon. By premise 2, its revision N is near the real time.
+4. Clients compare and present revisions as plain numbers: in tokens, `--as-of`, `cut wait` and watches.
+
+Let D exceed the time from the isolated start to that write. With a real downtime of D, premises 1 and 2 force a revision R near the wall clocks. With no downtime and clocks that are ahead by D, the
+majority has the same inputs, and so gives the same R. The survivors have the inputs of a run with correct clocks, and so give the same N. Then R > N, and by premise 4 a request with R
+equals a valid request for the time R.
+
 These further options were rejected on paper.
 
+- An epoch beside each revision drops premise 4. It would protect new clients in `cut wait` and watches, but no existing client, no read as of a time and no resource that compares tokens.
+- An epoch in the high bits of a revision drops premise 2 for the recovered cell, and through `after_revision` for all others.
+- A durable grant from the root, above which a cell issues no revision, bounds R. A partition that outlasts the grant then drops premise 1 or 2, and each recovery waits for the rest of the grant (premise 3).
+- Revisions could advance only by measured time until a witness confirms the wall clocks, and the skipped times could be unreadable. That gives no wrong answer. But after a
+  tolerated power loss with correct clocks, it loses every snapshot as of those times for good, such as the end of a month.
 - An end 7 days later, the largest plausible downtime, blocks the writes of every recovered cell for 7 days. [60 s had already failed](bugs/recover-reports-interval-that-ends-before-lost-writes.md).
 - Revisions of unconfirmed time could use one residue modulo K, which a recovered cell then refuses. That limits a cell to 1,000,000/K writes a second, fails one in K reads as of a time, and
   still leaves new fencing tokens below lost ones.

@@ -55,3 +55,17 @@ The main job at 1.2M requests/s on 192 cells used 48.3, 48.4 and 49.0 s of CPU w
 The target of 100,000 two-group transactions/s on three nodes of four cores is missed. Each node applies all three commands on its one consensus loop, in 17 µs together,
 which bounds it to 58,000/s. The target needs 8 µs. The profile is flat: Prepare takes 4.4 µs, Decide 5.7 and Resolve 5.5. Across them, decoding the parts takes 2.3 µs, the lock and
 intent indexes 3, and the table 2.5. A flat encoding of parts and votes would remove most of the 41 allocations. More consensus loops would use the idle cores, of which there are 8.
+
+## Contention among many groups
+
+Attempts over three or more groups abort each other. Three changes of the coordinator were tried in the simulation, with 256 callers in one region, for 2 s with one seed. The figures are commits per second.
+
+| Groups of each transaction, of all | 3 of 8 | 4 of 4 | 4 of 8 | 4 of 32 | 8 of 16 |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 240 | 88 | 113 | 416 | 77 |
+| An attempt releases its locks at its first failed vote, not its last vote | 240 | 104 | 121 | 487 | 75 |
+| Also, later attempts prepare one part at a time, in key order | 267 | 109 | 158 | 486 | 89 |
+| Also, the first of those Prepares waits for any holder | 63 | 13 | 36 | 187 | 26 |
+
+None was kept. The last looked best on paper, because it queues the callers at one key. The probable reason for its result is that the home is locked last, out of order, so the head of the queue still aborts.
+A total order needs a lock on the home before the Decide, and a round trip for each part while locks are held. `TestKnownBugContendedTransactionsOfFourGroupsCollapse` shows the bug.

@@ -11,4 +11,5 @@
 | Derived from seed 185 | Both voters were the last nodes of their regions. A new node could give them a time, but joins through the root. | The plan counts that root as lost. | `TestRootIsRecoveredIfNoVoterOfItsMajorityCanGetClusterTime` |
 
 **A seed that shows a stated limit.** In seed 242 of `TestRandomDisasters` at that commit, the lost majority of the root returns during a power loss of all survivors, and leads its earlier epoch for 0.7 s.
-A pin is missing afterwards; that this epoch acknowledged it is inferred from the times. The checker has no exception for [that limit](../limits-of-the-promises.md#a-cut-off-majority-that-keeps-writing).
+A pin is missing afterwards. A replay with a trace of the root's log confirmed the cause: the power returned at 65.83 s, and at 66.07 s three returned voters committed `pin-37` at index 352 of epoch 0,
+which a recovery had already replaced, and acknowledged it. The seed breaks the rule that lost nodes start only while they can reach a survivor. The checker has no exception for [that limit](../limits-of-the-promises.md#a-cut-off-majority-that-keeps-writing).

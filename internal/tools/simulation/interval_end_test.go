@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // lostRegionLead exceeds the duration of a recovery.
@@ -102,6 +104,43 @@ func TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen(t *testing.T) {
 		revision := s.destroyNodes(lostNodes)
 		recovered := s.recoverCell(s.ListRegionNodes(1)...)
 		s.require(recovered.LostThrough < revision, "the interval {%v} has revision %d, so the known bug is fixed", recovered, revision)
+	})
+}
+
+// It shows each wrong answer for a lost revision above the interval.
+func TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.StopLoad()
+		lostNodes, gateways := s.ListRegionNodes(2)[1:], s.ListRegionNodes(1)
+		s.partitionNodes(lostNodes...)
+		s.restartAhead(lostNodes...)
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		// The node sets the deadline of a put that has none.
+		put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, formatKey(s.cell, "lost"))
+		lost := Await(s.Cluster, func(done func(*cutlinev1.Result)) { startUnrecorded(lostNodes[0], put, time.Second, done) })
+		s.require(lost.Error == nil, "the put has failed: %v", lost.Error)
+		listKeysAsOfLostPut := func(gateway *Node) (keys []checker.ByteString) {
+			for _, row := range s.scanThrough(gateway, Target{AsOf: lost.Revision}, getScenarioRange(s.cell)).Rows {
+				keys = append(keys, row.Key)
+			}
+			return keys
+		}
+		before := listKeysAsOfLostPut(lostNodes[0])
+		for _, victim := range lostNodes {
+			victim.Destroy()
+		}
+		s.Network.Heal()
+		s.AddNode(2, lostNodes[0].Identity.Zone)
+		s.Scheduler.RunFor(2 * time.Second)
+		s.recoverCell(gateways...)
+
+		later := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), gateways...)
+		s.require(later.Revision < lost.Revision, "revision %d follows %d, so the bug is fixed", later.Revision, lost.Revision)
+		s.Scheduler.RunFor(time.Duration(lost.Revision-s.GetTrueTime())*time.Microsecond + time.Second)
+		after := listKeysAsOfLostPut(gateways[0])
+		s.require(len(before) == 1 && slices.Equal(after, []checker.ByteString{later.Key}),
+			"the snapshot had the keys %q, and has %q; expected the lost put, and then the later one", before, after)
+		s.waitForContainingCut(&checker.Operation{Key: checker.ByteString(put.Key), Revision: lost.Revision}, gateways...)
 	})
 }
 
