@@ -80,16 +80,26 @@ func validateVoters(resolved directory.Rule, nodes []directory.Node) error {
 }
 
 // validateZones requires an active node in a distinct zone for each voter that the resolved rule puts in region.
+// A single voter also needs a second node there, without which it gets no cluster time and never counts as caught up.
 func validateZones(resolved directory.Rule, region string, nodes []directory.Node) error {
 	var zones []string
+	nodeCount := 0
 	for _, node := range nodes {
-		if node.Region == region && node.IsActive() && !slices.Contains(zones, node.Zone) {
+		if node.Region != region || !node.IsActive() {
+			continue
+		}
+		nodeCount++
+		if !slices.Contains(zones, node.Zone) {
 			zones = append(zones, node.Zone)
 		}
 	}
-	if voterCount := countVoters(resolved.ListVoterRegions(), region); len(zones) < voterCount {
+	switch voterCount := countVoters(resolved.ListVoterRegions(), region); {
+	case len(zones) < voterCount:
 		return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
 			resolved.Prefix, voterCount, region, len(zones), zones)
+	case voterCount == 1 && nodeCount == 1:
+		return newInvalid("the voter of prefix %q in region %q needs a second node there, which validates its clock",
+			resolved.Prefix, region)
 	}
 	return nil
 }

@@ -8,15 +8,18 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// newVoterCluster has regions a to d, with 5, 3, 2 and 1 zones. The prefix "p/" is in region b.
+// newVoterCluster has regions a to d, with 5, 3, 2 and 1 zones of two nodes, and region e with one node.
+// The prefix "p/" is in region b.
 func newVoterCluster() *directory.Directory {
 	cluster := &directory.Directory{
+		Nodes: []directory.Node{{Region: "e", Zone: "0"}},
 		Cells: []directory.Cell{{ID: directory.FirstCellID}},
 		Rules: []directory.Rule{{Region: "a", ReplicaCount: 3}, {Prefix: []byte("p/"), Region: "b"}},
 	}
 	for index, zoneCount := range []int{5, 3, 2, 1} {
 		for zone := range zoneCount {
-			cluster.Nodes = append(cluster.Nodes, directory.Node{Region: "abcd"[index : index+1], Zone: fmt.Sprint(zone)})
+			node := directory.Node{Region: "abcd"[index : index+1], Zone: fmt.Sprint(zone)}
+			cluster.Nodes = append(cluster.Nodes, node, node)
 		}
 	}
 	return cluster
@@ -55,6 +58,7 @@ func TestUpdatesOfVoters(t *testing.T) {
 		"majority of five":   {updates: []RuleUpdate{newVoterUpdate("p/", "bacaa")}, expectedError: "3 of the 5 voters"},
 		"unknown region":     {updates: []RuleUpdate{newVoterUpdate("p/", "abx")}, expectedError: "in 0 zones"},
 		"one zone":           {updates: []RuleUpdate{newVoterUpdate("p/", "dab"), five}, expectedError: "in 1 zones"},
+		"one node":           {updates: []RuleUpdate{newVoterUpdate("p/", "abe")}, expectedError: "a second node"},
 		"three zones":        {updates: []RuleUpdate{five}, expectedError: "in 3 zones"},
 		"zones of inner":     {updates: []RuleUpdate{newCountUpdate("", 5)}, expectedError: `prefix "p/" needs 5`},
 		"other first region": {updates: []RuleUpdate{conflicting}, expectedError: "not its first voter region"},

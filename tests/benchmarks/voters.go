@@ -40,18 +40,33 @@ func newVoterScenario(replicaCount uint32) scenario {
 			defer store.Close() //nolint:errcheck // no request is in flight
 			stores = append(stores, store)
 		}
-		value := buildValue(e.valueBytes)
-		putKey := func(ctx context.Context, index int) error {
-			_, err := stores[0].Put(ctx, fmt.Sprint(spanningPrefix, "row/", int64(index)%e.keyCount), value)
-			return err
-		}
-		for _, callerCount := range []int{1, 10_000} {
-			if _, err := e.timeCalls(ctx, fmt.Sprint("put/client-", callerCount), callerCount, math.MaxInt, putKey); err != nil {
+		// A write to a cell of r01 crosses the same link once, and so shows what the distance alone costs.
+		for _, prefix := range []string{spanningPrefix, "r01/"} {
+			if err := e.timePuts(ctx, stores[0], prefix); err != nil {
 				return "", err
 			}
 		}
 		return e.measureRegionLoss(ctx, stores[1:])
 	}
+}
+
+func (e *environment) timePuts(ctx context.Context, store *client.Client, prefix string) error {
+	value := buildValue(e.valueBytes)
+	putKey := func(ctx context.Context, index int) error {
+		_, err := store.Put(ctx, fmt.Sprint(prefix, "row/", int64(index)%e.keyCount), value)
+		return err
+	}
+	for _, callerCount := range []int{1, 10_000} {
+		// The callers start at once, and the window of the client has yet to grow.
+		if _, err := runCallers(ctx, callerCount, math.MaxInt, time.Second, putKey); err != nil {
+			return err
+		}
+		name := fmt.Sprint(prefix, "client-", callerCount)
+		if _, err := e.timeCalls(ctx, name, callerCount, math.MaxInt, putKey); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // spreadVoters returns once the cells of spanningPrefix have their voters and their preferred leaders.

@@ -11,10 +11,10 @@ var voterRuleMutations = []mutation{
 		replacement: "r.selectNode(cell, voters, index, r.view.Region)",
 	},
 	{
-		name: "grow_spanning_cell_in_one_region", path: "internal/node/epochs.go",
-		scenario:    "TestRecoveryOfLostRegionOmitsSpanningCells",
-		original:    "!rule.SpansRegions()",
-		replacement: "rule.ReplicaCount > 0",
+		name: "accept_majority_in_one_region", path: "internal/policy/voters.go",
+		scenario:    "TestUpdatesOfVoters",
+		original:    "voterCount > len(regions)/2",
+		replacement: "voterCount == len(regions)",
 	},
 	{
 		name: "follow_outdated_voter_regions", path: "internal/policy/rules.go",
@@ -27,6 +27,12 @@ var voterRuleMutations = []mutation{
 		scenario:    "TestRuleChangesVotersInEveryDirection",
 		original:    "isPlaced(voters) && isPlaced(finalVoters)",
 		replacement: "isPlaced(voters) || isPlaced(finalVoters)",
+	},
+	{
+		name: "remove_region_of_future_mirror", path: "internal/control/placement/rules.go",
+		scenario:    "TestVoterThatIsDownBecomesMirror",
+		original:    "if r.keepsRegionCount(cell, voters) {",
+		replacement: "if r.keepsRegionCount(cell, cell.voters) {",
 	},
 	{
 		name: "await_lost_region_after_restart", path: "internal/node/epochs.go",
@@ -48,12 +54,17 @@ var voterRuleMutations = []mutation{
 	},
 	{
 		name: "share_time_between_regions", path: "internal/cell/replica/handover.go",
-		scenario:    "TestElectionsAcrossClockOffsetShortenNoTTL",
+		scenario:    "TestQuickElectionInRegionAheadShortensNoTTL",
 		original:    "previous.Region == current.Region",
 		replacement: `previous.Region != ""`,
 	},
 }
 
 func TestVoterRuleMutations(t *testing.T) {
-	runScriptedMutations(t, voterRuleMutations, func(string) string { return simulationPackage })
+	runScriptedMutations(t, voterRuleMutations, func(scenario string) string {
+		if scenario == "TestUpdatesOfVoters" {
+			return "./internal/policy"
+		}
+		return simulationPackage
+	})
 }

@@ -219,7 +219,7 @@ func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 	for _, voter := range voters {
 		move.Voters = append(move.Voters, voter.ID)
 	}
-	move.Mirrors = r.listKeptMirrors(cell)
+	move.Mirrors = r.listKeptMirrors(cell, voters)
 	if reason == ReasonRule {
 		move.RuleSummary = policy.SummarizeRule(r.view.Directory.Rules, cell.Range.Start)
 	}

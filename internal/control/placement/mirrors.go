@@ -35,10 +35,10 @@ func (m *regionModel) countMirrors(cell *modelCell) {
 	}
 }
 
-// listKeptMirrors returns the nodes of the mirrors that cell has after its move to cell.voters. In each region that it
+// listKeptMirrors returns the nodes of the mirrors that cell has after its move to voters. In each region that it
 // leaves, it keeps one voter as a mirror if its rule names that region, or more regions than would have a replica.
-func (r *round) listKeptMirrors(cell *modelCell) (kept []directory.NodeID) {
-	regions := slices.Compact(cell.listVoterRegions())
+func (r *round) listKeptMirrors(cell *modelCell, voters []*modelNode) (kept []directory.NodeID) {
+	regions := slices.Compact(listRegions(voters))
 	kept = r.listMirrorsOutside(cell, regions...)
 	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
 	mirrorCount := len(ruleRegions) - len(regions)
@@ -74,7 +74,7 @@ func (r *round) updateMirrors(cell *modelCell) {
 		return
 	}
 	var mirrors []directory.NodeID
-	voterRegions := slices.Compact(cell.listVoterRegions())
+	voterRegions := slices.Compact(listRegions(cell.voters))
 	mirrorRegions := policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, voterRegions...)
 	for _, region := range mirrorRegions {
 		if node := r.placeMirror(cell, region); node != nil {

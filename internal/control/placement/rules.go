@@ -27,10 +27,10 @@ func ListTargetRegions(cluster *directory.Directory, region string) []string {
 	return regions
 }
 
-// listVoterRegions returns the region of each of c.voters.
-func (c *modelCell) listVoterRegions() []string {
-	regions := make([]string, len(c.voters))
-	for index, voter := range c.voters {
+// listRegions returns the region of each of voters.
+func listRegions(voters []*modelNode) []string {
+	regions := make([]string, len(voters))
+	for index, voter := range voters {
 		regions[index] = voter.Region
 	}
 	return regions
@@ -47,7 +47,7 @@ func (r *round) followRules(cell *modelCell) {
 		return
 	}
 	regions := policy.ListVoterRegions(r.view.Directory.Rules, cell.Range.Start)
-	if slices.Equal(regions, cell.listVoterRegions()) {
+	if slices.Equal(regions, listRegions(cell.voters)) {
 		return
 	}
 	cell.isSettled = false
@@ -64,7 +64,19 @@ func (r *round) followRules(cell *modelCell) {
 			return
 		}
 	}
-	r.addMove(cell, voters, ReasonRule)
+	if r.keepsRegionCount(cell, voters) {
+		r.addMove(cell, voters, ReasonRule)
+	}
+}
+
+// keepsRegionCount reports whether a move to voters leaves cell in as many regions as it has, or as its rule names. It
+// does not while a voter that should become a mirror is down.
+func (r *round) keepsRegionCount(cell *modelCell, voters []*modelNode) bool {
+	countRegions := func(voters []*modelNode) int {
+		return len(slices.Compact(listRegions(voters))) + len(r.listKeptMirrors(cell, voters))
+	}
+	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
+	return countRegions(voters) >= min(countRegions(cell.voters), len(ruleRegions))
 }
 
 // listKeptVoters returns, for each of regions, another available voter of c in that region, or nil if none remains.

@@ -21,7 +21,9 @@ func TestDisastersAmongChanges(t *testing.T) {
 // TestDisastersAmongVoterRules also spreads voters over regions, and changes their number.
 func TestDisastersAmongVoterRules(t *testing.T) {
 	runDisastersAmongChanges(t, 4, func(d *disaster) (stop func()) {
-		d.setVoters(chooseElement(d.random, []string{"", "r01"}), chooseElement(d.random, []int{3, 5}), spanningRegions...)
+		layouts := [][]string{spanningRegions, {"r00", "r00", "r01", "r01", "r02"}}
+		prefix := chooseElement(d.random, []string{"", "r01"})
+		d.setVoters(prefix, 0, chooseElement(d.random, layouts)...)
 		stopVoterRules, stopChanges := d.injector.startVoterRules(), d.startChanges()
 		return func() {
 			stopVoterRules()

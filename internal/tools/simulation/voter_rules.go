@@ -10,15 +10,15 @@ import (
 
 const maxVoterRuleDelay = 5 * time.Second
 
-// SetVoters asks one node to set the replica count and the voter regions of prefix. Without regions, all voters return
-// to the region of the prefix.
+// SetVoters asks one node to set the voter regions of prefix, and its replica count unless that is 0. Without regions,
+// all voters return to the region of the prefix.
 func (c *Client) SetVoters(prefix string, replicaCount int, regions []string, done func(error)) {
 	c.cluster.hasVoterRules = true
-	c.changeRule(&cutlinev1.SetRuleRequest{
-		Prefix:       []byte(prefix),
-		ReplicaCount: new(uint32(replicaCount)),
-		VoterRegions: &cutlinev1.RegionList{Regions: regions},
-	}, done)
+	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), VoterRegions: &cutlinev1.RegionList{Regions: regions}}
+	if replicaCount != 0 {
+		request.ReplicaCount = new(uint32(replicaCount))
+	}
+	c.changeRule(request, done)
 }
 
 // startVoterRules gives the keys of the load in two initial cells voters in three regions at once. It then keeps

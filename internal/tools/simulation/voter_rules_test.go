@@ -212,17 +212,23 @@ func TestOutdatedBalancerKeepsSpanningVoters(t *testing.T) {
 	options.RegionCount = 3
 	runScenario(t, options, func(s *scenario) {
 		s.MirrorPrefix("r02", "r00", "r01")
-		candidates := placement.ListBalancerCandidates(s.GetDirectory(), "r02")
-		first, outdated := s.findNode(candidates[0]), s.findNode(candidates[1])
-		resume := stallExecutor(outdated, "control")
 		s.setVoters("r02", 3, "r02", "r00", "r01")
-		s.WaitUntil(RecoveryTimeout, "the voters span regions", func() bool {
-			membership := s.GetMembership(s.cell.ID)
-			return !membership.IsChanging() && s.GetDirectory().SpansRegions(membership.Voters)
-		})
+		s.waitForHealth()
 		spanning := s.GetMembership(s.cell.ID)
-		s.require(!spanning.HasNode(first.GetID()) && !spanning.HasNode(outdated.GetID()), "a balancer has a voter")
-		first.Kill()
+		outdated := s.findNode(placement.ListBalancerCandidates(s.GetDirectory(), "r02")[0])
+		s.require(!spanning.HasNode(outdated.GetID()), "the node of the balancer has a voter")
+
+		resumeBalancer := stallExecutor(outdated, "balancer")
+		s.setVoters("r02", 3)
+		s.WaitUntil(failoverTimeout, "the balancer has the rule with mirrors", func() bool {
+			return !outdated.GetRunning().GetDirectory().ResolveRule(s.cell.Range.Start).SpansRegions()
+		})
+		resume := stallExecutor(outdated, "control")
+		operator := s.NewClient("operator", s.FindLeader(s.cell.ID))
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			operator.SetVoters("r02", 3, []string{"r02", "r00", "r01"}, done)
+		}))
+		resumeBalancer()
 		s.Scheduler.RunFor(failoverTimeout)
 		actual := s.GetMembership(s.cell.ID)
 		s.require(actual.Generation == spanning.Generation, "the membership has changed from %v to %v", spanning, actual)
@@ -360,4 +366,69 @@ func TestElectionsAcrossClockOffsetShortenNoTTL(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The election and the offset together are too short to count as an outage of the cell.
+func TestQuickElectionInRegionAheadShortensNoTTL(t *testing.T) {
+	const ttl = 10 * time.Second
+	runSeeds(t, newClockOptions(3), func(s *scenario) {
+		s.moveRegionTime(1200*time.Millisecond, s.ListRegionNodes(1))
+		s.invariants.leadingRegion = ""
+		s.waitForHealth()
+		s.spanFirstCell(3)
+		startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "a")
+		leader := s.FindLeader(s.cell.ID)
+		s.newLeaseStore(leader).requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+		leader.Kill()
+		s.waitForLeader(maxRegionOutage, s.cell.ID, s.ListRegionNodes(1)...)
+		s.requireWholeTTL(s.newLeaseStore(s.ListRegionNodes(1)...), key, startedAt, ttl)
+	})
+}
+
+func TestRuleReplacesDestroyedRegion(t *testing.T) {
+	runForReplicaCounts(t, newSpanningOptions(), func(s *scenario, replicaCount int) {
+		s.spanFirstCell(replicaCount)
+		lost := s.ListRegionNodes(0)
+		survivors := excludeNodes(s.Nodes, lost...)
+		cutPower(lost)
+		s.waitForContainingCut(s.requirePutsWithin(maxRegionOutage, survivors), survivors...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			s.NewClient("operator", survivors...).SetVoters("", replicaCount, []string{"r02", "r03", "r01"}, done)
+		}))
+		s.WaitUntil(RecoveryTimeout, "the cell is healthy", func() bool {
+			return s.getCellStatus(survivors[0]).State == cutlinev1.CellState_CELL_STATE_HEALTHY
+		})
+		s.waitForLeader(RecoveryTimeout, s.cell.ID, s.ListRegionNodes(2)...)
+		s.Finish(0)
+	})
+}
+
+// A node that starts without a regional peer gets no cluster time, and so cannot propose.
+func TestVoterWithoutClusterTimeCompletesMajority(t *testing.T) {
+	runScenario(t, newSpanningOptions(), func(s *scenario) {
+		s.spanFirstCell(3)
+		second := s.ListReplicaNodes(s.cell.ID)[1]
+		cutPower(s.ListRegionNodes(1))
+		second.Start()
+		s.Scheduler.RunFor(failoverTimeout)
+		s.require(second.GetRunning().Gateway.GetClusterTime() == 0, "%s has a cluster time", second.Identity.Name)
+		cutPower(s.ListRegionNodes(0))
+		s.requirePutsWithin(maxRegionOutage, s.ListRegionNodes(2))
+	})
+}
+
+func TestVoterThatIsDownBecomesMirror(t *testing.T) {
+	runScenario(t, newSpanningOptions(), func(s *scenario) {
+		s.MirrorPrefix("", "r01", "r02")
+		s.spanFirstCell(3)
+		formerVoters := s.GetMembership(s.cell.ID).Voters[1:]
+		s.findNode(formerVoters[1].GetNode()).Kill()
+		operator := s.NewClient("operator", s.ListRegionNodes(0)...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetVoters("", 3, nil, done) }))
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.Heal()
+		s.waitForHealth()
+		mirrors := s.GetMembership(s.cell.ID).Learners
+		s.require(slices.Equal(mirrors, formerVoters), "the mirrors are %v; expected %v", mirrors, formerVoters)
+	})
 }
