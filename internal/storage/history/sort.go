@@ -42,15 +42,36 @@ type groupedVersion struct {
 	group    groupOffset
 }
 
+type ungroupedVersion struct {
+	key      []byte
+	hash     uint64
+	location address
+}
+
+// recentKey is a groupOffset in the bits of groupOffsetMask, and the tag of the hash of its key in the others.
+type recentKey uint64
+
+const groupOffsetMask = 1<<40 - 1
+
+// getTag is never zero.
+func getTag(hash uint64) recentKey { return recentKey(hash)&^groupOffsetMask | (groupOffsetMask + 1) }
+
+// findGroup returns the group of r, unless its key cannot have hash.
+func (r recentKey) findGroup(hash uint64) (_ groupOffset, isCandidate bool) {
+	return groupOffset(r & groupOffsetMask), r&^groupOffsetMask == getTag(hash)
+}
+
 // sorter holds the reusable memory for sorting the entries of a segment. It sorts copies of the keys, which are much
 // denser than the segment, and sorts a hot key only once.
 type sorter struct {
 	groups         []byte
 	versions       []groupedVersion
 	items, scratch []sortItem
-	// recentKeys holds the last item for each value of the low bits of a hash. Those of earlier runs stay, and
-	// are harmless: no item has a key until that key has replaced its element.
-	recentKeys [recentKeyCount]struct{ hash, itemIndex uint32 }
+	// recentKeys holds the last group for each value of the low bits of a hash. It is zero except at usedIndexes.
+	recentKeys  [recentKeyCount]recentKey
+	usedIndexes []uint16
+	// ungrouped holds the versions that follow those of versions. Their cache misses overlap.
+	ungrouped []ungroupedVersion
 }
 
 var sorterPool = sync.Pool{New: func() any { return new(sorter) }}
@@ -89,24 +110,57 @@ func (s *sorter) addToCount(group groupOffset, delta int) int {
 	return count
 }
 
-// addVersion adds the entry with key at location, which exceeds all added ones.
+// addVersion adds the entry with key at location, which exceeds all added ones. key must not change until sortRun.
 func (s *sorter) addVersion(key []byte, location address) {
-	hash := xxh3.Hash(key)
-	recent := &s.recentKeys[hash%recentKeyCount]
-	isCandidate := recent.hash == uint32(hash>>32) && int(recent.itemIndex) < len(s.items)
-	if !isCandidate || !bytes.Equal(s.getKey(s.items[recent.itemIndex].group), key) {
-		recent.hash = uint32(hash >> 32)
-		recent.itemIndex = uint32(len(s.items))
-		s.items = append(s.items, sortItem{group: groupOffset(len(s.groups))})
-		s.groups = append(binary.LittleEndian.AppendUint64(s.groups, uint64(len(key))<<32), key...)
+	s.ungrouped = append(s.ungrouped, ungroupedVersion{key: key, hash: xxh3.Hash(key), location: location})
+	if len(s.ungrouped) == prefetchedEntryCount {
+		s.groupVersions()
 	}
-	group := s.items[recent.itemIndex].group
-	s.addToCount(group, 1)
-	s.versions = append(s.versions, groupedVersion{location: location, group: group})
+}
+
+// groupVersions moves s.ungrouped to s.versions.
+func (s *sorter) groupVersions() {
+	var batch cpucache.Batch
+	for index := range s.ungrouped {
+		group := s.recentKeys[s.ungrouped[index].hash%recentKeyCount] & groupOffsetMask
+		cpucache.AddSlice(&batch, s.groups[group:], cpucache.LineBytes+1)
+	}
+	batch.PrefetchRanges()
+	cpucache.PrefetchSpareCapacity(s.groups, scanAheadBytes)
+	for index := range s.ungrouped {
+		version := &s.ungrouped[index]
+		group := s.ensureGroup(version.key, version.hash)
+		s.addToCount(group, 1)
+		s.versions = append(s.versions, groupedVersion{location: version.location, group: group})
+	}
+	clear(s.ungrouped)
+	s.ungrouped = s.ungrouped[:0]
+}
+
+// ensureGroup returns the recent group of key, which it creates if necessary.
+func (s *sorter) ensureGroup(key []byte, hash uint64) groupOffset {
+	recent := &s.recentKeys[hash%recentKeyCount]
+	group, isCandidate := recent.findGroup(hash)
+	if isCandidate && bytes.Equal(s.getKey(group), key) {
+		return group
+	}
+	if *recent == 0 {
+		s.usedIndexes = append(s.usedIndexes, uint16(hash%recentKeyCount))
+	}
+	group = groupOffset(len(s.groups))
+	*recent = getTag(hash) | recentKey(group)
+	s.items = append(s.items, sortItem{group: group})
+	s.groups = append(binary.LittleEndian.AppendUint64(s.groups, uint64(len(key))<<32), key...)
+	return group
 }
 
 // sortRun returns the added locations, ordered by key and then the later one first. It empties s.
 func (s *sorter) sortRun() []address {
+	s.groupVersions()
+	for _, index := range s.usedIndexes {
+		s.recentKeys[index] = 0
+	}
+	s.usedIndexes = s.usedIndexes[:0]
 	slices.Reverse(s.items)
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))
 	s.sortItems(s.items, 0)
