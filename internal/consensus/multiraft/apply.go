@@ -24,8 +24,7 @@ type RespondingMachine interface {
 }
 
 // moveLeadersFirst reorders groups. Callers wait for the results of leaders, and most entries are those of followers.
-func moveLeadersFirst(groups []*Group) {
-	leaderCount := 0
+func moveLeadersFirst(groups []*Group) (leaderCount int) {
 	for index, group := range groups {
 		if group.leader == group.replicaID {
 			groups[index] = groups[leaderCount]
@@ -33,6 +32,7 @@ func moveLeadersFirst(groups []*Group) {
 			leaderCount++
 		}
 	}
+	return leaderCount
 }
 
 // applyGroups applies the committed entries of groups. An entry has few commands, so it announces those of several

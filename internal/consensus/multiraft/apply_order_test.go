@@ -61,7 +61,7 @@ func TestLeaderReturnsResultsBeforeFollowersApply(t *testing.T) {
 func TestSmallJobsShareOneBatchThatEndsBeforeTheyFinish(t *testing.T) {
 	owner := newApplyLoop(Config{ApplyWorkers: postFunc(func(task func()) { task() }), ParallelApplyBytes: 1})
 	trace := addTracedGroups(owner, "a b", strings.Repeat("l", maxClaimedBytes+1), "c")
-	newParallelApplier().applyBacklog(owner.groups, &owner.host.config)
+	applyBacklog(owner, nil, owner.groups)
 	requireTrace(t, *trace, "apply:l announce:a announce:b announce:c apply:a apply:b apply:c release "+
 		"finish:l finish:a finish:b finish:c")
 }

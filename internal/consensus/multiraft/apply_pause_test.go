@@ -53,7 +53,7 @@ func TestApplyWaitsForTheFlushBacklog(t *testing.T) {
 		g, _ := newPausableGroup(config)
 		checkAppliedIndex := func(expected uint64) {
 			t.Helper()
-			newParallelApplier().applyBacklog(g.loop.groups, &g.host.config)
+			applyBacklog(g.loop, nil, g.loop.groups)
 			applyGroups(g.loop.groups)
 			if g.applied.index != expected {
 				t.Fatalf("%s: the applied index is %d, expected %d", name, g.applied.index, expected)
@@ -171,7 +171,7 @@ func TestNewLeaderAppliesBacklogOfLogSizeWithoutFlush(t *testing.T) {
 		applyGroups(g.loop.groups)
 		requireAppliedIndex(t, g, 7)
 		setLeaderOfNextTerm(g)
-		newParallelApplier().applyBacklog(g.loop.groups, &g.host.config)
+		applyBacklog(g.loop, nil, g.loop.groups)
 		applyGroups(g.loop.groups)
 		requireAppliedIndex(t, g, 10)
 	}

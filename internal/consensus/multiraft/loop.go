@@ -191,23 +191,30 @@ func (l *loop) scheduleFlush() {
 	}
 }
 
+func prepareOutputs(groups []*Group) {
+	for _, group := range groups {
+		group.prepareOutput()
+		group.isDirty = false
+		if group.isFlushRequested && group.machine != nil {
+			group.markDirty()
+		}
+	}
+}
+
 // flushGroups runs the dirty groups until they have nothing left to do without I/O.
 func (l *loop) flushGroups() {
 	for isFirst := true; isFirst || len(l.dirty) > 0; isFirst = false {
 		groups := l.dirty
 		l.dirty = l.spareDirty[:0]
-		for _, group := range groups {
-			group.prepareOutput()
-			group.isDirty = false
-			if group.isFlushRequested && group.machine != nil {
-				group.markDirty()
-			}
-		}
-		// The sockets and the disk get their work before apply, so that all three overlap.
+		leaderCount := moveLeadersFirst(groups)
+		leaders, followers := groups[:leaderCount], groups[leaderCount:]
+		prepareOutputs(followers)
+		l.applier.startJobs(followers, &l.host.config)
+		prepareOutputs(leaders)
+		// The sockets and the disk get their work before the loop applies, so that all three overlap.
 		l.sendOutboxes()
 		l.submitBatch()
-		l.applier.applyBacklog(groups, &l.host.config)
-		moveLeadersFirst(groups)
+		l.applier.finishJobs(leaders)
 		applyGroups(groups)
 		l.spareDirty = groups
 	}

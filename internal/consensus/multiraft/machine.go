@@ -52,7 +52,7 @@ type Machine interface {
 	// consecutive, and start at its next proposal. CancelPrefetch or Close may replace that Apply.
 	Prefetch(data []byte)
 	// Flush follows Group.RequestFlush, after the loop has run its queued tasks and
-	// before it sends messages.
+	// before it sends messages. It must stay within ScopeLoop, because other groups may be applying.
 	Flush()
 	// Tick runs about every 50 ms.
 	Tick()

@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// defaultParallelApplyBytes takes a loop about 1 ms to apply in entries of a few writes. A lower value
-// delayed reads (journal/write-results.md).
-const defaultParallelApplyBytes = 96 << 10
+// defaultParallelApplyBytes is a size of the entries of followers. A loop needs about 0.7 ms to apply it in entries
+// of a few writes. A lower value delayed reads (journal/write-results.md).
+const defaultParallelApplyBytes = 64 << 10
 
 // maxClaimedBytes bounds the jobs that one goroutine claims together. They take about 0.1 ms.
 const maxClaimedBytes = 12 << 10
@@ -56,8 +56,8 @@ type StateBatch interface {
 //
 // A Machine has no lock against its own loop. If the loop ran a tick, a message or a split while the worker
 // changed that Machine, it could store a checkpoint whose state is ahead of its index, and a restart would apply
-// entries twice. It could also reuse the memory of the entries. The worker therefore runs only within
-// applyBacklog, where the loop does nothing but apply other groups, with a scope that excludes the worker's.
+// entries twice. It could also reuse the memory of the entries. The worker therefore runs only from startJobs until
+// finishJobs returns. Meanwhile the loop only sends, and proposes and applies for other groups within ScopeLoop.
 type parallelApplier struct {
 	// These belong to the loop.
 	jobs       []applyJob
@@ -89,18 +89,34 @@ func newParallelApplier() *parallelApplier {
 	return created
 }
 
-// applyBacklog applies some of groups if they have enough committed entries. The caller applies the others.
-// A worker that starts late finds no job, so the loop never waits for more than a job that is running.
-func (a *parallelApplier) applyBacklog(groups []*Group, config *Config) {
-	if config.ApplyWorkers == nil || countUnappliedBytes(groups...) < config.ParallelApplyBytes {
+// startJobs makes a worker apply followers, if they have enough committed entries. The loop must not use any of
+// followers until finishJobs.
+func (a *parallelApplier) startJobs(followers []*Group, config *Config) {
+	if config.ApplyWorkers == nil || countUnappliedBytes(followers...) < config.ParallelApplyBytes {
 		return
 	}
-	for _, group := range groups {
-		a.addGroup(group)
+	for _, group := range followers {
+		if machine, scope := group.getApplyScope(); scope == ScopeMachine {
+			a.addJob(group, machine)
+		}
 	}
-	a.publishJobs()
 	if len(a.jobs) > 0 {
+		a.publishJobs()
 		config.ApplyWorkers.Post(a.runTask)
+	}
+}
+
+// finishJobs ends the jobs of startJobs, if it has any. It first applies those of leaders that need no wider scope
+// than ScopeLoop. The caller applies what remains. A worker that starts late finds no job, so the loop never waits
+// for more than a job that is running.
+func (a *parallelApplier) finishJobs(leaders []*Group) {
+	if len(a.jobs) == 0 {
+		return
+	}
+	for _, group := range leaders {
+		if _, scope := group.getApplyScope(); scope <= ScopeLoop {
+			a.loopGroups = append(a.loopGroups, group)
+		}
 	}
 	applyGroups(a.loopGroups)
 	a.runJobs()
@@ -130,31 +146,30 @@ func countUnappliedBytes(groups ...*Group) (byteCount int) {
 	return byteCount
 }
 
-// addGroup adds group to jobs or to loopGroups, unless one of its entries has ScopeAllGroups.
-func (a *parallelApplier) addGroup(group *Group) {
-	machine, isParallel := group.machine.(ParallelMachine)
-	entries := group.listUnappliedEntries()
-	if !isParallel || !group.canApply() {
-		return
+// getApplyScope returns the widest scope of the committed entries. It returns ScopeAllGroups if none can be applied.
+func (g *Group) getApplyScope() (_ ParallelMachine, scope ApplyScope) {
+	machine, isParallel := g.machine.(ParallelMachine)
+	if !isParallel || !g.canApply() {
+		return nil, ScopeAllGroups
 	}
-	scope := ScopeMachine
-	for _, entry := range entries {
+	for _, entry := range g.listUnappliedEntries() {
 		if entry.Type != raftpb.EntryNormal || len(entry.Data) == 0 {
-			return
+			return nil, ScopeAllGroups
 		}
 		scope = max(scope, machine.GetApplyScope(entry.Data))
 	}
-	switch scope {
-	case ScopeMachine:
-		job := applyJob{group: group, machine: machine, entries: entries, byteCount: countUnappliedBytes(group)}
-		job.pausable = group.getPausableMachine()
-		if job.byteCount <= maxClaimedBytes {
-			job.batched, _ = machine.(BatchedMachine)
-		}
-		a.jobs = append(a.jobs, job)
-	case ScopeLoop:
-		a.loopGroups = append(a.loopGroups, group)
+	return machine, scope
+}
+
+func (a *parallelApplier) addJob(group *Group, machine ParallelMachine) {
+	job := applyJob{
+		group: group, machine: machine, pausable: group.getPausableMachine(),
+		entries: group.listUnappliedEntries(), byteCount: countUnappliedBytes(group),
 	}
+	if job.byteCount <= maxClaimedBytes {
+		job.batched, _ = machine.(BatchedMachine)
+	}
+	a.jobs = append(a.jobs, job)
 }
 
 // publishJobs orders the jobs by descending size, so that the one for which the loop may have to wait is short.

@@ -74,6 +74,12 @@ func addBackloggedGroup(owner *loop, proposals string) *recordingMachine {
 	return machine
 }
 
+func applyBacklog(owner *loop, leaders, followers []*Group) {
+	applier := newParallelApplier()
+	applier.startJobs(followers, &owner.host.config)
+	applier.finishJobs(leaders)
+}
+
 func TestParallelApplyRespectsScopes(t *testing.T) {
 	for _, test := range []struct {
 		name, proposals, expectedCalls          string
@@ -85,7 +91,7 @@ func TestParallelApplyRespectsScopes(t *testing.T) {
 			name: "machine", proposals: "a b", expectedCalls: "state:a state:b finish:a finish:b",
 			expectedIndex: 7, expectedTaskCount: 1,
 		},
-		{name: "loop", proposals: "a loop b", expectedCalls: "apply:a apply:loop apply:b", expectedIndex: 8},
+		{name: "loop", proposals: "a loop b", expectedIndex: 5},
 		{name: "all groups", proposals: "a all loop", expectedIndex: 5},
 		{
 			name: "error", proposals: "a invalid b", expectedCalls: "state:a finish:a",
@@ -101,7 +107,7 @@ func TestParallelApplyRespectsScopes(t *testing.T) {
 				OnFailure:          func(error) { failureCount++ },
 			})
 			machine := addBackloggedGroup(owner, test.proposals)
-			newParallelApplier().applyBacklog(owner.groups, &owner.host.config)
+			applyBacklog(owner, nil, owner.groups)
 			for _, task := range lateTasks {
 				task()
 			}
@@ -119,6 +125,13 @@ func TestParallelApplyRespectsScopes(t *testing.T) {
 	}
 }
 
+func TestLeaderAppliesBesideTheWorkerOnlyWithinScopeLoop(t *testing.T) {
+	owner := newApplyLoop(Config{ApplyWorkers: postFunc(func(func()) {}), ParallelApplyBytes: 1})
+	trace := addTracedGroups(owner, "b loop c", "d all", "f")
+	applyBacklog(owner, owner.groups[:2], owner.groups[2:])
+	requireTrace(t, *trace, "apply:b apply:l apply:c announce:f apply:f release finish:f")
+}
+
 // The worker needs 3 s of virtual time for the largest job. The loop finishes all other work in 2 s, and must wait.
 func TestParallelApplyOverlapsAndWaitsForTheWorker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -129,7 +142,7 @@ func TestParallelApplyOverlapsAndWaitsForTheWorker(t *testing.T) {
 			addBackloggedGroup(owner, proposals).applyDuration = time.Second
 		}
 		startTime := time.Now()
-		newParallelApplier().applyBacklog(owner.groups, &owner.host.config)
+		applyBacklog(owner, owner.groups[:1], owner.groups[1:])
 		if elapsed := time.Since(startTime); elapsed != 3*time.Second {
 			t.Errorf("the apply took %v, expected 3s", elapsed)
 		}
