@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 )
@@ -71,8 +72,31 @@ func (r *Reader) HasMore() bool { return len(r.remaining) > 0 }
 // GetRemainingBytes returns the number of unread bytes.
 func (r *Reader) GetRemainingBytes() int { return len(r.remaining) }
 
-// ReadUint reads a varint.
+const (
+	wordBytes        = 8
+	continuationBits = 0x8080808080808080
+)
+
+// joinVarintBytes concatenates the low 7 bits of the bytes of word.
+func joinVarintBytes(word uint64) uint64 {
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+}
+
+// ReadUint reads a varint. One of up to wordBytes, such as a revision, needs no loop.
 func (r *Reader) ReadUint() uint64 {
+	if remaining := r.remaining; len(remaining) > wordBytes {
+		word := binary.LittleEndian.Uint64(remaining)
+		if word&0x80 == 0 {
+			r.remaining = remaining[1:]
+			return word & 0x7f
+		}
+		if lastBytes := ^word & continuationBits; lastBytes != 0 {
+			r.remaining = remaining[bits.TrailingZeros64(lastBytes)/8+1:]
+			return joinVarintBytes(word & (lastBytes ^ (lastBytes - 1)))
+		}
+	}
 	value, size := binary.Uvarint(r.remaining)
 	if size <= 0 {
 		r.Fail()
@@ -103,7 +127,14 @@ func (r *Reader) ReadCount() int {
 }
 
 // ReadBytes reads what AppendBytes wrote.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+func (r *Reader) ReadBytes() []byte {
+	if remaining := r.remaining; len(remaining) > 0 && remaining[0] < 0x80 && int(remaining[0]) < len(remaining) {
+		end := 1 + int(remaining[0])
+		r.remaining = remaining[end:]
+		return remaining[1:end:end]
+	}
+	return r.ReadFixed(r.ReadCount())
+}
 
 // ReadFixed reads size bytes. It returns nil on failure.
 func (r *Reader) ReadFixed(size int) []byte {

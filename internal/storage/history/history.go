@@ -81,6 +81,8 @@ type History struct {
 
 	// sealedBytes is the size of sealed.
 	sealedBytes atomic.Int64
+	// stateBytes is derived from layout. Each write reads it, and layout is seldom in the CPU cache.
+	stateBytes atomic.Int64
 	// sealedMutex guards sealed, whose array is never modified, oldest segment first. It also
 	// guards changeHint and the replacement of active.
 	sealedMutex sync.Mutex
@@ -133,7 +135,7 @@ func Open(config Config) (*History, error) {
 	if err := history.verifyRecentFiles(version, files); err != nil {
 		return nil, err
 	}
-	history.layout.Store(files)
+	history.setLayout(files)
 	history.SetRange(config.Range)
 	return history, nil
 }
@@ -213,7 +215,7 @@ func (h *History) updateManifest(change func(*checkpoint.Manifest)) error {
 	files, err := decodeLayout(version.Manifest, h.layout.Load())
 	if err == nil {
 		files.evictIdleIndexes()
-		h.layout.Store(files)
+		h.setLayout(files)
 	}
 	return err
 }

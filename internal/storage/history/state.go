@@ -68,10 +68,14 @@ func (h *History) ReadState() ([]byte, error) {
 }
 
 // GetStateBytes returns the size of the caller's state as of the last successful flush.
-func (h *History) GetStateBytes() int {
-	files := h.layout.Load()
-	if files.stateFile == nil {
-		return len(files.inlineState)
+func (h *History) GetStateBytes() int { return int(h.stateBytes.Load()) }
+
+// setLayout publishes files.
+func (h *History) setLayout(files *layout) {
+	stateBytes := int64(len(files.inlineState))
+	if files.stateFile != nil {
+		stateBytes = files.stateFile.Size
 	}
-	return int(files.stateFile.Size)
+	h.stateBytes.Store(stateBytes)
+	h.layout.Store(files)
 }

@@ -3,6 +3,14 @@ package wal
 import (
 	"slices"
 	"time"
+
+	"github.com/muralto/cutline/internal/platform/cpucache"
+)
+
+const (
+	prefetchedRecordCount = 16
+	// The processor detects the sequential reads of a longer record.
+	maxPrefetchedRecordBytes = 2 << 10
 )
 
 // appendCall describes one call of Append.
@@ -69,10 +77,23 @@ func (l *Log) selectBatch(limitBytes int64) {
 	}
 }
 
+// prefetchRecords overlaps the cache misses of the first records, which another core has written.
+func prefetchRecords(records []Record) {
+	var batch cpucache.Batch
+	for index := range min(len(records), prefetchedRecordCount) {
+		cpucache.AddSlice(&batch, records[index].Payload, cpucache.LineBytes)
+		cpucache.AddSlice(&batch, records[index].Suffix, maxPrefetchedRecordBytes)
+	}
+	batch.PrefetchRanges()
+}
+
 func (l *Log) encodeBatch() {
 	l.writer.beginBatch(l.batch.encodedBytes)
 	var header [maxRecordHeaderBytes]byte
 	for index := range l.batch.records {
+		if index%prefetchedRecordCount == 0 {
+			prefetchRecords(l.batch.records[index:])
+		}
 		record := &l.batch.records[index]
 		l.writer.writeBytes(record.appendHeader(header[:0]))
 		l.writer.writeBytes(record.Payload)
