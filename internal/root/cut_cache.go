@@ -17,6 +17,7 @@ const (
 	maxWindowAge = cut.LagThreshold
 	// subscriptionIdleTimeout is how long a node receives cuts after the last use of its window.
 	subscriptionIdleTimeout = 10 * time.Second
+	standbyFetchInterval    = 50 * time.Millisecond
 	// fetchedCutCount is prime, so that cuts at a regular distance use all slots.
 	fetchedCutCount = 61
 	// maxFetchedCutAge is how long a single cut is used before the root must confirm that it is still retained.
@@ -49,6 +50,8 @@ type cutCache struct {
 	// newestLayout and numberedLayout are those of the last responses, or nil. The latter is for fetchNumber.
 	newestLayout, numberedLayout *cutLayout
 	hasExpiryTimer               bool
+	// hasStandbyFetch is set while a call to the standby source is running or scheduled.
+	hasStandbyFetch bool
 }
 
 type cachedBatch struct {
@@ -123,17 +126,54 @@ func (c *cutCache) requestNextCuts() {
 			c.resumeWaiters(nil, func(*cacheWaiter) bool { return true })
 		} else {
 			c.extendWindow(result.batch)
+			c.scheduleStandbyFetch()
 		}
 		c.client.config.TreeLoop.PostAfter(max(delay, 0), c.requestNextCuts)
 	})
 }
 
+// scheduleStandbyFetch asks the standby source for the cuts after the window, every standbyFetchInterval for as long
+// as there is a window. A source that is slow, but not silent, therefore delays its children by at most that interval.
+func (c *cutCache) scheduleStandbyFetch() {
+	if c.hasStandbyFetch {
+		return
+	}
+	if _, hasStandby := c.client.tree.selectStandby(); !hasStandby {
+		return
+	}
+	c.hasStandbyFetch = true
+	c.client.config.TreeLoop.PostAfter(standbyFetchInterval, func() {
+		window := c.window.Load()
+		if window == nil {
+			c.hasStandbyFetch = false
+			return
+		}
+		key := fetchKey{mode: fetchFrom, number: window.getLast().Number + 1}
+		c.client.tree.callStandby(c.prepareFetch(key, c.finishStandbyFetch))
+	})
+}
+
+// finishStandbyFetch leaves failures, and the start of a window, to requestNextCuts.
+func (c *cutCache) finishStandbyFetch(result fetchResult) {
+	c.hasStandbyFetch = false
+	window := c.window.Load()
+	if result.err == nil && !result.isProvisional && window != nil && window.epochStart == result.batch.epochStart {
+		c.extendWindow(result.batch)
+		c.scheduleStandbyFetch()
+	}
+}
+
+// extendWindow ignores the cuts of batch that the other source has already delivered.
 func (c *cutCache) extendWindow(batch *cutBatch) {
 	cuts, latest := batch.cuts, batch.getLast().Cut
 	previous := c.window.Load()
-	if previous != nil && previous.epochStart == batch.epochStart && previous.getLast().Number+1 == cuts[0].Number {
+	if previous != nil && previous.epochStart == batch.epochStart && previous.getLast().Number+1 >= cuts[0].Number {
+		knownCount := previous.getLast().Number + 1 - cuts[0].Number
+		if knownCount >= uint64(len(cuts)) {
+			return
+		}
 		// No reader of previous accesses the elements after its length.
-		cuts = append(previous.cuts, cuts...)
+		cuts = append(previous.cuts, cuts[knownCount:]...)
 	}
 	maxCutCount := min(maxWindowCutCount, maxWindowPositionCount/len(latest.Positions.Values))
 	for len(cuts) > 1 && (len(cuts) > maxCutCount || cuts[0].Number < batch.floorNumber) {
@@ -227,15 +267,15 @@ type fetchResult struct {
 	err           *cutlinev1.Error
 }
 
-// fetchBatch makes one call for key.
-func (c *cutCache) fetchBatch(key fetchKey, timeout time.Duration, done func(fetchResult)) {
+// prepareFetch returns the argument of a call for key, and the handler of its response, which calls done.
+func (c *cutCache) prepareFetch(key fetchKey, done func(fetchResult)) ([]byte, func(*response, *cutlinev1.Error)) {
 	layouts := []*cutLayout{c.newestLayout, c.numberedLayout}
 	layouts = slices.DeleteFunc(slices.Compact(layouts), func(layout *cutLayout) bool { return layout == nil })
 	fetch := fetchRequest{fetchKey: key}
 	for _, layout := range layouts {
 		fetch.knownLayouts = append(fetch.knownLayouts, layout.hash)
 	}
-	handleResponse := func(received *response, failure *cutlinev1.Error) {
+	return fetch.encodeRequest(), func(received *response, failure *cutlinev1.Error) {
 		if failure != nil {
 			done(fetchResult{err: failure})
 			return
@@ -256,16 +296,21 @@ func (c *cutCache) fetchBatch(key fetchKey, timeout time.Duration, done func(fet
 		}
 		done(fetchResult{batch: batch, isProvisional: received.isProvisional})
 	}
+}
+
+// fetchBatch makes one call for key.
+func (c *cutCache) fetchBatch(key fetchKey, timeout time.Duration, done func(fetchResult)) {
+	argument, handleResponse := c.prepareFetch(key, done)
 	tree := &c.client.tree
 	tree.updatePlan()
 	maxSourceWait := min(timeout/2, sourceTimeout)
 	switch {
 	case key.mode == fetchNumber:
 		// A source rarely has the same old cut.
-		tree.callRoot(callFetchCuts, fetch.encodeRequest(), c.getElapsed()+timeout, handleResponse)
+		tree.callRoot(callFetchCuts, argument, c.getElapsed()+timeout, handleResponse)
 	case key.mode == fetchFrom && tree.isTop:
-		tree.callUpstream(callFeedTree, fetch.encodeRequest(), maxSourceWait, timeout, handleResponse)
+		tree.callUpstream(callFeedTree, argument, maxSourceWait, timeout, handleResponse)
 	default:
-		tree.callUpstream(callFetchCuts, fetch.encodeRequest(), maxSourceWait, timeout, handleResponse)
+		tree.callUpstream(callFetchCuts, argument, maxSourceWait, timeout, handleResponse)
 	}
 }

@@ -1,7 +1,9 @@
 package root
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
@@ -45,16 +47,29 @@ func (m *machine) sendBatch(incoming *request, fetch *fetchRequest, cuts []*cut.
 		batch := &cutBatch{batchHeader: header}
 		batch.lostThrough = getLostThrough()
 		for _, source := range cuts {
-			batch.cuts = append(batch.cuts, packCut(source, m.getLayout(source.Positions.Starts)))
+			batch.cuts = append(batch.cuts, m.getPackedCut(source))
 		}
 		return batch.encodeBatch(fetch.knownLayouts)
 	})
 }
 
-// getLayout is safe for concurrent use. Consecutive cuts share the array of starts until a cell splits.
+// getPackedCut encodes a cut once for the nodes that fetch it at about the same time. It is safe for concurrent use.
+func (m *machine) getPackedCut(source *cut.Cut) *packedCut {
+	slot := &m.packedCuts[source.Number%fetchedCutCount]
+	packed := slot.Load()
+	if packed == nil || packed.Cut != source {
+		packed = packCut(source, m.getLayout(source.Positions.Starts))
+		slot.Store(packed)
+	}
+	return packed
+}
+
+// getLayout is safe for concurrent use. Consecutive cuts share the array of starts until the cells change. A cut from
+// the log has an array of its own, mostly with the same keys.
 func (m *machine) getLayout(starts [][]byte) *cutLayout {
 	layout := m.lastLayout.Load()
-	if layout == nil || len(layout.starts) != len(starts) || &layout.starts[0] != &starts[0] {
+	hasEqualLength := layout != nil && len(layout.starts) == len(starts)
+	if !hasEqualLength || &layout.starts[0] != &starts[0] && !slices.EqualFunc(layout.starts, starts, bytes.Equal) {
 		layout = newCutLayout(starts)
 		m.lastLayout.Store(layout)
 	}

@@ -56,6 +56,7 @@ type machine struct {
 	// latest is state.Latest, for other goroutines.
 	latest         atomic.Pointer[cut.Cut]
 	lastLayout     atomic.Pointer[cutLayout]
+	packedCuts     [fetchedCutCount]atomic.Pointer[packedCut]
 	heldSyncs      heldSyncs
 	retentionCache retentionCache
 	waiters        []waiter

@@ -52,20 +52,49 @@ func (t *sourceTree) getCallInterval() time.Duration {
 	return min(callIntervalPerNode*time.Duration(t.nodeCount), maxCallInterval)
 }
 
-// selectSource returns 0 if the node must call a root replica.
-func (t *sourceTree) selectSource() directory.NodeID {
+// selectSource returns the first usable source other than skipped, or 0 if the node must call a root replica.
+func (t *sourceTree) selectSource(skipped directory.NodeID) directory.NodeID {
 	if !t.client.usesTree() {
 		return 0
 	}
 	t.updatePlan()
 	config := &t.client.config
 	for _, source := range t.sources {
-		isExcluded := config.Clock.GetElapsed() < t.excludedUntil[source]
+		isExcluded := source == skipped || config.Clock.GetElapsed() < t.excludedUntil[source]
 		if !isExcluded && config.Endpoint.IsLive(source) && !peer.HasSlowRoundTrip(config.Endpoint, source) {
 			return source
 		}
 	}
 	return 0
+}
+
+// selectStandby returns the second usable source. 0 stands for a root replica, which is the standby only at the top of
+// the tree. A node that calls a root replica anyway has none.
+func (t *sourceTree) selectStandby() (_ directory.NodeID, hasStandby bool) {
+	source := t.selectSource(0)
+	if source == 0 {
+		return 0, false
+	}
+	standby := t.selectSource(source)
+	return standby, standby != 0 || t.isTop
+}
+
+// callStandby sends a fetchRequest to the standby source, without a fallback. done runs on the TreeLoop.
+func (t *sourceTree) callStandby(argument []byte, done func(*response, *cutlinev1.Error)) {
+	switch standby, hasStandby := t.selectStandby(); {
+	case !hasStandby:
+		done(nil, newUnavailable("the node has no standby source"))
+	case standby == 0:
+		t.callRoot(callFeedTree, argument, t.client.config.Clock.GetElapsed()+maxSilence, done)
+	default:
+		t.callSource(standby, callFetchCuts, argument, sourceTimeout, func(received *response, err error) {
+			if err != nil {
+				done(nil, newUnavailable("call the standby source on node %d: %v", standby, err))
+			} else {
+				done(received, received.err)
+			}
+		})
+	}
 }
 
 func (t *sourceTree) excludeSource(source directory.NodeID) {
@@ -79,16 +108,12 @@ func (t *sourceTree) callUpstream(
 ) {
 	config := &t.client.config
 	deadline := config.Clock.GetElapsed() + timeout
-	source := t.selectSource()
+	source := t.selectSource(0)
 	if source == 0 {
 		t.callRoot(header, argument, deadline, done)
 		return
 	}
-	handleResponse := func(encoded []byte, err error) {
-		var received *response
-		if err == nil {
-			received, err = decodeResponse(encoded)
-		}
+	t.callSource(source, header, argument, maxSourceWait, func(received *response, err error) {
 		if err != nil {
 			t.excludeSource(source)
 		} else if received.err == nil && !received.isProvisional {
@@ -108,10 +133,23 @@ func (t *sourceTree) callUpstream(
 			}
 			done(received, err)
 		})
-	}
+	})
+}
+
+// callSource runs done on the TreeLoop.
+func (t *sourceTree) callSource(
+	source directory.NodeID, header byte, argument []byte, timeout time.Duration, done func(*response, error),
+) {
+	config := &t.client.config
 	request := append(codec.AppendUint([]byte{header}, getEpochStart(t.cluster)), argument...)
-	config.Endpoint.Call(source, peer.MethodTree, request, maxSourceWait, func(body []byte, err error) {
-		config.TreeLoop.Post(func() { handleResponse(body, err) })
+	config.Endpoint.Call(source, peer.MethodTree, request, timeout, func(encoded []byte, err error) {
+		config.TreeLoop.Post(func() {
+			if err != nil {
+				done(nil, err)
+			} else {
+				done(decodeResponse(encoded))
+			}
+		})
 	})
 }
 

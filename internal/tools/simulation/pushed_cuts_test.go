@@ -170,3 +170,28 @@ func TestUnconfirmedRevocationPassesFailedSourcesWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowSourceDoesNotDelayTheCutsOfItsChildren(t *testing.T) {
+	runScenario(t, pushOptions, func(s *scenario) {
+		s.Scheduler.RunFor(6 * time.Second)
+		findNode := func(id directory.NodeID) *Node {
+			return s.Nodes[slices.IndexFunc(s.Nodes, func(member *Node) bool { return member.GetID() == id })]
+		}
+		reader := findNode(15)
+		follower := s.followCuts(reader)
+		for slow := reader; ; {
+			sources, _ := aggregator.ListSources(reader.GetRunning().GetDirectory(), slow.GetID(), 5)
+			if len(sources) == 0 {
+				break
+			}
+			slow = findNode(sources[0])
+			s.Scheduler.RunFor(2 * time.Second)
+			// Each answer still arrives before the timeout of its call.
+			slow.GetProcess().SetExecutorDelay("tree", 100*time.Millisecond)
+			lag := s.measureCutLag(s.Initial.Cells[0], time.Second, reader, reader)
+			s.require(lag < 150*time.Millisecond, "the cut lag beside the slow node %d is %v", slow.GetID(), lag)
+			slow.GetProcess().SetExecutorDelay("tree", 0)
+		}
+		follower.isStopped = true
+	})
+}
