@@ -129,7 +129,11 @@ func (c *Client) startCall(
 func (c *Client) prepareCall(pending *call, operation *cutlinev1.Operation, timeout time.Duration) (now time.Duration) {
 	now = c.getElapsed()
 	timeout = min(timeout, maxOperationTimeout)
-	pending.operation.Prepare(operation, c.GetHighestRevision())
+	if operation.HasReadBounds() {
+		pending.operation.Prepare(operation, c.findOwnRevision(operation))
+	} else {
+		pending.operation.Prepare(operation, c.GetHighestRevision())
+	}
 	pending.expiresAt = now + timeout
 	pending.sendBy = pending.expiresAt - getResponseMargin(timeout)
 	pending.backlog = c.selectBacklog(pending)
@@ -206,6 +210,9 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
 		c.replaceServedCall(pending, now)
+		if pending.operation.Type.IsWrite() {
+			c.ownWrites.recordOperation(&pending.operation, result.Revision)
+		}
 		c.finishCall(pending, result)
 	case isSpilling && (pending.windowBytes < minLargeBytes || !window.IsShedding()):
 		pending.avoidedEndpoint = source

@@ -83,6 +83,7 @@ type Client struct {
 	// loop is set by NewOnLoop.
 	loop            executor.Loop
 	highestRevision atomic.Int64
+	ownWrites       ownWrites
 	// directoryVersion is the highest that SetRule or a change of a node has returned.
 	directoryVersion atomic.Int64
 	cluster          *clusterBinding

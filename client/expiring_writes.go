@@ -132,6 +132,7 @@ func (c *Client) ExecuteTxn(ctx context.Context, request *cutlinev1.TxnRequest) 
 		sent.Options = &cutlinev1.WriteOptions{AfterRevision: operation.AfterRevision}
 		response, err := callWrite[cutlinev1.TxnResponse](ctx, c, cutlinev1.Store_Txn_FullMethodName, sent)
 		c.observeRevision(response.GetRevision())
+		c.ownWrites.recordTxn(sent, response.GetRevision())
 		return response, err
 	}
 	result, err := c.executeOperation(ctx, operation)

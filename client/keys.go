@@ -39,11 +39,14 @@ func newAbsentKeyError(key string, revision int64) error {
 	return ConvertError(failure)
 }
 
-// Get returns the row of key, or ErrNotFound. Without AtSnapshot it is linearizable.
+// Get returns the row of key, or ErrNotFound. Without AtSnapshot, MaxStaleness or MinRevision it is linearizable.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Row, error) {
 	settings := collectReadOptions(options)
 	if settings == (readSettings{}) {
 		return c.awaitRow(ctx, key, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET})
+	}
+	if settings.bounds != (readBounds{}) {
+		return c.getWithinBounds(ctx, key, &settings)
 	}
 	if snapshot := settings.snapshot; settings.replica == "" && (snapshot.GetCut() != 0 || snapshot.GetAsOf() != 0) {
 		// MarshalVT fails only for a nested message, and Snapshot has none.
@@ -139,9 +142,9 @@ func (c *Client) executeWrite(
 }
 
 // List yields the current rows of keys in key order: at most limit, or all if limit
-// is 0. Each row is current at some instant of the iteration; use Scan for a
-// snapshot. An error ends the iteration.
-func (c *Client) List(ctx context.Context, keys Range, limit int) iter.Seq2[Row, error] {
+// is 0. Without MaxStaleness or MinRevision, each row is current at some instant of the
+// iteration; use Scan for a snapshot. An error ends the iteration.
+func (c *Client) List(ctx context.Context, keys Range, limit int, options ...ReadOption) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if limit < 0 {
 			yield(Row{}, newInvalidError("limit is %d; it must not be negative", limit))
@@ -149,21 +152,30 @@ func (c *Client) List(ctx context.Context, keys Range, limit int) iter.Seq2[Row,
 		}
 		operation := &cutlinev1.Operation{
 			Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(keys.Start), End: []byte(keys.End)}
+		settings := collectReadOptions(options)
+		if err := settings.applyBounds(operation); err != nil {
+			yield(Row{}, err)
+			return
+		}
 		for rowCount := 0; limit == 0 || rowCount < limit; {
 			operation.Limit = cutlinev1.DefaultListRows
 			if limit > 0 {
 				operation.Limit = uint32(min(limit-rowCount, cutlinev1.DefaultListRows))
 			}
-			result, err := c.executeOperation(ctx, operation)
+			var rows []*cutlinev1.Row
+			var nextKey []byte
+			err := c.awaitRead(ctx, operation, &settings.bounds, func(result *cutlinev1.Result) {
+				rows, nextKey = result.Rows, result.NextKey
+			})
 			if err != nil {
 				yield(Row{}, err)
 				return
 			}
-			if !c.yieldRows(result.Rows, yield) || len(result.NextKey) == 0 {
+			if !c.yieldRows(rows, yield) || len(nextKey) == 0 {
 				return
 			}
-			rowCount += len(result.Rows)
-			operation.Key = result.NextKey
+			rowCount += len(rows)
+			operation.Key = nextKey
 		}
 	}
 }

@@ -45,7 +45,7 @@ func WithMax(bound int64) WriteOption {
 	return func(settings *writeSettings) { settings.Max = &bound }
 }
 
-// ReadOption modifies a Get, Scan or Digest.
+// ReadOption modifies a Get, List, Scan or Digest.
 type ReadOption func(*readSettings)
 
 type readSettings struct {
@@ -54,6 +54,7 @@ type readSettings struct {
 	skipsPin             bool
 	isLarge              bool
 	usesCurrentDeadlines bool
+	bounds               readBounds
 }
 
 // AtSnapshot makes a Get read from snapshot.

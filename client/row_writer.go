@@ -118,6 +118,7 @@ func (w *RowWriter) WriteRowBatch(ctx context.Context, batch []byte, options ...
 	})
 	result, err := w.selectRoute(getFirstKey(batch)).writeBatch(ctx, batch, options)
 	w.client.observeRevision(result.Revision)
+	w.client.ownWrites.recordRows(batch, result.Revision)
 	return result, err
 }
 

@@ -101,6 +101,9 @@ func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cut
 	if settings.snapshot != nil {
 		return nil, newInvalidError("AtSnapshot applies only to Get")
 	}
+	if settings.bounds != (readBounds{}) {
+		return nil, newInvalidError("MaxStaleness, MinRevision and ReportRevision apply only to Get and List")
+	}
 	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: settings.replica}
 	request.CurrentDeadlines = settings.usesCurrentDeadlines
 	return request, ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))

@@ -87,8 +87,14 @@ func (c *Cell) newKeyGroupError(key []byte, outside cutlinev1.TxnAccess) *cutlin
 }
 
 // describeCell returns the result of a DESCRIBE_CELL.
-func (c *Cell) describeCell(buffer *ResultBuffer) *cutlinev1.Result {
+func (c *Cell) describeCell(requested keyspace.Range, buffer *ResultBuffer) *cutlinev1.Result {
 	result := buffer.startResult(c.revision)
 	result.NextKey, result.Counter = c.keys.End, int64(c.keyGroups.Version)
+	if !c.HasIntents() {
+		return result
+	}
+	if intent := c.commits.FindOldestWriter(requested); intent != nil {
+		result.Row = &cutlinev1.Row{Revision: intent.Revision}
+	}
 	return result
 }

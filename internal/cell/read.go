@@ -82,7 +82,7 @@ func (c *Cell) evaluateRead(operation *cutlinev1.Operation, pageBytes int, buffe
 	case cutlinev1.OperationReadNamespace:
 		return c.readNamespace(operation, buffer)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
-		return c.describeCell(buffer)
+		return c.describeCell(keyspace.Range{Start: operation.Key, End: operation.End}, buffer)
 	case cutlinev1.OperationReadLeases, cutlinev1.OperationReadLeaseKeys:
 		return c.readLeases(operation, pageBytes, buffer)
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:

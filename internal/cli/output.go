@@ -44,12 +44,12 @@ func (o *globalOptions) printResult(value any, text string) error {
 }
 
 // printRows prints one line per row. The rows before an error are printed too.
-func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error]) error {
+func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error], appendJSON func([]byte, client.Row) []byte) error {
 	writer := bufio.NewWriterSize(o.stdout, rowBufferBytes)
 	appendRow := appendTextRow
 	switch o.output {
 	case "json":
-		appendRow = appendJSONRow
+		appendRow = appendJSON
 	case "csv":
 		appendRow = appendCSVRow
 		_, _ = writer.WriteString(csvHeader) // It fits the buffer.

@@ -10,11 +10,14 @@ import (
 )
 
 func newGetCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "get KEY", Short: "Read a key, linearizably or from a snapshot", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "get KEY", Short: "Read a key: linearizably, within bounds or from a snapshot", Args: cobra.ExactArgs(1),
+	}
 	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
 	addAsReportedFlag(command, &selected.asReported)
+	bounds := addBoundFlags(command, "cut", "as-of", "pin", "replica")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		readOptions := []client.ReadOption{client.FromReplica(*replica)}
+		readOptions := append(bounds.listOptions(), client.FromReplica(*replica))
 		if selected.isSet {
 			readOptions = append(readOptions, client.AtSnapshot(selected.selectView(selected.snapshot)))
 		} else if selected.asReported {
@@ -24,7 +27,7 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return options.printResult(json.RawMessage(appendJSONRow(nil, row)), formatText(string(row.Value)))
+		return options.printResult(json.RawMessage(bounds.appendJSONRow(nil, row)), formatText(string(row.Value)))
 	})
 	return command
 }
@@ -34,8 +37,10 @@ func newListCommand(options *globalOptions) *cobra.Command {
 	command.Annotations = map[string]string{csvAnnotation: ""}
 	var limit optionalInteger
 	command.Flags().Var(&limit, "limit", "print at most `N` rows; 0 prints all")
+	bounds := addBoundFlags(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		return options.printRows(store.List(ctx, client.Prefix(arguments[0]), int(limit.value)))
+		rows := store.List(ctx, client.Prefix(arguments[0]), int(limit.value), bounds.listOptions()...)
+		return options.printRows(rows, bounds.appendJSONRow)
 	})
 	return command
 }

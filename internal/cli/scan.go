@@ -49,7 +49,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		if !isTerminal(options.stdout) {
 			rows = options.reportScanProgress(rows)
 		}
-		return options.printRows(rows)
+		return options.printRows(rows, appendJSONRow)
 	})
 	return command
 }

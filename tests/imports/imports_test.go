@@ -48,6 +48,7 @@ var clientDependencies = []string{
 	"api",
 	"client",
 	"internal/flow",
+	"internal/model/freshness",
 	"internal/model/keyspace",
 	"internal/model/record",
 	"internal/network/clientenv",

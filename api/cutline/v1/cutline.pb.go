@@ -212,7 +212,10 @@ const (
 	// A TXN without writes, which does not go through the log.
 	OperationType_OPERATION_TYPE_READ_TXN OperationType = 11
 	// Reads the revision of the cell that owns key. The result has the end of the
-	// cell in next_key, and the version of its key groups in counter.
+	// cell in next_key, and the version of its key groups in counter. With an end
+	// above key, it needs a grant only for [key, end), and next_key is empty if
+	// the cell reaches end. While a prepared transaction may write one of those
+	// keys, the result has a row with the revision of the oldest such prepare.
 	OperationType_OPERATION_TYPE_DESCRIBE_CELL OperationType = 12
 	// Bulk.WriteRows: value is an encoded RowBatch, key is its first key, and an
 	// if_revision of 0 skips existing keys. after_revision must be at least every
@@ -814,10 +817,18 @@ func (x *WriteOptions) GetDeadline() int64 {
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// If absent, the read is linearizable.
+	// Without a snapshot or a bound, the read is linearizable.
 	Snapshot *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The name of the node whose replica must answer.
-	Replica       string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	// With either bound, a replica or mirror in the region of the node may answer
+	// without a quorum. 0 sets no bound. Bounds exclude snapshot and replica.
+	//
+	// The result includes every write that was acknowledged this long before the call.
+	MaxStalenessMs uint32 `protobuf:"varint,4,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	// The result is complete through this revision at least. To read your own
+	// write, pass its revision.
+	MinRevision   int64 `protobuf:"varint,5,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +882,20 @@ func (x *GetRequest) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *GetRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+func (x *GetRequest) GetMinRevision() int64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
 }
 
 type GetResponse struct {
@@ -1627,9 +1652,12 @@ type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// At most 10,000 rows; 0 means 1,000. A page also ends at about 1 MiB.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in GetRequest.
+	MaxStalenessMs uint32 `protobuf:"varint,3,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	MinRevision    int64  `protobuf:"varint,4,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -1676,12 +1704,27 @@ func (x *ListRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+func (x *ListRequest) GetMinRevision() int64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The start of the next page; empty if the range is exhausted.
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	// The highest revision at which a part of the range was evaluated.
+	// The highest revision at which a part of the range was evaluated. A page with
+	// a bound ends with its cell, and is the exact state at this revision.
 	Revision      int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1760,9 +1803,12 @@ type Operation struct {
 	End           []byte `protobuf:"bytes,12,opt,name=end,proto3" json:"end,omitempty"`
 	Limit         uint32 `protobuf:"varint,13,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long the server may keep trying: at most 60,000; 0 means 10,000.
-	TimeoutMs     uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Only for a GET or a LIST.
+	MinRevision    int64  `protobuf:"varint,16,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -1896,6 +1942,20 @@ func (x *Operation) GetLimit() uint32 {
 func (x *Operation) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Operation) GetMinRevision() int64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
+}
+
+func (x *Operation) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
 	}
 	return 0
 }
@@ -3435,12 +3495,14 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"j\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xb7\x01\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\tR\areplica\"L\n" +
+	"\areplica\x18\x03 \x01(\tR\areplica\x12(\n" +
+	"\x10max_staleness_ms\x18\x04 \x01(\rR\x0emaxStalenessMs\x12!\n" +
+	"\fmin_revision\x18\x05 \x01(\x03R\vminRevision\"L\n" +
 	"\vGetResponse\x12!\n" +
 	"\x03row\x18\x01 \x01(\v2\x0f.cutline.v1.RowR\x03row\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"\xec\x01\n" +
@@ -3502,14 +3564,16 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12)\n" +
-	"\x03txn\x18\x04 \x01(\v2\x17.cutline.v1.TxnResponseR\x03txn\"O\n" +
+	"\x03txn\x18\x04 \x01(\v2\x17.cutline.v1.TxnResponseR\x03txn\"\x9c\x01\n" +
 	"\vListRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"j\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12(\n" +
+	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\x12!\n" +
+	"\fmin_revision\x18\x04 \x01(\x03R\vminRevision\"j\n" +
 	"\fListResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc3\x03\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\x90\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x19.cutline.v1.OperationTypeR\x04type\x12\x1c\n" +
@@ -3529,7 +3593,9 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x03end\x18\f \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\r \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMsB\x0e\n" +
+	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
+	"\fmin_revision\x18\x10 \x01(\x03R\vminRevision\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMsB\x0e\n" +
 	"\f_if_revisionB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\xda\x01\n" +

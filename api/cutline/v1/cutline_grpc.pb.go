@@ -50,7 +50,7 @@ const (
 // have 1 to 4,096 bytes and values at most 1 MiB. A failed call carries an
 // Error in its status details.
 type StoreClient interface {
-	// Get reads one key: linearizably, or from a snapshot.
+	// Get reads one key: linearizably, within bounds, or from a snapshot.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Delete fails with ERROR_CODE_NOT_FOUND if the key is absent.
@@ -61,7 +61,7 @@ type StoreClient interface {
 	// atomically, at one revision.
 	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
-	// of the call.
+	// of the call, unless the request has bounds.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Batch executes independent operations in no particular order. Results are
 	// in the order of the operations.
@@ -329,7 +329,7 @@ func (c *storeClient) DeletePinSchedule(ctx context.Context, in *DeletePinReques
 // have 1 to 4,096 bytes and values at most 1 MiB. A failed call carries an
 // Error in its status details.
 type StoreServer interface {
-	// Get reads one key: linearizably, or from a snapshot.
+	// Get reads one key: linearizably, within bounds, or from a snapshot.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Delete fails with ERROR_CODE_NOT_FOUND if the key is absent.
@@ -340,7 +340,7 @@ type StoreServer interface {
 	// atomically, at one revision.
 	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
-	// of the call.
+	// of the call, unless the request has bounds.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Batch executes independent operations in no particular order. Results are
 	// in the order of the operations.

@@ -62,6 +62,11 @@ func ValidateBounds(bounds ...[]byte) *Error {
 // Validate checks everything about the operation that does not depend on the
 // state or the time of the cluster.
 func (o *Operation) Validate() *Error {
+	if o.HasReadBounds() {
+		if err := o.validateReadBounds(); err != nil {
+			return err
+		}
+	}
 	switch o.GetType() {
 	case OperationType_OPERATION_TYPE_GET, OperationType_OPERATION_TYPE_SNAPSHOT_GET:
 		return ValidateKey(o.Key)
@@ -115,6 +120,9 @@ func (o *Operation) validateWrite() *Error {
 	switch {
 	case len(o.unknownFields) > 0:
 		return newUnknownFieldError(o.unknownFields, "Operation")
+	case o.HasReadBounds():
+		// ValidateTxn is also called without Validate.
+		return o.validateReadBounds()
 	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && !o.Type.IsRowWrite() && !o.Type.IsNamespaceOperation():
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:

@@ -25,8 +25,8 @@ type PreparedOperation struct {
 func (p *PreparedOperation) Reset() { *p = PreparedOperation{fields: p.fields[:0]} }
 
 // Prepare replaces p by source, without its id, timeout_ms, principal and unknown fields. A write gets an
-// after_revision of at least minAfterRevision.
-func (p *PreparedOperation) Prepare(source *Operation, minAfterRevision int64) {
+// after_revision of at least minRevision, and a read with bounds such a min_revision.
+func (p *PreparedOperation) Prepare(source *Operation, minRevision int64) {
 	fields := appendVarintField(p.fields[:0], 2, uint64(source.Type))
 	fields = appendBytesField(fields, 3, source.Key)
 	keyEnd := len(fields)
@@ -34,7 +34,7 @@ func (p *PreparedOperation) Prepare(source *Operation, minAfterRevision int64) {
 		fields = appendOptionalField(fields, 5, uint64(*source.IfRevision))
 	}
 	if source.Type.IsWrite() {
-		fields = appendVarintField(fields, 6, uint64(max(source.AfterRevision, minAfterRevision)))
+		fields = appendVarintField(fields, 6, uint64(max(source.AfterRevision, minRevision)))
 	}
 	fields = appendRequestID(fields, source.RequestId, source.Deadline)
 	fields = appendVarintField(fields, 9, protowire.EncodeZigZag(source.Delta))
@@ -45,11 +45,22 @@ func (p *PreparedOperation) Prepare(source *Operation, minAfterRevision int64) {
 		fields = appendOptionalField(fields, 11, protowire.EncodeZigZag(*source.Max))
 	}
 	fields = appendBytesField(fields, 12, source.End)
+	if source.HasReadBounds() {
+		fields = appendReadBounds(fields, source.MaxStalenessMs, max(source.MinRevision, minRevision))
+	}
 	p.fields = appendVarintField(fields, 13, uint64(source.Limit))
 	p.Type = source.Type
 	p.HasRequestID = source.Deadline != 0
 	p.Key = p.fields[keyEnd-len(source.Key) : keyEnd : keyEnd]
 	p.Value = source.Value
+}
+
+// Decode returns the operation, which references the memory of p.
+func (p *PreparedOperation) Decode() *Operation {
+	buffer := new(OperationBuffer)
+	_ = buffer.Decode(p.fields) // Prepare has encoded them.
+	buffer.Operation.Value = p.Value
+	return &buffer.Operation
 }
 
 // SetRequestID requires that HasRequestID is not set.

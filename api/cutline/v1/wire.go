@@ -178,6 +178,10 @@ func (b *OperationBuffer) Decode(message []byte) error {
 			o.Limit = uint32(reader.integer)
 		case 14<<3 | varintField:
 			o.TimeoutMs = uint32(reader.integer)
+		case 15<<3 | varintField:
+			o.MaxStalenessMs = uint32(reader.integer)
+		case minRevisionTag:
+			o.MinRevision = int64(reader.integer)
 		case 30<<3 | varintField:
 			o.Principal = uint32(reader.integer)
 		default:

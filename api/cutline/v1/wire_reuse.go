@@ -12,21 +12,23 @@ func (b *ResponseBuffer) DecodeResult(message []byte) (*Result, error) {
 // CopyFrom replaces Operation by the known fields of source. Both then share their byte strings.
 func (b *OperationBuffer) CopyFrom(source *Operation) {
 	b.Operation = Operation{
-		Id:            source.Id,
-		Type:          source.Type,
-		Principal:     source.Principal,
-		Key:           source.Key,
-		Value:         source.Value,
-		IfRevision:    copyOptional(source.IfRevision, &b.ifRevision),
-		AfterRevision: source.AfterRevision,
-		RequestId:     source.RequestId,
-		Deadline:      source.Deadline,
-		Delta:         source.Delta,
-		Min:           copyOptional(source.Min, &b.minimum),
-		Max:           copyOptional(source.Max, &b.maximum),
-		End:           source.End,
-		Limit:         source.Limit,
-		TimeoutMs:     source.TimeoutMs,
+		Id:             source.Id,
+		Type:           source.Type,
+		Principal:      source.Principal,
+		Key:            source.Key,
+		Value:          source.Value,
+		IfRevision:     copyOptional(source.IfRevision, &b.ifRevision),
+		AfterRevision:  source.AfterRevision,
+		RequestId:      source.RequestId,
+		Deadline:       source.Deadline,
+		Delta:          source.Delta,
+		Min:            copyOptional(source.Min, &b.minimum),
+		Max:            copyOptional(source.Max, &b.maximum),
+		End:            source.End,
+		Limit:          source.Limit,
+		TimeoutMs:      source.TimeoutMs,
+		MinRevision:    source.MinRevision,
+		MaxStalenessMs: source.MaxStalenessMs,
 	}
 }
 

@@ -149,6 +149,10 @@ func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 		read.failRead(newUnavailableError("cell %d has no admitted replica on this node", cellID))
 		return
 	}
+	r.addToQueue(queue, cellID, read, true)
+}
+
+func (r *Reader) addToQueue(queue *readQueue, cellID directory.GroupID, read *Read, needsConfirmation bool) {
 	if usage := &queue.usage; usage.isFull() {
 		const format = "cell %d has %d waiting reads of %d bytes"
 		read.failRead(newOverloadedError(format, cellID, usage.attemptCount, usage.byteCount))
@@ -169,6 +173,10 @@ func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 	slot.Done = read.Done
 	slot.AcceptsClaim = read.AcceptsClaim
 	slot.queue = queue
+	if !needsConfirmation {
+		r.handleConfirmation(slotIndex, nil)
+		return
+	}
 	if read.AcceptsClaim {
 		// Even if the callback has run, the read is evaluated only in a later task.
 		r.claims[slotIndex] = queue.group.ClaimLeadership(r.confirmer, slotIndex, r.confirmCallback)

@@ -25,6 +25,9 @@ func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
 		return r.checkTxn(operation)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
+		if keys := (keyspace.Range{Start: operation.Key, End: operation.End}); len(keys.End) > 0 && !keys.IsEmpty() {
+			return r.CheckRange(Read, keys)
+		}
 		// The result has the end of a cell, which can be any key.
 		return r.CheckRange(Read, keyspace.Range{})
 	default:

@@ -36,6 +36,7 @@ type cellWindows struct {
 	reads, writes flow.Window
 	// nextLargeRetryAt is an elapsed time.
 	nextLargeRetryAt atomic.Int64
+	freshness        cellFreshness
 }
 
 // GetRequestBytes returns an estimate of the memory of the admitted operations.

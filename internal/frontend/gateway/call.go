@@ -73,6 +73,7 @@ type callState struct {
 	isOutcomeUnknown bool
 	// needsQuorumRound is set once a claim for the read has been rejected.
 	needsQuorumRound bool
+	boundedStage     boundedStage
 }
 
 // newCall returns a call that the caller passes to startCall.
@@ -131,9 +132,15 @@ func (c *call) failAttempt(code cutlinev1.ErrorCode, format string, arguments ..
 
 // continueCall reports whether it has arranged a further attempt after result.
 func (c *call) continueCall(result *cutlinev1.Result) bool {
+	if c.boundedStage != stageUnbounded && c.continueBoundedRead(result) {
+		return true
+	}
 	if result.Error == nil {
+		c.operation.LimitCellEnd(result)
 		isList := c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST
-		return isList && c.scope == scopeOrigin && c.continueList(result)
+		// A page with bounds ends with its cell, so that it has one revision.
+		mayContinue := c.scope == scopeOrigin && c.boundedStage == stageUnbounded
+		return isList && mayContinue && c.continueList(result)
 	}
 	switch code := result.Error.Code; {
 	case c.isSnapshotGet():
@@ -173,7 +180,7 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	if c.origin != nil {
 		f.addReply(c.origin, c.route, result, claim)
 	} else {
-		if result.Error != nil && result.Revision == 0 {
+		if result.Error != nil && result.Revision == 0 && !c.isFreshnessProbe() {
 			f.gateway.statistics.countFailure(result.Error.Code)
 		}
 		c.caller.Receiver.FinishOperation(c.caller.Tag, result)

@@ -68,18 +68,20 @@ func emptyBuffer(buffer []byte, maxBytes int) []byte {
 	return buffer[:0]
 }
 
-// sharedGet is the immutable operation of every get, which needs only call.key. Most waiting calls are gets,
+// sharedGet is the immutable operation of linearizable gets, which need only call.key. Most waiting calls are gets,
 // and their size limits the throughput of a saturated node (journal/read-path.md).
 var sharedGet = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET}
 
-// copiedOperation is the operation of a call other than a get.
+// copiedOperation is the operation of a call other than a linearizable get.
 type copiedOperation struct {
 	cutlinev1.OperationBuffer
 	requestID [cutlinev1.RequestIDBytes]byte
 	// buffer holds the value and the end, unless they fit into shortContent or exceed maxRetainedBytes.
 	buffer []byte
 	// listed holds the rows of the cells that a list has passed.
-	listed       *cutlinev1.Result
+	listed *cutlinev1.Result
+	// minRevision is valid at stageLinearizable, in which the operation has no bounds.
+	minRevision  int64
 	shortContent [shortContentBytes]byte
 }
 
@@ -110,7 +112,7 @@ type callMemory struct {
 func (m *callMemory) copyOperation(c *call) {
 	borrowed := c.operation
 	c.key = append(c.shortKey[:0], borrowed.Key...)
-	if borrowed.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+	if borrowed.Type == cutlinev1.OperationType_OPERATION_TYPE_GET && !borrowed.HasReadBounds() {
 		c.operation = sharedGet
 		return
 	}

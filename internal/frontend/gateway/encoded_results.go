@@ -11,7 +11,7 @@ type EncodedReceiver interface {
 // passResult ends c with message, a result of a peer, if that is final and needs no change. It reports whether it has.
 func (f *FrontEnd) passResult(c *call, message []byte) bool {
 	receiver, acceptsEncoded := c.caller.Receiver.(EncodedReceiver)
-	if !acceptsEncoded || !endsWithFirstSuccess(c.operation.Type) {
+	if !acceptsEncoded || !endsWithFirstSuccess(c.operation.Type) || c.boundedStage == stageLinearizable {
 		return false
 	}
 	result, revision := cutlinev1.ParseEncodedResult(message)

@@ -61,6 +61,7 @@ type FrontEnd struct {
 	// queuedWrites have large values, and have had no attempt.
 	queuedWrites []*call
 	snapshotGets snapshotGets
+	boundedReads boundedReads
 }
 
 func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
@@ -91,6 +92,7 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 func (f *FrontEnd) BeginBatch(operations []*cutlinev1.Operation) {
 	f.lookahead.upcoming = operations
 	f.lookahead.routes = nil
+	f.boundedReads.hasArrivalTime = false
 	if f.isTurnOpen {
 		f.now = f.config.Clock.GetElapsed()
 	}
@@ -115,7 +117,7 @@ func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller)
 // startLocalGet is startCall for the usual operation of a stream: a valid get, which needs no admission, of a cell
 // whose local replica is current. For any other operation it returns false, and changes nothing.
 func (f *FrontEnd) startLocalGet(c *call, operation *cutlinev1.Operation) bool {
-	isGet := operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_GET
+	isGet := operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_GET && !operation.HasReadBounds()
 	if !isGet || !f.hasCurrentReplica(c.route) || cutlinev1.ValidateKey(operation.Key) != nil {
 		return false
 	}
@@ -206,6 +208,9 @@ func (f *FrontEnd) restartCall(c *call) {
 
 // startAttempt passes c to a local replica or to a peer.
 func (f *FrontEnd) startAttempt(c *call) {
+	if c.operation.HasReadBounds() && f.startBoundedAttempt(c) {
+		return
+	}
 	isWrite := c.operation.Type.IsWrite()
 	if isWrite && c.scope == scopeOrigin {
 		if err := f.prepareWrite(c); err != nil {

@@ -121,6 +121,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodSurveyClock, g.serveClockSurvey)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
+	executor.RepeatAligned(config.Loop, config.Clock, maxProbeInterval, 0, g.probeMirroredCells)
 	return g
 }
 

@@ -18,7 +18,7 @@ const MaxAsOfLead = clock.MaxRevisionLead + clock.MaxRevisionLead/2
 
 // Get reads one key, from request.Snapshot if that is set.
 func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {
-	if err := cutlinev1.ValidateKey(request.Key); err != nil {
+	if err := request.Validate(); err != nil {
 		done(nil, err)
 		return
 	}
@@ -34,7 +34,7 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 			return
 		}
 	}
-	g.executeOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key}, target, timeout, func(result *cutlinev1.Result) {
+	g.executeOperation(request.BuildOperation(), target, timeout, func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error.CloneVT())
 			return

@@ -64,7 +64,9 @@ func (s *storeService) List(ctx context.Context, request *cutlinev1.ListRequest)
 	}
 	keys := apimodel.ConvertRange(request.Range)
 	result, err := s.executeOperation(ctx, nil, &cutlinev1.Operation{
-		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End, Limit: request.Limit})
+		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End, Limit: request.Limit,
+		MaxStalenessMs: request.MaxStalenessMs, MinRevision: request.MinRevision,
+	})
 	if err != nil {
 		return nil, err
 	}

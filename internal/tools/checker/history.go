@@ -155,7 +155,7 @@ type Operation struct {
 	parts []*Operation
 }
 
-// SnapshotRead is a scan or a get at a cut or a time.
+// SnapshotRead is a scan or a get at a cut or a time, or a get or a page of a list with bounds.
 type SnapshotRead struct {
 	Client string `json:"client"`
 	// Start and End bound the keys that the read covered; an empty End is
@@ -174,6 +174,8 @@ type SnapshotRead struct {
 	Outcome Outcome `json:"outcome"`
 	Error   string  `json:"error,omitempty"`
 	Rows    []Row   `json:"rows,omitempty"`
+	// Bounds is set for a read with bounds, whose AsOf is the revision of its result.
+	Bounds *ReadBounds `json:"bounds,omitempty"`
 }
 
 // RangePosition is the position of the keys in [Start, End).

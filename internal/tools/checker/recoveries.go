@@ -452,6 +452,10 @@ func (c *recoveryChecker) checkLostIntervals(report *Report) {
 		}
 	}
 	for _, read := range c.history.SnapshotReads {
+		isLater := read.Outcome == OutcomeOK && read.getOldestAllowedTime() > c.Call
+		if isLater && report.countCheck(PromiseLostInterval, len(c.listLostParts(read)) > 0) {
+			report.addViolation(PromiseLostInterval, "an earlier epoch has answered %s", formatEvent(read))
+		}
 		checkError(read.Error, read, func(recovery *Recovery) bool { return c.explainsReadError(recovery, read) })
 	}
 	for _, feed := range c.history.Feeds {

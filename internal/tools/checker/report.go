@@ -28,6 +28,7 @@ const (
 	PromiseCutInclusion  Promise = "cut_inclusion"
 	PromiseCutRead       Promise = "cut_read"
 	PromiseAsOfRead      Promise = "as_of_read"
+	PromiseBoundedRead   Promise = "bounded_read"
 	PromiseRetention     Promise = "retention"
 	PromiseLostInterval  Promise = "lost_interval"
 	PromiseFeedOrder     Promise = "feed_order"
@@ -44,7 +45,7 @@ const (
 var Promises = []Promise{
 	PromiseDurable, PromiseLinearizable, PromiseRefusal, PromiseAtMostOnce, PromiseAtomic, PromiseRevisionOrder,
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
-	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention, PromiseLostInterval,
+	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseBoundedRead, PromiseRetention, PromiseLostInterval,
 	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
 	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing, PromiseNamespace, PromiseSerializable, PromiseConstantSum,
 }

@@ -75,6 +75,7 @@ func verifyKeys(history *History, options Options) *Report {
 		v.checkProvenance(key)
 		v.checkRevisions(key)
 		v.checkDurability(key)
+		v.checkReadBounds(key)
 		v.checkRealTimeOrder(key)
 		v.checkRevisionOrder(key)
 	}
@@ -139,6 +140,9 @@ func (v *verifier) checkCoverage() {
 }
 
 func (r *SnapshotRead) getPromise() Promise {
+	if r.Bounds != nil {
+		return PromiseBoundedRead
+	}
 	if r.Cut != 0 {
 		return PromiseCutRead
 	}

@@ -106,25 +106,20 @@ func (v *verifier) checkAssignedRevision(write *Operation, revision int64) {
 // each later linearizable read, unless a newer write replaced it.
 func (v *verifier) checkDurability(key *keyHistory) {
 	lastReadCall := Timestamp(-1)
-	var saved []revisionEvent
 	for _, read := range key.reads {
 		if read.operation != nil {
 			lastReadCall = max(lastReadCall, read.operation.Call)
-		}
-		if read.row != nil {
-			saved = append(saved, revisionEvent{read.getReturn(), read.row.Revision})
 		}
 	}
 	for _, write := range key.writes {
 		if write.Outcome != OutcomeOK {
 			continue
 		}
-		saved = append(saved, revisionEvent{write.Return, write.Revision})
 		if v.report.countCheck(PromiseDurable, lastReadCall <= write.Return) {
 			v.report.addInconclusive("no linearizable read follows %s", formatEvent(write))
 		}
 	}
-	highest := newRevisionMaximum(saved)
+	highest := key.listSavedRevisions()
 	deletes := key.findWrites(KindDelete, OutcomeOK)
 	hasUnknownDelete := len(key.findWrites(KindDelete, OutcomeUnknown)) > 0
 	for _, read := range key.reads {
@@ -143,6 +138,22 @@ func (v *verifier) checkDurability(key *keyHistory) {
 			return
 		}
 	}
+}
+
+// listSavedRevisions returns the revisions of the writes to k, by the time at which each was acknowledged or read.
+func (k *keyHistory) listSavedRevisions() revisionMaximum {
+	saved := []revisionEvent{}
+	for _, read := range k.reads {
+		if read.row != nil {
+			saved = append(saved, revisionEvent{read.getReturn(), read.row.Revision})
+		}
+	}
+	for _, write := range k.writes {
+		if write.Outcome == OutcomeOK {
+			saved = append(saved, revisionEvent{write.Return, write.Revision})
+		}
+	}
+	return newRevisionMaximum(saved)
 }
 
 // revisionEvent is a revision that a client received at a time.
