@@ -31,6 +31,7 @@ const (
 var simulationMutations = slices.Concat(
 	mutations,
 	snapshotMutations,
+	boundedReadMutations,
 )
 
 var isEnabled = flag.Bool("mutations", false, "build and run the simulation with each deliberate fault")

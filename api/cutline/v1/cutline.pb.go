@@ -1806,7 +1806,7 @@ type Operation struct {
 	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Only for a GET or a LIST.
 	MinRevision    int64  `protobuf:"varint,16,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
-	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,17,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3595,7 +3595,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
 	"\fmin_revision\x18\x10 \x01(\x03R\vminRevision\x12(\n" +
-	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMsB\x0e\n" +
+	"\x10max_staleness_ms\x18\x11 \x01(\rR\x0emaxStalenessMsB\x0e\n" +
 	"\f_if_revisionB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\xda\x01\n" +

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 )
 
-const minRevisionTag = 16<<3 | varintField
+const (
+	minRevisionTag  = 16<<3 | varintField
+	maxStalenessTag = 17<<3 | varintField
+)
 
 // HasReadBounds reports whether the operation accepts a result that is not linearizable.
 func (o *Operation) HasReadBounds() bool {
@@ -23,7 +26,7 @@ func (o *Operation) validateReadBounds() *Error {
 }
 
 func appendReadBounds(buffer []byte, maxStalenessMs uint32, minRevision int64) []byte {
-	buffer = appendVarintField(buffer, 15, uint64(maxStalenessMs))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, maxStalenessTag), uint64(maxStalenessMs))
 	if minRevision == 0 {
 		return buffer
 	}

@@ -178,7 +178,7 @@ func (b *OperationBuffer) Decode(message []byte) error {
 			o.Limit = uint32(reader.integer)
 		case 14<<3 | varintField:
 			o.TimeoutMs = uint32(reader.integer)
-		case 15<<3 | varintField:
+		case maxStalenessTag:
 			o.MaxStalenessMs = uint32(reader.integer)
 		case minRevisionTag:
 			o.MinRevision = int64(reader.integer)

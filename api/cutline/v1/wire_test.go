@@ -15,6 +15,7 @@ var (
 	fullOperation = &Operation{
 		Id: 1, Type: OperationType_OPERATION_TYPE_PUT, Key: []byte("k"), Value: make([]byte, 200), IfRevision: new(int64(0)), AfterRevision: 2,
 		RequestId: []byte("id"), Deadline: 1 << 50, Delta: -3, Min: new(int64(-4)), Max: new(int64(5)), End: []byte("e"), Limit: 6, TimeoutMs: 7, Principal: 7,
+		MinRevision: 1 << 51, MaxStalenessMs: 8,
 	}
 	fullResult = &Result{
 		Id: 1, Revision: 4,

@@ -7,7 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// ListDirectRoutes names one live voter for the keys of each cell in the region of this node, in key order.
+// ListDirectRoutes names one live voter or mirror in the region of this node for each cell, in key order.
 func (g *Gateway) ListDirectRoutes() []*cutlinev1.KeyRoute {
 	return listDirectRoutes(g.routes.Load().directory, g.self, g.config.Endpoint.IsLive)
 }
@@ -19,7 +19,7 @@ func listDirectRoutes(
 	var last *cutlinev1.KeyRoute
 	for index := range current.Cells {
 		cell := &current.Cells[index]
-		nearest := findNearestVoter(current, cell, local, isLive)
+		nearest := findNearestReplica(current, cell, local, isLive)
 		switch {
 		case nearest == nil:
 		case last != nil && last.Endpoint == nearest.ClientAddress && bytes.Equal(last.End, cell.Range.Start):
@@ -32,9 +32,9 @@ func listDirectRoutes(
 	return routes
 }
 
-// findNearestVoter returns a live voter of cell in the region of local, or nil. It prefers the zone of local. In a
+// findNearestReplica returns a live replica of cell in the region of local, or nil. It prefers the zone of local. In a
 // region of three zones each cell has a voter there, so a client needs connections to only a third of the nodes.
-func findNearestVoter(
+func findNearestReplica(
 	current *directory.Directory, cell *directory.Cell, local *directory.Node, isLive func(directory.NodeID) bool,
 ) *directory.Node {
 	isUsable := func(id directory.NodeID) bool {
@@ -46,6 +46,10 @@ func findNearestVoter(
 	})
 	if nearest == 0 {
 		nearest = findVoter(cell, int(local.ID), isUsable)
+	}
+	if nearest == 0 {
+		// A mirror answers the reads with bounds, and forwards the other operations as any node would.
+		nearest = findMirror(cell, 0, isUsable)
 	}
 	return current.GetNode(nearest)
 }

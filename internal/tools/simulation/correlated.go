@@ -77,6 +77,9 @@ func (i *injector) runCorrelatedFaults() {
 	// The remaining steps send their own requests.
 	i.workload.isRunning = false
 	i.splitUnderBusyWatches(i.chooseFaultTarget())
+	resumeBalancers = i.stallBalancers()
+	i.readFromStaleFollower(i.chooseFaultTarget())
+	resumeBalancers()
 	if i.delayFencedPutPastRevocation(i.chooseFaultTarget()) {
 		i.counts["fenced_put_after_revocation"]++
 	}

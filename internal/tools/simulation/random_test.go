@@ -34,6 +34,7 @@ func TestRandomFaults(t *testing.T) {
 		// A single run may lack a rare request until its faults have ended. On average, each must have one.
 		if runCount := totals["runs"]; runCount >= 10 {
 			minimumCounts := checker.AddRowsMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(1), 1), 1)
+			minimumCounts["bounded_read/ok"] = 1
 			for name := range checker.AddTransferMinimumCounts(minimumCounts, 1) {
 				t.Logf("%-20s %d during faults", name, totalsDuringFaults[name])
 				if totalsDuringFaults[name] < runCount {

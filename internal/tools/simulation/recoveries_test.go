@@ -29,6 +29,7 @@ func (s *scenario) startAllLoads() {
 	s.StartLeaseLoad()
 	s.StartNamespaceLoad()
 	s.StartTransferLoad()
+	s.StartBoundedLoad()
 }
 
 // replaceDisks restarts nodes at once, with empty disks.

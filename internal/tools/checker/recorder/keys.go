@@ -107,7 +107,11 @@ func (c *cellKeys) replaceGroup() {
 
 // runKeyStep sends one linearizable request.
 func (w *worker) runKeyStep(context.Context) checker.Outcome {
-	cell, keyIndex := w.chooseCell(), w.random.IntN(registerCount+counterCount)
+	return w.sendKeyRequest(w.chooseCell()).Outcome
+}
+
+func (w *worker) sendKeyRequest(cell *cellKeys) *checker.Operation {
+	keyIndex := w.random.IntN(registerCount + counterCount)
 	w.mutex.Lock()
 	if cell.group.operationCount >= maxGroupOperationCount || cell.group.keys[keyIndex].openCount >= maxOpenCount {
 		cell.replaceGroup()
@@ -133,7 +137,7 @@ func (w *worker) runKeyStep(context.Context) checker.Outcome {
 			w.highestRevision = max(w.highestRevision, operation.Revision)
 		}
 	}
-	return operation.Outcome
+	return operation
 }
 
 // chooseTimeout sometimes returns a timeout that ends while the request is in flight, which

@@ -52,7 +52,8 @@ type Config struct {
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
 	// region. A quarter as many read cuts and snapshots, as many read feeds, as many
-	// use transactions, as many use leases, and an eighth as many write batches of rows.
+	// use transactions, as many use leases, an eighth as many write batches of rows, and as
+	// many read with bounds.
 	ClientCount int
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
@@ -165,6 +166,9 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		mover := r.newWorker(clientIndex+1, regions[0])
 		r.workers.Go(func() { mover.runSessions(ctx, (*worker).runMoveStep) })
 	}
+	// The splitter and the mover have the next two indexes.
+	clientIndex += 2
+	startClients(config.ClientCount/8, (*worker).runBoundedStep)
 	return r, nil
 }
 

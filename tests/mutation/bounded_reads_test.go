@@ -1,0 +1,58 @@
+package mutation
+
+import "testing"
+
+const (
+	freshnessPath    = "internal/model/freshness/freshness.go"
+	boundedReadsPath = "internal/frontend/gateway/bounded_reads.go"
+)
+
+var boundedReadMutations = []mutation{
+	{
+		name: "use_proof_of_any_age", path: freshnessPath, scenario: "TestBoundedReadsOnSuspendedMirror",
+		original:    "p[index].StartedAt.GetMaxAge(now) <= maxAge",
+		replacement: "maxAge > 0",
+	},
+	{
+		name: "read_before_proof_is_applied", path: boundedReadsPath, scenario: "TestBoundedReadsOnStalledMirror",
+		original:    "minRevision = max(minRevision, proof.Revision)",
+		replacement: "",
+	},
+	{
+		name: "date_proof_by_its_result", path: "internal/frontend/gateway/freshness_probes.go",
+		scenario:    "TestBoundedReadsOnSuspendedMirror",
+		original:    "StartedAt: p.startedAt,",
+		replacement: "StartedAt: p.gateway.getInstant(),",
+	},
+	{
+		name: "omit_suspend_from_proof_age", path: freshnessPath, scenario: "TestBoundedReadsOnSuspendedMirror",
+		original:    "time.Duration(now.WallTime-i.WallTime)*time.Microsecond",
+		replacement: "0",
+	},
+	{
+		name: "read_replica_below_min_revision", path: boundedReadsPath, scenario: "TestBoundedReadsOnStalledMirror",
+		original:    "minRevision := c.operation.MinRevision",
+		replacement: "minRevision := int64(0)",
+	},
+	{
+		name: "read_voters_below_min_revision", path: boundedReadsPath, scenario: "TestBoundedReadsOnStalledMirror",
+		original:    "case result.Revision < c.copied.minRevision:",
+		replacement: "case result.Revision < 0:",
+	},
+}
+
+func TestBoundedReadMutations(t *testing.T) {
+	runScriptedMutations(t, []mutation{
+		{
+			name: "use_proof_of_other_keys", path: "internal/cell/replica/bounded_reads.go",
+			scenario:    "TestBoundedReadsOnMirrorThatMissedSplit",
+			original:    "!provenKeys.Includes(queue.target.descriptor.Load().keys)",
+			replacement: "false",
+		},
+		{
+			name: "age_proof_by_wall_clock", path: freshnessPath, scenario: "TestBoundedReadsAfterWallClockStepsBack",
+			original:    "max(now.Elapsed-i.Elapsed, ",
+			replacement: "max(0, ",
+		},
+	}, func(string) string { return simulationPackage })
+}
