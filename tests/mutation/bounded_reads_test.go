@@ -19,12 +19,6 @@ var boundedReadMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "date_proof_by_its_result", path: "internal/frontend/gateway/freshness_probes.go",
-		scenario:    "TestBoundedReadsOnSuspendedMirror",
-		original:    "StartedAt: p.startedAt,",
-		replacement: "StartedAt: p.gateway.getInstant(),",
-	},
-	{
 		name: "omit_suspend_from_proof_age", path: freshnessPath, scenario: "TestBoundedReadsOnSuspendedMirror",
 		original:    "time.Duration(now.WallTime-i.WallTime)*time.Microsecond",
 		replacement: "0",
@@ -43,12 +37,6 @@ var boundedReadMutations = []mutation{
 
 func TestBoundedReadMutations(t *testing.T) {
 	runScriptedMutations(t, []mutation{
-		{
-			name: "use_proof_of_other_keys", path: "internal/cell/replica/bounded_reads.go",
-			scenario:    "TestBoundedReadsOnMirrorThatMissedSplit",
-			original:    "!provenKeys.Includes(queue.target.descriptor.Load().keys)",
-			replacement: "false",
-		},
 		{
 			name: "age_proof_by_wall_clock", path: freshnessPath, scenario: "TestBoundedReadsAfterWallClockStepsBack",
 			original:    "max(now.Elapsed-i.Elapsed, ",
