@@ -15,13 +15,6 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-func requireErrorClass(t *testing.T, description string, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("%s returned %v; expected %v", description, err, expected)
-	}
-}
-
 // runInRegion is runCommand through the nodes of region.
 func (c *testCluster) runInRegion(region string, arguments ...string) commandResult {
 	c.t.Helper()

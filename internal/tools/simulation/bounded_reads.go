@@ -105,9 +105,8 @@ func (s staleReplica) sendReads() {
 }
 
 // readAfterSuspend suspends the machine of the replica, whose monotonic clock then omits that time, while a probe is in
-// flight. The replica resumes in a partition, with the result of that probe in its socket.
+// flight. Its client loops resume before its consensus loops, and receive the result of that probe.
 func (s staleReplica) readAfterSuspend() {
-	const maxRoundTrip = 250 * time.Millisecond
 	s.renewProof()
 	process := s.reader.GetProcess()
 	if process == nil {
@@ -118,13 +117,13 @@ func (s staleReplica) readAfterSuspend() {
 	s.Scheduler.RunFor(3 * clientLatency)
 	pausedAt := s.Scheduler.GetTime()
 	process.Pause()
-	s.Scheduler.RunFor(maxRoundTrip)
-	reconnect := s.blockLinks([]*Node{s.reader}, s.Nodes, true)
+	process.SetExecutorStalled("raft", true)
+	s.Scheduler.RunFor(staleReplicaBound / 2)
 	s.writePastBound()
 	process.StepElapsed(pausedAt - s.Scheduler.GetTime())
 	process.Resume()
 	s.sendReads()
-	reconnect()
+	process.SetExecutorStalled("raft", false)
 }
 
 // readDuringStall stops the consensus loops of the replica. Its probes then succeed, and it applies nothing.

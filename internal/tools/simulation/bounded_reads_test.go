@@ -79,8 +79,8 @@ func TestBoundedReadsAfterWallClockStepsBack(t *testing.T) {
 	})
 }
 
-// The revision of the cell is ahead of its clock, so the split leaves it unchanged. A mirror that has missed the split
-// therefore has the revision of the next probe.
+// The revision of the cell is ahead of its clock, so the mirror that has missed the split is only two revisions behind
+// the parent, which its probes still reach.
 func TestBoundedReadsOnMirrorThatMissedSplit(t *testing.T) {
 	runScenario(t, boundedOptions, func(s *scenario) {
 		const bound, revisionLead = 300 * time.Millisecond, 950 * time.Millisecond
