@@ -19,16 +19,24 @@ const (
 	hysteresisFactor   = 2
 	releaseSampleCount = 2
 	// The other threads are confined once the spare CPUs have been idle for confineIdleShare in confineSampleCount
-	// samples in a row. One sample below releaseIdleShare releases them.
-	confineIdleShare   = 0.35
-	confineSampleCount = 4
-	releaseIdleShare   = 0.08
+	// samples in a row.
+	confineIdleShare   = 0.3
+	confineSampleCount = 2
+	// The spare CPUs are saturated below saturatedIdleShare. That releases the threads at once, unless background work
+	// has at least minBackgroundShare of them, and the CPUs of the loops are idle for at most maxLoopIdleShare. A burst
+	// of flushes can then wait for maxSaturatedSampleCount samples (journal/tail-causes.md).
+	saturatedIdleShare      = 0.05
+	minBackgroundShare      = 0.15
+	maxLoopIdleShare        = 0.2
+	maxSaturatedSampleCount = 12
 )
 
 // usage describes the CPUs of the node during one sampleInterval.
 type usage struct {
 	ownShare, foreignCores float64
-	spareIdleShare         float64
+	// spareBackgroundShare is the user time of threads with a lowered priority.
+	spareIdleShare, spareBackgroundShare float64
+	loopIdleShare                        float64
 }
 
 // policy decides whether the loops are pinned, and the other threads confined. It does no I/O.
@@ -36,7 +44,8 @@ type policy struct {
 	isPinned       bool
 	badSampleCount int
 	// idleSampleCount stops at confineSampleCount.
-	idleSampleCount int
+	idleSampleCount      int
+	saturatedSampleCount int
 }
 
 func (p *policy) recordUsage(sample usage) {
@@ -50,14 +59,27 @@ func (p *policy) recordUsage(sample usage) {
 		p.badSampleCount++
 		p.isPinned = p.isPinned && p.badSampleCount < releaseSampleCount
 	}
-	minIdleShare := confineIdleShare
-	if p.isConfined() {
-		minIdleShare = releaseIdleShare
+	p.saturatedSampleCount++
+	if sample.spareIdleShare >= saturatedIdleShare {
+		p.saturatedSampleCount = 0
 	}
-	if p.isPinned && sample.spareIdleShare >= minIdleShare {
+	if p.isPinned && p.permitsConfinement(sample) {
 		p.idleSampleCount = min(p.idleSampleCount+1, confineSampleCount)
 	} else {
 		p.idleSampleCount = 0
+	}
+}
+
+func (p *policy) permitsConfinement(sample usage) bool {
+	switch {
+	case !p.isConfined():
+		return sample.spareIdleShare >= confineIdleShare
+	case p.saturatedSampleCount == 0:
+		return true
+	case p.saturatedSampleCount > maxSaturatedSampleCount:
+		return false
+	default:
+		return sample.spareBackgroundShare >= minBackgroundShare && sample.loopIdleShare <= maxLoopIdleShare
 	}
 }
 

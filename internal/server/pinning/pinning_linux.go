@@ -36,7 +36,7 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
 		if len(cpus) == coreCount && !hasSharingLoop(loops) {
-			sample = meter.measureUsage(cpus, cpus[:spareCount])
+			sample = meter.measureUsage(cpus, spareCount)
 		}
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
