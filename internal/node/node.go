@@ -302,7 +302,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
-		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		ApplyHelpers: n.Loops.Client[:len(n.Loops.Client)-n.Loops.OverflowCount],
+		IsEligible:   n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
 	}, records)
 	if err != nil {

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/timeslice"
 )
 
-// defaultParallelApplyBytes is a size of the entries of followers. A loop needs about 0.7 ms to apply it in entries
-// of a few writes. A lower value delayed reads (journal/write-results.md).
-const defaultParallelApplyBytes = 64 << 10
+// defaultParallelApplyBytes is a size of the entries of followers. A loop needs about 1.4 ms to apply it in entries
+// of a few writes. The worker competes with the WAL for a CPU, so a smaller backlog is left to the helpers.
+const defaultParallelApplyBytes = 128 << 10
 
 // maxClaimedBytes bounds the jobs that one goroutine claims together. They take about 0.1 ms.
 const maxClaimedBytes = 12 << 10
@@ -52,22 +56,26 @@ type StateBatch interface {
 	ReleaseEntries()
 }
 
-// parallelApplier lets a worker share the apply of a loop that has a backlog (journal/saturation.md).
+// parallelApplier lets a worker and helpers share the apply of a loop that has a backlog (journal/saturation.md).
 //
 // A Machine has no lock against its own loop. If the loop ran a tick, a message or a split while the worker
 // changed that Machine, it could store a checkpoint whose state is ahead of its index, and a restart would apply
 // entries twice. It could also reuse the memory of the entries. The worker therefore runs only from startJobs until
 // finishJobs returns. Meanwhile the loop only sends, and proposes and applies for other groups within ScopeLoop.
+// A helper obeys the same rules as the worker.
 type parallelApplier struct {
 	// These belong to the loop.
-	jobs       []applyJob
-	loopGroups []*Group
-	runTask    func()
+	jobs          []applyJob
+	loopGroups    []*Group
+	runTask       func()
+	helperSignals []*executor.Signal
 
 	mutex sync.Mutex
 	// unclaimed is a suffix of jobs.
 	unclaimed  []applyJob
 	unfinished sync.WaitGroup
+	// unfinishedCount is the counter of unfinished, in a form that the loop can poll.
+	unfinishedCount atomic.Int64
 }
 
 // applyJob holds the committed entries of one group, which all have ScopeMachine.
@@ -92,7 +100,11 @@ func newParallelApplier() *parallelApplier {
 // startJobs makes a worker apply followers, if they have enough committed entries. The loop must not use any of
 // followers until finishJobs.
 func (a *parallelApplier) startJobs(followers []*Group, config *Config) {
-	if config.ApplyWorkers == nil || countUnappliedBytes(followers...) < config.ParallelApplyBytes {
+	if config.ApplyWorkers == nil {
+		return
+	}
+	backlogBytes := countUnappliedBytes(followers...)
+	if backlogBytes < a.getMinBacklogBytes(config) {
 		return
 	}
 	for _, group := range followers {
@@ -102,7 +114,7 @@ func (a *parallelApplier) startJobs(followers []*Group, config *Config) {
 	}
 	if len(a.jobs) > 0 {
 		a.publishJobs()
-		config.ApplyWorkers.Post(a.runTask)
+		a.wakeRunners(backlogBytes, config)
 	}
 }
 
@@ -120,6 +132,7 @@ func (a *parallelApplier) finishJobs(leaders []*Group) {
 	}
 	applyGroups(a.loopGroups)
 	a.runJobs()
+	timeslice.SpinUntil(func() bool { return a.unfinishedCount.Load() == 0 })
 	a.unfinished.Wait()
 	for index := range a.jobs {
 		a.jobs[index].finishJob()
@@ -176,6 +189,7 @@ func (a *parallelApplier) addJob(group *Group, machine ParallelMachine) {
 func (a *parallelApplier) publishJobs() {
 	slices.SortFunc(a.jobs, func(first, second applyJob) int { return cmp.Compare(second.byteCount, first.byteCount) })
 	a.unfinished.Add(len(a.jobs))
+	a.unfinishedCount.Add(int64(len(a.jobs)))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unclaimed = a.jobs
@@ -184,16 +198,21 @@ func (a *parallelApplier) publishJobs() {
 // runJobs is safe for concurrent use.
 func (a *parallelApplier) runJobs() {
 	for jobs := a.claimJobs(); len(jobs) > 0; jobs = a.claimJobs() {
-		batch := announceJobs(jobs)
-		for index := range jobs {
-			jobs[index].applyState()
-		}
-		// The loop may use the Machines of batch as soon as their jobs count as finished.
-		if batch != nil {
-			batch.ReleaseEntries()
-		}
-		a.unfinished.Add(-len(jobs))
+		a.runClaimedJobs(jobs)
 	}
+}
+
+func (a *parallelApplier) runClaimedJobs(jobs []applyJob) {
+	batch := announceJobs(jobs)
+	for index := range jobs {
+		jobs[index].applyState()
+	}
+	// The loop may use the Machines of batch as soon as their jobs count as finished.
+	if batch != nil {
+		batch.ReleaseEntries()
+	}
+	a.unfinishedCount.Add(-int64(len(jobs)))
+	a.unfinished.Add(-len(jobs))
 }
 
 // claimJobs returns the next job, and further batched ones up to maxClaimedBytes in total. It returns none if all
