@@ -25,3 +25,29 @@ func TestLoopsArePinnedOnlyWhileBusyAndAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBriefBackgroundWorkMaySaturateTheSpareCPU(t *testing.T) {
+	for name, test := range map[string]struct {
+		sample        usage
+		expectedCount int
+	}{
+		"flushes":    {usage{ownShare: 0.9, spareBackgroundShare: 0.5}, maxSaturatedSampleCount},
+		"requests":   {usage{ownShare: 0.9, spareBackgroundShare: 0.1}, 0},
+		"idle loops": {usage{ownShare: 0.7, spareBackgroundShare: 0.5, loopIdleShare: 0.4}, 0},
+	} {
+		var decision policy
+		for range confineSampleCount {
+			decision.recordUsage(usage{ownShare: 0.8, spareIdleShare: 0.5})
+		}
+		confinedCount := 0
+		for range 2 * maxSaturatedSampleCount {
+			decision.recordUsage(test.sample)
+			if decision.isConfined() {
+				confinedCount++
+			}
+		}
+		if confinedCount != test.expectedCount {
+			t.Errorf("%s: confined for %d samples; expected %d", name, confinedCount, test.expectedCount)
+		}
+	}
+}
