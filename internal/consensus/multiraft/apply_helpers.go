@@ -3,10 +3,11 @@ package multiraft
 import "github.com/muralto/cutline/internal/platform/executor"
 
 // A helper is a client loop that runs small jobs of a parallelApplier, one claim in each of its turns. Unlike the
-// worker, it is already running and has a CPU of its own, so it pays off for a smaller backlog (journal/tail-causes.md).
+// worker, it is already running and has a CPU of its own, so it pays off for a smaller backlog
+// (journal/tail-causes.md).
 
 // Helpers start from Config.ParallelApplyBytes divided by helperBytesDivisor.
-const helperBytesDivisor = 8
+const helperBytesDivisor = 4
 
 func (a *parallelApplier) addHelper(helper executor.Executor) {
 	var signal *executor.Signal
