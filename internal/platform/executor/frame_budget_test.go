@@ -36,6 +36,14 @@ func TestFrameIntervalConvergesToBudget(t *testing.T) {
 	}
 }
 
+func TestClientsBelowTheirFullShareGetAShortInterval(t *testing.T) {
+	var model loopModel
+	model.runPeriods(100, 0.75, time.Millisecond)
+	if interval := model.intervals[ClientTraffic]; interval < time.Millisecond || interval >= fullShareInterval {
+		t.Fatalf("the interval is %v; expected at least 1ms, and less than %v", interval, fullShareInterval)
+	}
+}
+
 func TestLoopThatOtherWorkSaturatesHasNoFrameInterval(t *testing.T) {
 	var model loopModel
 	model.runPeriods(100, 0.95, time.Millisecond)
