@@ -44,7 +44,7 @@ func (h *History) Branch(keys keyspace.Range, path string) (*History, *checkpoin
 	for _, shared := range child.sealed {
 		child.sealedBytes.Add(int64(shared.size))
 	}
-	child.layout.Store(files)
+	child.setLayout(files)
 	child.SetRange(config.Range)
 	return child, config.Store, nil
 }
