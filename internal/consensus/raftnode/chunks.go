@@ -10,8 +10,9 @@ import (
 const (
 	// The entries of an idle group are below minChunkedBytes, so that it holds no chunk.
 	minChunkedBytes = 32
-	maxChunkedBytes = 128 << 10
-	// The size of a chunk is a power of two, and holds at least minEntriesPerChunk entries like its first.
+	maxChunkedBytes = 1 << 20
+	// The size of a chunk is a power of two, and holds at least minEntriesPerChunk entries like its first, unless
+	// it has maxChunkedBytes.
 	minChunkBytes      = 8 << 10
 	minEntriesPerChunk = 4
 )
@@ -56,7 +57,7 @@ func (l *chunkList) copyData(index uint64, data []byte) []byte {
 	}
 	if len(data) > len(l.unused) {
 		l.closeChunk()
-		l.current.chunk = acquireChunk(max(minChunkBytes, minEntriesPerChunk*len(data)))
+		l.current.chunk = acquireChunk(min(max(minChunkBytes, minEntriesPerChunk*len(data)), maxChunkedBytes))
 		l.unused = l.current.chunk.data
 	}
 	copied := l.unused[:len(data):len(data)]

@@ -173,6 +173,37 @@ func BenchmarkWorkloadDisk(b *testing.B) {
 	}
 }
 
+// BenchmarkWorkloadMaintenance measures merges and bases at the write rates of the workload, with the flush interval
+// that the WAL of a node imposes at those rates.
+func BenchmarkWorkloadMaintenance(b *testing.B) {
+	const flushInterval, retention = 7 * second, 120 * second
+	definition := loadWorkload(b)
+	for _, class := range definition.Classes {
+		name, _, _ := strings.Cut(class.KeyTemplate, "/")
+		b.Run(name, func(b *testing.B) {
+			cell := loadWorkloadCell(b, *definition, class)
+			writesPerFlush := int64(getCellWriteRate(definition, &class)) * flushInterval / second
+			var maintenanceTime time.Duration
+			var headFileCount int
+			var diskBytes int64
+			for b.Loop() {
+				cell.writeUniform(b, writesPerFlush, flushInterval)
+				cell.flushHistory(b)
+				start := getCPUTime()
+				requireSuccess(b, cell.history.Maintain(newRetention(cell.version.Revision-retention)))
+				maintenanceTime += getCPUTime() - start
+				head, _ := cell.history.layout.Load().findHeadChain()
+				headFileCount += len(head.listFiles())
+				_, fileBytes := cell.history.GetFileUsage()
+				diskBytes += fileBytes
+			}
+			b.ReportMetric(float64(maintenanceTime)/float64(int64(b.N)*writesPerFlush), "merge-ns/version")
+			b.ReportMetric(float64(headFileCount)/float64(b.N), "head-files")
+			b.ReportMetric(float64(diskBytes)/1e6/float64(b.N), "mean-MB")
+		})
+	}
+}
+
 // getCellWriteRate returns the writes per second to benchmarkKeyCount keys of class.
 func getCellWriteRate(definition *workload.Workload, class *workload.Class) float64 {
 	var writeWeight float64
