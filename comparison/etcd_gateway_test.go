@@ -46,7 +46,8 @@ func removeIdentities(value any) {
 func readMessages(t *testing.T, endpoint, path, body string, messageCount int) []any {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	response := requireValue(postJSON(ctx, endpoint, path, body))
+	response, err := postJSON(ctx, endpoint, path, body)
+	requireNoError(t, err)
 	defer response.Body.Close() //nolint:errcheck // It is only read.
 	messages := []any{response.StatusCode}
 	for decoder := json.NewDecoder(response.Body); len(messages) <= messageCount; {

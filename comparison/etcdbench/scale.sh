@@ -3,13 +3,13 @@
 # Starts three nodes on CPUs 0 to 11, and prints the results of etcdbench, which runs on CPUs 12 to 23.
 #   tenants  puts to 2,000 namespaces, first alone and then beside a saturated one
 #   revoke   puts to one namespace while another revokes a lease with a million keys
-#   large    puts 10,000 keys/s to a namespace of 8 GiB, while one node restarts and is then replaced; it needs jq
+#   large    puts 10,000 keys/s to a namespace of 8 GiB, while one node restarts and then loses its disk; it needs jq
 set -eu
 cd "$(dirname "$0")/../.."
 . scripts/cluster.sh
 go build -C comparison -o "$work_directory/etcdbench" ./etcdbench
 go build -o "$cutline" ./cmd/cutline
-start_cluster --cpus-per-node 4
+start_cluster --cpus-per-node 4 --retention 1m
 
 run_benchmark() { taskset -c 12-23 "$work_directory/etcdbench" -endpoints "$CUTLINE_ENDPOINTS" "$@"; }
 
@@ -23,9 +23,7 @@ time_step() {
 }
 
 create_tenants() {
-	for index in $(seq 0 1999); do
-		"$cutline" namespace create "tenant-$index"
-	done
+	seq -f 'tenant-%.0f' 0 1999 | xargs -n 1 -P 16 "$cutline" namespace create
 }
 
 restart_first_node() {
@@ -56,16 +54,19 @@ revoke)
 	;;
 large)
 	"$cutline" namespace create large --quota 10GiB >/dev/null
-	time_step "The load" run_benchmark -namespace large -cases overwrite -callers 1 -range-keys 2000000 -value-bytes 4096 \
+	time_step "The load" run_benchmark -namespace large -cases overwrite -callers 1 -range-keys 525000 -value-bytes 16384 \
 		-warmup 0s -duration 0s
 	"$cutline" namespace list
 	# etcd clients do not repeat a write that loses its connection, so they use the other two nodes.
-	run_benchmark -endpoints "${CUTLINE_ENDPOINTS#*,}" -namespace large -cases put -callers 500 -rate 10000 -duration 120s &
+	run_benchmark -endpoints "${CUTLINE_ENDPOINTS#*,}" -namespace large -cases put -callers 500 -rate 10000 -duration 100s &
 	writer_pid=$!
 	sleep 3
 	time_step "The restart" restart_first_node
+	kill -KILL "$restarted_pid"
+	wait "$restarted_pid" || true
+	rm -rf "$(list_node_field data_directory | head -n 1)"
 	"$cutline" dev add-node --dir "$cluster_directory" --zone z0 >/dev/null
-	time_step "The replacement" "$cutline" node decommission r00-n0
+	time_step "The replacement" "$cutline" node decommission r00-n0 --timeout 1m
 	wait "$writer_pid"
 	;;
 *)

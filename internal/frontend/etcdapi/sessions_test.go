@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -107,7 +108,9 @@ func TestCanceledWaiterDeletesItsKey(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		results := startWaiter(ctx, t, service, acquire, t.Context().Done())
 		cancel()
-		<-results
+		if err := <-results; !errors.Is(err, context.Canceled) {
+			t.Errorf("the canceled waiter ended with %v", err)
+		}
 		requireOnlyKey(t, service, "n/1")
 	})
 }
@@ -121,7 +124,9 @@ func TestLateCancellationKeepsKeyThatRetryOwns(t *testing.T) {
 			t.Error(err)
 		}
 		cancel()
-		<-results
+		if err := <-results; !errors.Is(err, context.Canceled) {
+			t.Errorf("the canceled waiter ended with %v", err)
+		}
 		requireOnlyKey(t, service, "n/2")
 	})
 }
