@@ -18,12 +18,12 @@ time_step() {
 	description=$1
 	shift
 	start_time=$(date +%s)
-	"$@" >/dev/null
+	"$@"
 	echo "$description took $(($(date +%s) - start_time)) s"
 }
 
 create_tenants() {
-	seq -f 'tenant-%.0f' 0 1999 | xargs -n 1 -P 16 "$cutline" namespace create
+	seq -f 'tenant-%.0f' 0 1999 | xargs -n 1 -P 16 "$cutline" namespace create >/dev/null
 }
 
 restart_first_node() {
@@ -66,7 +66,7 @@ large)
 	wait "$restarted_pid" || true
 	rm -rf "$(list_node_field data_directory | head -n 1)"
 	"$cutline" dev add-node --dir "$cluster_directory" --zone z0 >/dev/null
-	time_step "The replacement" "$cutline" node decommission r00-n0 --timeout 1m
+	time_step "The replacement" "$cutline" node decommission r00-n0 --timeout 100s
 	wait "$writer_pid"
 	;;
 *)

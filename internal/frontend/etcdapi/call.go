@@ -19,9 +19,11 @@ const (
 	readLevel  = cutlinev1.AccessLevel_ACCESS_LEVEL_READ
 	writeLevel = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE
 
-	// The delays between the attempts of an overloaded request double between these bounds, for about 5 s in all.
+	// The delays between the attempts of an overloaded request double between these bounds, for overloadTimeout in all.
+	// With longer delays, new requests would take the capacity that becomes free until the oldest ones failed.
 	minOverloadDelay = 5 * time.Millisecond
-	maxOverloadDelay = 3 * time.Second
+	maxOverloadDelay = 160 * time.Millisecond
+	overloadTimeout  = 5 * time.Second
 
 	// raftTerm is in every header. Each cell has a term of its own.
 	raftTerm = 1
@@ -131,10 +133,16 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 // executeWithBackoff repeats a request that a brief overload has refused, such as the flush after a large deletion. etcd
 // queues such requests, so its clients treat a refusal as a failure.
 func (c *call) executeWithBackoff(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
-	for delay := minOverloadDelay; ; delay *= 2 {
+	var refusedAt time.Time
+	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
 		result, err := c.service.backend.Execute(ctx, operation)
-		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || delay > maxOverloadDelay {
+		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
 			return result, err
+		}
+		if refusedAt.IsZero() {
+			refusedAt = time.Now()
+		} else if time.Since(refusedAt) >= overloadTimeout {
+			return nil, err
 		}
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < 2*delay {
 			return nil, err

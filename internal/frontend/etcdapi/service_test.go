@@ -168,3 +168,25 @@ func TestSequentiallyResumedWatchesShareReads(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadedCallSucceedsSoonAfterOverloadOrFailsAtTimeout(t *testing.T) {
+	for overload, expected := range map[time.Duration]error{
+		3 * time.Second: nil, time.Hour: rpctypes.ErrGRPCRequestTooManyRequests,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service, backend := newFakeService(t)
+			startedAt := time.Now()
+			backend.intercept = func(namespace.Kind) error {
+				if time.Since(startedAt) < overload {
+					return &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED}
+				}
+				return nil
+			}
+			_, err := service.Put(t.Context(), &pb.PutRequest{Key: formatKey(0)})
+			excess := time.Since(startedAt) - min(overload, overloadTimeout)
+			if !errors.Is(err, expected) || excess < 0 || excess > 250*time.Millisecond {
+				t.Errorf("an overload of %v ended the put after %v with %v", overload, time.Since(startedAt), err)
+			}
+		})
+	}
+}

@@ -6,12 +6,8 @@ import (
 	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
-const (
-	// stepRetryDelay separates a failed run of steps from the next one.
-	stepRetryDelay = 100 * time.Millisecond
-	// backgroundStepKeyCount is the namespace.Target.StepKeyCount at which a later step deletes 500 keys, in about 4 ms.
-	backgroundStepKeyCount = 2500
-)
+// stepRetryDelay separates a failed run of steps from the next one.
+const stepRetryDelay = 100 * time.Millisecond
 
 // executeSteps completes the pending write of the namespace, or frees the memory of its compacted events. It reports whether
 // nothing remains. After a failure, a later call starts the steps again.
@@ -36,7 +32,6 @@ func (c *call) startSteps() <-chan struct{} {
 		return running.(chan struct{})
 	}
 	background := c.detachCall(s.stopping)
-	background.target.StepKeyCount = backgroundStepKeyCount
 	go func() {
 		defer close(done)
 		defer s.steps.Delete(background.selected.ID)
