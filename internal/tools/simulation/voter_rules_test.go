@@ -379,6 +379,8 @@ func TestQuickElectionInRegionAheadShortensNoTTL(t *testing.T) {
 		startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "a")
 		leader := s.FindLeader(s.cell.ID)
 		s.newLeaseStore(leader).requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+		s.Scheduler.RunFor(3 * time.Second)
+		s.requireAcknowledged(s.putKey(formatKey(s.cell, "last"), leader))
 		leader.Kill()
 		s.waitForLeader(maxRegionOutage, s.cell.ID, s.ListRegionNodes(1)...)
 		s.requireWholeTTL(s.newLeaseStore(s.ListRegionNodes(1)...), key, startedAt, ttl)
