@@ -58,3 +58,18 @@ func TestNamespaceChangesApplyOnceAndInOrder(t *testing.T) {
 	assertEqual(t, "grants", principal.Grants, []directory.Grant{{Prefix: []byte("other"), Level: directory.AccessRead}})
 	assertEqual(t, "default namespace", principal.DefaultNamespace.Name, "a")
 }
+
+func TestNewNamespaceKeepsVoterRegionsOfItsPrefix(t *testing.T) {
+	regions := []string{"r00", "r01", "r02"}
+	for _, prefix := range []string{"~cutline/", "~cutline/etcd/r00/"} {
+		initial := newDirectory(2)
+		initial.FeatureLevel = directory.FeatureLevelVoterRules
+		initial.Rules = []directory.Rule{{Region: "r00", ReplicaCount: 3}, {Prefix: []byte(prefix), VoterRegions: regions}}
+		root := New(initial)
+		created := &directory.Namespace{Name: "a", ID: 7, State: directory.NamespaceOpen}
+		change := Change{ID: RequestID{1}, Namespace: &NamespaceChange{Create: created, HomeRegion: "r00"}}
+		assertEqual(t, "code", applyChange(t, root, 1, change), cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED)
+		rule := root.Directory.ResolveRule(root.Directory.FindNamespaceByID(created.ID).GetPrefix())
+		assertEqual(t, "the voter regions under "+prefix, fmt.Sprint(rule.VoterRegions), fmt.Sprint(regions))
+	}
+}

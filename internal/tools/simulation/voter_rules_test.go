@@ -434,3 +434,24 @@ func TestVoterThatIsDownBecomesMirror(t *testing.T) {
 		s.require(slices.Equal(mirrors, formerVoters), "the mirrors are %v; expected %v", mirrors, formerVoters)
 	})
 }
+
+// The first grant of a region must not add the rule that would move its leases there.
+func TestSpanningLeaseSurvivesItsRegion(t *testing.T) {
+	runScenario(t, newSpanningOptions(), func(s *scenario) {
+		s.spanFirstCell(3)
+		lost := s.ListRegionNodes(1)
+		store, key := s.newLeaseStore(lost...), formatLeasedKey(s.cell, "a")
+		id := store.requireLease(15 * time.Second)
+		store.requirePut(key, &cutlinev1.PutRequest{Lease: id})
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		cutPower(lost)
+		store = s.newLeaseStore(s.ListRegionNodes(2)...)
+		s.requirePutsWithin(maxRegionOutage, s.ListRegionNodes(2))
+		s.requireSuccess(store.RenewLease(id))
+		s.require(!store.isAbsent(key), "the lease has lost %q", key)
+		s.WaitUntil(RecoveryTimeout, "the lease has expired", func() bool {
+			s.Scheduler.RunFor(time.Second)
+			return store.isAbsent(key)
+		})
+	})
+}
