@@ -128,6 +128,19 @@ func (c *Client) SplitCell(ctx context.Context, key string) (cellID uint64, _ er
 	return response.CellId, nil
 }
 
+// MergeCell merges the cell that starts at key into its predecessor, and returns the ID of that. It succeeds if no cell
+// starts at key, so it is repeated after a node failure until the timeout. A boundary that the rules need is ErrInvalid.
+// A cell with more than 8 MiB of rows and retained versions is ErrConditionFailed.
+func (c *Client) MergeCell(ctx context.Context, key string) (cellID uint64, _ error) {
+	const method = cutlinev1.Placement_MergeCell_FullMethodName
+	request := &cutlinev1.MergeCellRequest{Key: []byte(key)}
+	response, err := callIdempotentChange[cutlinev1.MergeCellResponse](ctx, c, method, request)
+	if err != nil {
+		return 0, err
+	}
+	return response.CellId, nil
+}
+
 // Settings holds the rules and the pin schedules of a cluster.
 type Settings struct {
 	Rules        []Rule

@@ -44,12 +44,15 @@ type Observer interface {
 type Cell struct {
 	keys     keyspace.Range
 	revision int64
+	// isFrozen is merge.IsFrozen, in the cache line that each read loads.
+	isFrozen bool
 	table    *table.Table
 	commits  twophase.State
 	results  resultSet
 	// keyGroups holds all declarations of the cluster, as of the last one in the log.
 	keyGroups keyspace.KeyGroups
 	splits    []directory.Split
+	merge     MergeState
 	expiry    expiryState
 	// index is the expiry index. It is nil until a key has an expiry.
 	index  *table.Table
@@ -167,6 +170,9 @@ func (c *Cell) applyEntry(entry *DecodedEntry, observer Observer) error {
 		return c.applyLossEntry(entry.data)
 	case IsCompressedEntry(entry.data):
 		return c.applyCompressedEntry(entry.data, observer)
+	case c.isFrozen:
+		c.refuseEntry(entry, observer)
+		return nil
 	}
 	c.expiry.observeEntryTime(c.revision, entry.time)
 	if entry.start == entry.end {

@@ -18,6 +18,9 @@ func (c *Cell) DeriveState(
 ) (*State, error) {
 	committedRevision := c.GetResolvedRevision(keys)
 	for _, entry := range uncommitted {
+		if IsMergeEntry(entry) {
+			continue
+		}
 		if !IsSplitEntry(entry) {
 			if err := c.Apply(entry, observer); err != nil {
 				return nil, err

@@ -97,11 +97,16 @@ func (d *Divider) CopyBatch() (isCaughtUp bool) {
 	return true
 }
 
+func (l *resultLog) getRequestKey(index int) RequestKey {
+	stored := l.results.GetElement(index)
+	deadline := l.bucket.number<<bucketBits | int64(stored.deadlineOffset)
+	return RequestKey{ID: stored.id, Deadline: deadline, fingerprint: stored.getFingerprint()}
+}
+
 // copyResult adds the result at index of log, and returns the size of its payload.
 func (s *resultSet) copyResult(log *resultLog, index int) int {
 	stored := log.results.GetElement(index)
-	request := RequestKey{ID: stored.id, Deadline: log.bucket.number<<bucketBits | int64(stored.deadlineOffset)}
-	request.fingerprint = stored.getFingerprint()
+	request := log.getRequestKey(index)
 	outcome := stored.getOutcome()
 	if !stored.code.hasPayload() {
 		s.addOutcome(&request, outcome)
@@ -116,6 +121,7 @@ func (s *resultSet) copyResult(log *resultLog, index int) int {
 func (d *Divider) Finish() *Cell {
 	d.child.revision, d.child.keyGroups = d.state.Revision, d.state.KeyGroups
 	d.child.expiry = d.state.expiry
+	d.child.merge = d.state.merge
 	d.child.commits = d.state.commits.BuildState()
 	d.child.lostIntervals = d.state.lostIntervals
 	d.state.Release()

@@ -90,7 +90,7 @@ func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
 
 // IsAdvanceEntry reports whether the valid entry in data has no command.
 func IsAdvanceEntry(data []byte) bool {
-	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !IsCompressedEntry(data) &&
+	return len(data) <= 1+binary.MaxVarintLen64 && !IsLayoutEntry(data) && !IsCompressedEntry(data) &&
 		!IsLossEntry(data)
 }
 

@@ -65,7 +65,7 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 func (c *Cell) RepeatRead(
 	operation *cutlinev1.Operation, firstRevision int64, pageBytes int, buffer *ResultBuffer,
 ) *cutlinev1.Result {
-	if !c.keys.Contains(operation.Key) {
+	if c.isFrozen || !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
 	}
 	result := c.evaluateRead(operation, pageBytes, buffer)

@@ -140,13 +140,20 @@ func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound b
 	}
 	for id := range bucket.index.ListCandidates(s.hashRequest(request)) {
 		if stored := bucket.results.GetElement(int(id - 1)); stored.id == request.ID && stored.deadlineOffset == getDeadlineOffset(request.Deadline) {
-			if !stored.getFingerprint().matchesWrite(request.fingerprint) {
-				return Outcome{code: codeRequestIDReused}, true
+			if stored.getFingerprint().matchesWrite(request.fingerprint) {
+				return stored.getOutcome(), true
 			}
-			return stored.getOutcome(), true
+			// Two cells that have merged may each have executed a write with this ID.
+			outcome.code, isFound = codeRequestIDReused, true
 		}
 	}
-	return Outcome{}, false
+	return outcome, isFound
+}
+
+// hasOutcome reports whether s has the result of request itself.
+func (s *resultSet) hasOutcome(request *RequestKey) bool {
+	outcome, isFound := s.findOutcome(request)
+	return isFound && outcome.code != codeRequestIDReused
 }
 
 // addOutcome stores the outcome of request, which must not have one.

@@ -51,17 +51,18 @@ func (c *Cell) CheckSplitKey(key []byte) *cutlinev1.Error {
 }
 
 // ApplySplit executes a split entry, and returns its split. That is zero if CheckSplitKey
-// rejects the key or an intent spans it. The entry then only advances the revision, as an announcement does.
+// rejects the key, an intent spans it or a merge is open. The entry then only advances the revision, as an
+// announcement does.
 // After a split with a child, childState is the first state of that, which the caller must
 // release. The records of the child stay in the table, invisibly, until PurgeBatch.
 func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State, err error) {
 	entryTime, split, err := DecodeSplitEntry(data)
-	if err != nil {
+	if err != nil || c.isFrozen {
 		return directory.Split{}, nil, err
 	}
 	c.expiry.observeEntryTime(c.revision, entryTime)
 	c.revision = max(c.revision+1, entryTime)
-	if c.CheckSplitKey(split.Key) != nil {
+	if c.CheckSplitKey(split.Key) != nil || c.merge.Open != nil {
 		return directory.Split{}, nil, nil
 	}
 	// A recovery repeats a split that has happened, so the lost interval holds the Resolve of such an intent.
@@ -73,6 +74,7 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	}
 	split.Generation, split.Revision = uint32(len(c.splits)+1), c.revision
 	childState = c.captureChildState(keyspace.Range{Start: split.Key, End: c.keys.End})
+	childState.merge.IsAutomaticChild = split.IsAutomatic
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
 	c.expiry.leases.RetainRange(c.keys)
 	c.commits = c.commits.CaptureSnapshot().SelectRange(c.keys).BuildState()
@@ -84,18 +86,19 @@ func (c *Cell) captureChildState(keys keyspace.Range) *State {
 	childState := c.CaptureState()
 	childState.Range = keys
 	childState.Splits = nil
+	childState.merge = MergeState{}
 	childState.commits = childState.commits.SelectRange(keys)
 	childState.expiry.leases.RetainRange(keys)
 	return childState
 }
 
-// ListSplits returns the splits of the cell, oldest first. The result is immutable.
+// ListSplits returns the splits and merges of the cell, oldest first. The result is immutable.
 func (c *Cell) ListSplits() []directory.Split { return c.splits }
 
 // PurgeBatch deletes some records that splits have given away, and reports whether any may
 // remain. No Divider may still need them.
 func (c *Cell) PurgeBatch() (mayHaveMore bool) {
-	if len(c.splits) == 0 {
+	if len(c.splits) == 0 || len(c.keys.End) == 0 {
 		return false
 	}
 	maxRowCount := c.purgeIndexes()

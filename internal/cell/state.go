@@ -41,6 +41,7 @@ type State struct {
 	Revision  int64
 	KeyGroups keyspace.KeyGroups
 	Splits    []directory.Split
+	merge     MergeState
 	expiry    expiryState
 	results   []resultLog
 	commits   twophase.Snapshot
@@ -54,7 +55,7 @@ func (c *Cell) CaptureState() *State {
 	return &State{
 		Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits,
 		expiry: c.expiry.cloneState(), results: c.results.captureLogs(),
-		lostIntervals: c.lostIntervals, commits: c.commits.CaptureSnapshot(),
+		lostIntervals: c.lostIntervals, commits: c.commits.CaptureSnapshot(), merge: c.merge,
 	}
 }
 
@@ -93,6 +94,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	}
 	buffer = prependLostIntervals(buffer, s.lostIntervals)
 	buffer = prependCommitState(buffer, s.commits)
+	buffer = prependMergeState(buffer, s.merge)
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
@@ -143,6 +145,7 @@ func readResultCode(reader *codec.Reader) (code uint64, decoded fingerprint) {
 // them with LoadRecord. hashSeed affects no result, and should be unknown to
 // clients. The cell allocates from memory until Release.
 func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error) {
+	merge, encoded := cutMergeState(encoded)
 	commits, encoded := cutCommitState(encoded)
 	lostIntervals, encoded := cutLostIntervals(encoded)
 	if len(encoded) == 0 {
@@ -167,6 +170,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		restored.assumeSlowCommits()
 	}
 	restored.lostIntervals = lostIntervals
+	restored.merge = merge
+	restored.isFrozen = merge.IsFrozen()
 	restored.commits = commits.BuildState()
 	var request RequestKey
 	var outcome Outcome
@@ -180,7 +185,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		}
 		request.Deadline += reader.ReadInt()
 		outcome = Outcome{revision: outcome.revision + reader.ReadInt(), code: outcomeCode(code)}
-		if _, isRepeated := restored.results.findOutcome(&request); isRepeated || outcome.revision > restored.revision {
+		if restored.results.hasOutcome(&request) || outcome.revision > restored.revision {
 			reader.Fail()
 			break
 		}

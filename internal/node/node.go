@@ -16,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
+	"github.com/muralto/cutline/internal/control/merge"
 	"github.com/muralto/cutline/internal/control/quota"
 	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/flow"
@@ -129,6 +130,7 @@ type Node struct {
 	Leases   *leases.Service
 	Balancer *balancer.Service
 	Recovery *recovery.Service
+	Merges   *merge.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
 
@@ -333,6 +335,7 @@ func (n *Node) startComponents() {
 	})
 	n.Balancer = n.newBalancer()
 	n.startRecoveryService()
+	n.startMergeService()
 	n.quotas = quota.Start(quota.Config{
 		Endpoint: n.endpoint, Replicas: n.Replicas, Loop: n.controlLoop,
 		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory,

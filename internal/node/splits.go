@@ -54,16 +54,21 @@ func (n *Node) RequestSplit(key []byte, timeout time.Duration, done func(*cutlin
 
 // handleSplits runs on the event loop of a replica that has applied or loaded splits.
 func (n *Node) handleSplits(splits []directory.Split) {
+	parent := splits[0].Parent
+	splits = directory.FlattenSplits(splits)
 	hints := make([]gateway.Hint, len(splits))
 	for index, split := range splits {
 		hints[index] = gateway.Hint{Start: split.Key, ID: split.Child, Membership: split.Membership}
+		if split.Merge != nil {
+			hints[index] = gateway.NewMergeHint(split.Merge.GetMergedCell())
+		}
 	}
 	n.Gateway.AddHints(hints)
 	n.controlLoop.Post(func() {
-		if parent := splits[0].Parent; n.splitReports[parent] == nil {
+		if n.splitReports[parent] == nil {
 			n.splitReports[parent] = new(splitReport)
 		}
-		n.reportSplitsOf(splits[0].Parent)
+		n.reportSplitsOf(parent)
 	})
 }
 
@@ -76,9 +81,10 @@ func (n *Node) reportSplits() {
 
 // reportSplitsOf leaves the report to the leader of parent, if that has one.
 func (n *Node) reportSplitsOf(parent directory.GroupID) {
-	report, splits, group, current := n.splitReports[parent], n.Replicas.ListSplits(parent), n.Host.GetGroup(parent), n.GetDirectory()
+	splits := directory.FlattenSplits(n.Replicas.ListSplits(parent))
+	report, group, current := n.splitReports[parent], n.Host.GetGroup(parent), n.GetDirectory()
 	for ; report.recordedCount < len(splits); report.recordedCount++ {
-		if split := splits[report.recordedCount]; current.Cells[current.FindCellIndex(split.Key)].ID != split.Child {
+		if !current.HasRecordedSplit(splits[report.recordedCount]) {
 			break
 		}
 	}

@@ -18,7 +18,7 @@ func (n *Node) findOwnerOfUnloaded(current *directory.Directory, group *multiraf
 	}
 	for _, parent := range n.Host.ListGroups() {
 		for _, split := range n.Replicas.ListSplits(parent.GetID()) {
-			if split.Child != id {
+			if split.Child != id || split.Merge != nil {
 				continue
 			}
 			// The replica of a new child may not know its own epoch yet.

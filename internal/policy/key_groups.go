@@ -42,7 +42,8 @@ func CheckCellBoundary(rule keyspace.GroupRule, boundary []byte) error {
 	if !rule.IsInsideGroup(boundary) {
 		return nil
 	}
-	return newInvalid("group depth %d cannot be declared for prefix %q: the cell boundary %q lies inside the group %q",
+	return newInvalid("group depth %d cannot be declared for prefix %q: the cell boundary %q lies inside the group %q; "+
+		"remove it with `cutline cell merge`",
 		rule.Depth, rule.Prefix, boundary, keyspace.KeyGroups{Rules: []keyspace.GroupRule{rule}}.FindGroupPrefix(boundary))
 }
 

@@ -133,7 +133,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 		m.waitForCut(incoming, cut.Query{MinNumber: pin.CutNumber}, func() {
 			m.findByNumber(pin.CutNumber, func(found *cut.Cut, err *cutlinev1.Error) {
 				if err == nil {
-					pin.SetCut(found)
+					pin.SetCut(m.state, found)
 				} else if err.Code != cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
 					incoming.sendError(err)
 					return

@@ -49,7 +49,7 @@ func (m *machine) collectCuts() {
 		}
 	}
 	if m.state.HasExpiredPin(now) {
-		_ = m.group.Propose(state.EncodeFloorEntry(now, m.state.Floor))
+		_ = m.group.Propose(m.state.EncodeFloorEntry(now, m.state.Floor))
 	}
 	if m.proposer.isCollecting {
 		// Only the leader raises floors, so its stalled read would stop collection on all nodes.
@@ -93,7 +93,7 @@ func (m *machine) proposeFloors(now int64, expiryTimes []int64) {
 	}
 	propose := func(floor *cut.Cut, err *cutlinev1.Error) {
 		if err == nil && !m.isClosed && m.state.CanRaiseFloor(floor, now) {
-			_ = m.group.Propose(state.EncodeFloorEntry(now, floor))
+			_ = m.group.Propose(m.state.EncodeFloorEntry(now, floor))
 		}
 		if err.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && !m.isClosed {
 			// Only the leader raises floors, so its read errors would stop collection on all nodes.

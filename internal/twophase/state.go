@@ -108,6 +108,14 @@ func (s *State) RemoveDecision(attempt AttemptID) {
 	}
 }
 
+// SharesDecisionRevision reports whether s and other have decisions with equal revisions, which one State cannot hold.
+func (s *State) SharesDecisionRevision(other *State) bool {
+	return slices.ContainsFunc(other.decisions.Keys(), func(revision int64) bool {
+		_, exists := s.decisions.Get(revision)
+		return exists
+	})
+}
+
 // ScanDecisions is ScanIntents for the decisions.
 func (s *State) ScanDecisions(firstRevision int64) iter.Seq2[int64, *Decision] {
 	return func(yield func(int64, *Decision) bool) { s.decisions.Ascend(firstRevision, yield) }

@@ -18,6 +18,7 @@ const (
 var maxFieldBytes = map[protoreflect.FullName]int{
 	"cutline.v1.GetRequest.key":                       MaxKeyBytes,
 	"cutline.v1.HistoryRequest.key":                   MaxKeyBytes,
+	"cutline.v1.MergeCellRequest.key":                 MaxKeyBytes,
 	"cutline.v1.SplitCellRequest.key":                 MaxKeyBytes,
 	"cutline.v1.Grant.prefix":                         MaxKeyBytes,
 	"cutline.v1.CreateNamespaceRequest.source_prefix": MaxKeyBytes,

@@ -632,6 +632,95 @@ func (x *SplitCellResponse) GetCellId() uint64 {
 	return 0
 }
 
+type MergeCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeCellRequest) Reset() {
+	*x = MergeCellRequest{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeCellRequest) ProtoMessage() {}
+
+func (x *MergeCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeCellRequest.ProtoReflect.Descriptor instead.
+func (*MergeCellRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeCellRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type MergeCellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell that owns the key.
+	CellId        uint64 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeCellResponse) Reset() {
+	*x = MergeCellResponse{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeCellResponse) ProtoMessage() {}
+
+func (x *MergeCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeCellResponse.ProtoReflect.Descriptor instead.
+func (*MergeCellResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeCellResponse) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
 type DecommissionNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -643,7 +732,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +744,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +757,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecommissionNodeRequest) GetName() string {
@@ -695,7 +784,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	mi := &file_cutline_v1_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +796,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	mi := &file_cutline_v1_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +809,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecommissionNodeResponse) GetDirectoryVersion() uint64 {
@@ -739,7 +828,7 @@ type CheckStopRequest struct {
 
 func (x *CheckStopRequest) Reset() {
 	*x = CheckStopRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	mi := &file_cutline_v1_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +840,7 @@ func (x *CheckStopRequest) String() string {
 func (*CheckStopRequest) ProtoMessage() {}
 
 func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	mi := &file_cutline_v1_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +853,7 @@ func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckStopRequest) GetNames() []string {
@@ -787,7 +876,7 @@ type CheckStopResponse struct {
 
 func (x *CheckStopResponse) Reset() {
 	*x = CheckStopResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[12]
+	mi := &file_cutline_v1_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +888,7 @@ func (x *CheckStopResponse) String() string {
 func (*CheckStopResponse) ProtoMessage() {}
 
 func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[12]
+	mi := &file_cutline_v1_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +901,7 @@ func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckStopResponse) GetSafe() bool {
@@ -858,7 +947,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[13]
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +959,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[13]
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +972,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverRequest) GetTarget() isRecoverRequest_Target {
@@ -978,7 +1067,7 @@ type GroupRecovery struct {
 
 func (x *GroupRecovery) Reset() {
 	*x = GroupRecovery{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[14]
+	mi := &file_cutline_v1_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1079,7 @@ func (x *GroupRecovery) String() string {
 func (*GroupRecovery) ProtoMessage() {}
 
 func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[14]
+	mi := &file_cutline_v1_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1092,7 @@ func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
 func (*GroupRecovery) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{14}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupRecovery) GetId() uint64 {
@@ -1080,7 +1169,7 @@ type RecoveryInterval struct {
 
 func (x *RecoveryInterval) Reset() {
 	*x = RecoveryInterval{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1181,7 @@ func (x *RecoveryInterval) String() string {
 func (*RecoveryInterval) ProtoMessage() {}
 
 func (x *RecoveryInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1194,7 @@ func (x *RecoveryInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryInterval.ProtoReflect.Descriptor instead.
 func (*RecoveryInterval) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{15}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryInterval) GetLostAfter() int64 {
@@ -1143,7 +1232,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[16]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1244,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[16]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1257,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{16}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverResponse) GetGroups() []*GroupRecovery {
@@ -1227,7 +1316,7 @@ type TransactionInDoubt struct {
 
 func (x *TransactionInDoubt) Reset() {
 	*x = TransactionInDoubt{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1328,7 @@ func (x *TransactionInDoubt) String() string {
 func (*TransactionInDoubt) ProtoMessage() {}
 
 func (x *TransactionInDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1341,7 @@ func (x *TransactionInDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInDoubt.ProtoReflect.Descriptor instead.
 func (*TransactionInDoubt) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactionInDoubt) GetKey() []byte {
@@ -1292,7 +1381,7 @@ type PinLoss struct {
 
 func (x *PinLoss) Reset() {
 	*x = PinLoss{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[18]
+	mi := &file_cutline_v1_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1393,7 @@ func (x *PinLoss) String() string {
 func (*PinLoss) ProtoMessage() {}
 
 func (x *PinLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[18]
+	mi := &file_cutline_v1_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1406,7 @@ func (x *PinLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinLoss.ProtoReflect.Descriptor instead.
 func (*PinLoss) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{18}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PinLoss) GetLostAfterTime() int64 {
@@ -1396,6 +1485,10 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x10SplitCellRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
 	"\x11SplitCellResponse\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\x04R\x06cellId\"$\n" +
+	"\x10MergeCellRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
+	"\x11MergeCellResponse\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x04R\x06cellId\"E\n" +
 	"\x17DecommissionNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1453,13 +1546,14 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x16RECOVERY_STATE_PLANNED\x10\x01\x12\x1c\n" +
 	"\x18RECOVERY_STATE_NO_SOURCE\x10\x02\x12\x1b\n" +
 	"\x17RECOVERY_STATE_STARTING\x10\x03\x12\x1c\n" +
-	"\x18RECOVERY_STATE_RECOVERED\x10\x042\x92\x04\n" +
+	"\x18RECOVERY_STATE_RECOVERED\x10\x042\xdc\x04\n" +
 	"\tPlacement\x127\n" +
 	"\aSetRule\x12\x1a.cutline.v1.SetRuleRequest\x1a\x10.cutline.v1.Rule\x12H\n" +
 	"\tListRules\x12\x1c.cutline.v1.ListRulesRequest\x1a\x1d.cutline.v1.ListRulesResponse\x12K\n" +
 	"\n" +
 	"DeleteRule\x12\x1d.cutline.v1.DeleteRuleRequest\x1a\x1e.cutline.v1.DeleteRuleResponse\x12H\n" +
-	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponse\x12]\n" +
+	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponse\x12H\n" +
+	"\tMergeCell\x12\x1c.cutline.v1.MergeCellRequest\x1a\x1d.cutline.v1.MergeCellResponse\x12]\n" +
 	"\x10DecommissionNode\x12#.cutline.v1.DecommissionNodeRequest\x1a$.cutline.v1.DecommissionNodeResponse\x12H\n" +
 	"\tCheckStop\x12\x1c.cutline.v1.CheckStopRequest\x1a\x1d.cutline.v1.CheckStopResponse\x12B\n" +
 	"\aRecover\x12\x1a.cutline.v1.RecoverRequest\x1a\x1b.cutline.v1.RecoverResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
@@ -1477,7 +1571,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
 	(*Rule)(nil),                     // 1: cutline.v1.Rule
@@ -1489,42 +1583,46 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*DeleteRuleResponse)(nil),       // 7: cutline.v1.DeleteRuleResponse
 	(*SplitCellRequest)(nil),         // 8: cutline.v1.SplitCellRequest
 	(*SplitCellResponse)(nil),        // 9: cutline.v1.SplitCellResponse
-	(*DecommissionNodeRequest)(nil),  // 10: cutline.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 11: cutline.v1.DecommissionNodeResponse
-	(*CheckStopRequest)(nil),         // 12: cutline.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),        // 13: cutline.v1.CheckStopResponse
-	(*RecoverRequest)(nil),           // 14: cutline.v1.RecoverRequest
-	(*GroupRecovery)(nil),            // 15: cutline.v1.GroupRecovery
-	(*RecoveryInterval)(nil),         // 16: cutline.v1.RecoveryInterval
-	(*RecoverResponse)(nil),          // 17: cutline.v1.RecoverResponse
-	(*TransactionInDoubt)(nil),       // 18: cutline.v1.TransactionInDoubt
-	(*PinLoss)(nil),                  // 19: cutline.v1.PinLoss
+	(*MergeCellRequest)(nil),         // 10: cutline.v1.MergeCellRequest
+	(*MergeCellResponse)(nil),        // 11: cutline.v1.MergeCellResponse
+	(*DecommissionNodeRequest)(nil),  // 12: cutline.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 13: cutline.v1.DecommissionNodeResponse
+	(*CheckStopRequest)(nil),         // 14: cutline.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),        // 15: cutline.v1.CheckStopResponse
+	(*RecoverRequest)(nil),           // 16: cutline.v1.RecoverRequest
+	(*GroupRecovery)(nil),            // 17: cutline.v1.GroupRecovery
+	(*RecoveryInterval)(nil),         // 18: cutline.v1.RecoveryInterval
+	(*RecoverResponse)(nil),          // 19: cutline.v1.RecoverResponse
+	(*TransactionInDoubt)(nil),       // 20: cutline.v1.TransactionInDoubt
+	(*PinLoss)(nil),                  // 21: cutline.v1.PinLoss
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
 	2,  // 1: cutline.v1.SetRuleRequest.voter_regions:type_name -> cutline.v1.RegionList
 	1,  // 2: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
 	0,  // 3: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
-	16, // 4: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
-	15, // 5: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	19, // 6: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	18, // 7: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	18, // 4: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
+	17, // 5: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	21, // 6: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	20, // 7: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
 	3,  // 8: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
 	4,  // 9: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
 	6,  // 10: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
 	8,  // 11: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 12: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	12, // 13: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	14, // 14: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 15: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 16: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 17: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 18: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 19: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	13, // 20: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	17, // 21: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
+	10, // 12: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
+	12, // 13: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	14, // 14: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	16, // 15: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 16: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 17: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 18: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 19: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 20: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
+	13, // 21: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	15, // 22: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	19, // 23: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1537,7 +1635,7 @@ func file_cutline_v1_placement_proto_init() {
 	}
 	file_cutline_v1_placement_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cutline_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
-	file_cutline_v1_placement_proto_msgTypes[13].OneofWrappers = []any{
+	file_cutline_v1_placement_proto_msgTypes[15].OneofWrappers = []any{
 		(*RecoverRequest_Prefix)(nil),
 		(*RecoverRequest_Root)(nil),
 	}
@@ -1547,7 +1645,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Placement_ListRules_FullMethodName        = "/cutline.v1.Placement/ListRules"
 	Placement_DeleteRule_FullMethodName       = "/cutline.v1.Placement/DeleteRule"
 	Placement_SplitCell_FullMethodName        = "/cutline.v1.Placement/SplitCell"
+	Placement_MergeCell_FullMethodName        = "/cutline.v1.Placement/MergeCell"
 	Placement_DecommissionNode_FullMethodName = "/cutline.v1.Placement/DecommissionNode"
 	Placement_CheckStop_FullMethodName        = "/cutline.v1.Placement/CheckStop"
 	Placement_Recover_FullMethodName          = "/cutline.v1.Placement/Recover"
@@ -45,6 +46,10 @@ type PlacementClient interface {
 	// SplitCell makes a key the first key of a cell. It succeeds if the key already
 	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
 	SplitCell(ctx context.Context, in *SplitCellRequest, opts ...grpc.CallOption) (*SplitCellResponse, error)
+	// MergeCell merges the cell that starts at a key into its predecessor. It succeeds if no
+	// cell starts there. It is INVALID if the rules need that boundary, and CONDITION_FAILED
+	// if the cell is too large, or if recoveries have given the two cells different histories.
+	MergeCell(ctx context.Context, in *MergeCellRequest, opts ...grpc.CallOption) (*MergeCellResponse, error)
 	// DecommissionNode starts to move all replicas off a node, which then leaves
 	// the cluster. It is CONDITION_FAILED if a rule would lack zones.
 	DecommissionNode(ctx context.Context, in *DecommissionNodeRequest, opts ...grpc.CallOption) (*DecommissionNodeResponse, error)
@@ -105,6 +110,16 @@ func (c *placementClient) SplitCell(ctx context.Context, in *SplitCellRequest, o
 	return out, nil
 }
 
+func (c *placementClient) MergeCell(ctx context.Context, in *MergeCellRequest, opts ...grpc.CallOption) (*MergeCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeCellResponse)
+	err := c.cc.Invoke(ctx, Placement_MergeCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *placementClient) DecommissionNode(ctx context.Context, in *DecommissionNodeRequest, opts ...grpc.CallOption) (*DecommissionNodeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DecommissionNodeResponse)
@@ -152,6 +167,10 @@ type PlacementServer interface {
 	// SplitCell makes a key the first key of a cell. It succeeds if the key already
 	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
 	SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error)
+	// MergeCell merges the cell that starts at a key into its predecessor. It succeeds if no
+	// cell starts there. It is INVALID if the rules need that boundary, and CONDITION_FAILED
+	// if the cell is too large, or if recoveries have given the two cells different histories.
+	MergeCell(context.Context, *MergeCellRequest) (*MergeCellResponse, error)
 	// DecommissionNode starts to move all replicas off a node, which then leaves
 	// the cluster. It is CONDITION_FAILED if a rule would lack zones.
 	DecommissionNode(context.Context, *DecommissionNodeRequest) (*DecommissionNodeResponse, error)
@@ -183,6 +202,9 @@ func (UnimplementedPlacementServer) DeleteRule(context.Context, *DeleteRuleReque
 }
 func (UnimplementedPlacementServer) SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitCell not implemented")
+}
+func (UnimplementedPlacementServer) MergeCell(context.Context, *MergeCellRequest) (*MergeCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeCell not implemented")
 }
 func (UnimplementedPlacementServer) DecommissionNode(context.Context, *DecommissionNodeRequest) (*DecommissionNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DecommissionNode not implemented")
@@ -286,6 +308,24 @@ func _Placement_SplitCell_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_MergeCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).MergeCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_MergeCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).MergeCell(ctx, req.(*MergeCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Placement_DecommissionNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DecommissionNodeRequest)
 	if err := dec(in); err != nil {
@@ -362,6 +402,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitCell",
 			Handler:    _Placement_SplitCell_Handler,
+		},
+		{
+			MethodName: "MergeCell",
+			Handler:    _Placement_MergeCell_Handler,
 		},
 		{
 			MethodName: "DecommissionNode",

@@ -10,8 +10,15 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// MayKeepUncommitted implements multiraft.EpochMachine. The child of a split would have the lost voters.
-func (*replica) MayKeepUncommitted(proposal []byte) bool { return !cell.IsSplitEntry(proposal) }
+// MayKeepUncommitted implements multiraft.EpochMachine. The child of a split would have the lost voters, and
+// only the directory can tell whether a merge has committed.
+func (*replica) MayKeepUncommitted(proposal []byte) bool {
+	if cell.IsMergeEntry(proposal) {
+		entry, err := cell.DecodeMergeEntry(proposal)
+		return err == nil && entry.Step != cell.CommitStep
+	}
+	return !cell.IsSplitEntry(proposal)
+}
 
 // BuildEpochEntries implements multiraft.EpochMachine. The entries do four things, in this order.
 //
@@ -20,13 +27,17 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool { return !cell.IsSplitE
 //  2. They repeat the uncommitted writes, of which most were acknowledged. Those follow the mark, because another
 //     leader may have replaced them: a read at their revisions could then differ from an earlier one.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3).
-//  4. They repeat the key groups and the splits that the directory has and this replica lacks.
+//  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
 func (r *replica) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
 ) [][]byte {
-	keys := r.cell.GetRange()
+	keys, splitCount := r.cell.GetRange(), len(r.cell.ListSplits())
+	if open := r.cell.GetMergeState().Open; open != nil && open.Left == r.id && cluster.HasCommittedMerge(open) {
+		keys.End = open.Keys.End
+		splitCount++
+	}
 	described := &cluster.Cells[cluster.FindCellIndex(keys.Start)]
-	if described.ID != r.id || !MatchesRecovery(cluster, described, keys, len(r.cell.ListSplits())) {
+	if described.ID != r.id || !MatchesRecovery(cluster, described, keys, splitCount) {
 		return nil
 	}
 	firstRevision := described.Recovery.LostThrough + 1
@@ -34,6 +45,7 @@ func (r *replica) BuildEpochEntries(
 	if groups := cluster.GetKeyGroups(); groups.Version > r.cell.GetKeyGroups().Version {
 		advance = cell.AppendCommand(advance, cell.NewKeyGroupsOperation(groups))
 	}
+	uncommitted = r.settleMergeInEpoch(cluster, uncommitted, firstRevision)
 	entries := slices.Concat([][]byte{cell.EncodeLossEntry(firstRevision - 1)}, uncommitted, [][]byte{advance})
 	for _, child := range slices.Backward(cluster.ListCellsInside(keys)) {
 		split := directory.Split{Parent: r.id, Key: child.Range.Start, Child: child.ID, Membership: child.Membership}

@@ -38,10 +38,15 @@ type SplitPolicy struct {
 	MinWriteRate float64
 	// Window (2 s) is the time over which load is measured. A split by load takes five.
 	Window time.Duration
+	// MergeDelay (5 min) is the time for which two cells must have been cool before they merge automatically.
+	MergeDelay time.Duration
 }
 
 func (p SplitPolicy) addDefaults() SplitPolicy {
-	return SplitPolicy{MaxCellBytes: cmp.Or(p.MaxCellBytes, 512<<20), MinWriteRate: cmp.Or(p.MinWriteRate, 5000), Window: cmp.Or(p.Window, 2*time.Second)}
+	return SplitPolicy{
+		MaxCellBytes: cmp.Or(p.MaxCellBytes, 512<<20), MinWriteRate: cmp.Or(p.MinWriteRate, 5000),
+		Window: cmp.Or(p.Window, 2*time.Second), MergeDelay: cmp.Or(p.MergeDelay, 5*time.Minute),
+	}
 }
 
 // Load describes a replica in its last window.
@@ -138,6 +143,9 @@ func (r *replica) measureLoad(now time.Duration) {
 	load.TransientBytes = max(0, r.cell.GetMemoryBytes()-load.TableBytes) + int64(r.history.GetUnflushedBytes())
 	load.TransientBytes += r.history.GetVersionIndexBytes()
 	s.last.Store(load)
+	if load.getWork() >= policy.MinWriteRate/coolRateDivisor {
+		r.merge.coolSince.Store(int64(now))
+	}
 	var key []byte
 	if r.group.IsLeader() && r.isDominant(load) {
 		key = s.splitter.AddWindow(window.keys, load.Range, r.cell.GetKeyGroups())
@@ -157,6 +165,7 @@ func (r *replica) measureLoad(now time.Duration) {
 	if key != nil {
 		r.config.Logger.Info("starting a split", "cell", r.id, "table_bytes", load.TableBytes, "writes_per_s", int(load.WriteRate), "reads_per_s", int(load.ReadRate))
 		r.split.requestedKey = key
+		r.split.isAutomatic = true
 		s.isSplitting.Store(true)
 	}
 }

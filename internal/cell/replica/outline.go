@@ -26,6 +26,8 @@ type Outline struct {
 	// ResolvedRevision is the revision above which a recovery from this replica may lose writes.
 	ResolvedRevision int64
 	Intents          []*twophase.Intent
+	// OpenMerge is cell.MergeState.Open.
+	OpenMerge *directory.Merge
 }
 
 // GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded. On a restored disk,
@@ -45,10 +47,11 @@ func (m *Manager) GetOutline(id directory.GroupID) Outline {
 	hosted.cellMutex.RLock()
 	defer hosted.cellMutex.RUnlock()
 	return Outline{
-		Keys: descriptor.keys, Splits: hosted.ListSplits(), Position: position, LostIntervals: descriptor.lostIntervals,
+		Keys: descriptor.keys, Splits: descriptor.splits, Position: position, LostIntervals: descriptor.lostIntervals,
 		LogTime:          hosted.logClock.getTime(m.config.Clock.GetElapsed()),
 		ResolvedRevision: min(position, hosted.cell.GetResolvedRevision(descriptor.keys)),
 		Intents:          hosted.cell.GetCommitState().ListIntents(),
+		OpenMerge:        descriptor.merge.Open,
 	}
 }
 
@@ -65,6 +68,7 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 		LostIntervals:    restored.ListLostIntervals(),
 		ResolvedRevision: restored.GetResolvedRevision(restored.GetRange()),
 		Intents:          restored.GetCommitState().ListIntents(),
+		OpenMerge:        restored.GetMergeState().Open,
 	}, nil
 }
 
@@ -72,6 +76,25 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 func ReadSplits(store *checkpoint.Store) ([]directory.Split, error) {
 	outline, err := ReadOutline(store)
 	return outline.Splits, err
+}
+
+// ApplyMerge follows a committed merge entry. It ignores the steps that open a merge, which commits only after each
+// replica has a checkpoint with them.
+func (o *Outline) ApplyMerge(data []byte) {
+	entry, err := cell.DecodeMergeEntry(data)
+	open := o.OpenMerge
+	if err != nil || open == nil || entry.Merge.ID != open.ID && entry.Step != cell.ResetStep {
+		return
+	}
+	isLeft := !o.Keys.Equal(open.Keys)
+	switch step := entry.Step; {
+	case step == cell.CommitStep && isLeft:
+		o.Keys.End = open.Keys.End
+		o.Splits = append(slices.Clip(o.Splits), open.NewSplit(o.Position))
+		o.OpenMerge = nil
+	case step == cell.AbortStep && isLeft || step == cell.ResumeStep || step == cell.ResetStep:
+		o.OpenMerge = nil
+	}
 }
 
 // ApplySplit narrows o by a committed split entry, and returns the child. An Outline has no key groups, which can
@@ -86,6 +109,7 @@ func (o *Outline) ApplySplit(
 	}
 	child = *o
 	child.Keys.Start, child.Splits = split.Key, nil
+	child.OpenMerge = nil
 	split.Generation, split.Revision = uint32(len(o.Splits)+1), o.Position
 	o.Keys.End, o.Splits = split.Key, append(slices.Clip(o.Splits), split)
 	return split.Child, child

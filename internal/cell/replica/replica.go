@@ -29,6 +29,7 @@ type raftGroup interface {
 	GetLeader() directory.NodeID
 	IsAdmitted() bool
 	IsMirror() bool
+	IsPreserving() bool
 	ReportCorruption(err error)
 	SetUnreadable(isUnreadable bool)
 	GetMembership() directory.Membership
@@ -89,6 +90,7 @@ type replica struct {
 	maintenance maintenanceSchedule
 	random      *rand.Rand
 	split       splitState
+	merge       mergeState
 	load        loadState
 	quota       quotaState
 	idle        idleState
@@ -179,6 +181,7 @@ func (r *replica) Start() {
 	r.publishMemoryBytes()
 	r.publishTxnResultBytes()
 	r.load.startWindow(r.config.Clock.GetElapsed())
+	r.merge.coolSince.Store(int64(r.config.Clock.GetElapsed()))
 	r.startRootIndex = r.manager.GetRetention().RootIndex
 	r.manager.addReplica(r)
 	r.manager.unstartedChildren.CompareAndDelete(r.id, r)
@@ -189,7 +192,7 @@ func (r *replica) Start() {
 
 // Prefetch implements multiraft.Machine.
 func (r *replica) Prefetch(data []byte) {
-	if !cell.IsSplitEntry(data) {
+	if !cell.IsLayoutEntry(data) {
 		r.loop.announceEntry(r, data)
 	}
 }
@@ -197,7 +200,7 @@ func (r *replica) Prefetch(data []byte) {
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
 	var decoded *cell.DecodedEntry
-	if !cell.IsSplitEntry(data) {
+	if !cell.IsLayoutEntry(data) {
 		decoded = r.loop.takeEntry(r, data)
 	}
 	err := r.applyState(data, decoded)
@@ -211,7 +214,7 @@ func (r *replica) Apply(data []byte) error {
 // attempt that it finishes, and a split creates a group.
 func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 	switch {
-	case cell.IsSplitEntry(data) || cell.IsLossEntry(data):
+	case cell.IsLayoutEntry(data) || cell.IsLossEntry(data):
 		return multiraft.ScopeAllGroups
 	case r.writes.getOldestWaiter() != nil || len(r.writes.overdue.byRequest) > 0 || len(r.txns.proposed) > 0:
 		return multiraft.ScopeLoop
@@ -234,6 +237,8 @@ func (r *replica) applyState(data []byte, decoded *cell.DecodedEntry) error {
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
+	} else if cell.IsMergeEntry(data) {
+		err = r.applyMergeEntry(data)
 	} else {
 		r.cell.SetApplyTime(r.getApplyTime())
 		r.lockCell()
@@ -260,7 +265,9 @@ func (r *replica) FinishApply(data []byte) {
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.recordMirrorLag()
-	r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())
+	if !r.cell.IsFrozen() {
+		r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())
+	}
 	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() {
 		r.group.RequestFlush() // The last Flush may have waited for this entry.
 	}
@@ -291,12 +298,13 @@ func (r *replica) lockCell() {
 
 // publishPosition follows the apply of the committed entry in data, and is the only writer of
 // position, so no report exceeds a committed revision (I4). Every entry raises the revision (I3),
-// except for a split or loss entry, which may leave it unchanged. A violation of either invariant would put
+// except for a split, merge or loss entry, or one of a frozen cell. A violation of either invariant would put
 // a write at or below a position that a cut may already contain.
 func (r *replica) publishPosition(data []byte) {
 	revision := r.cell.GetRevision()
 	position := r.position.Load()
-	if revision < position || revision == position && !cell.IsSplitEntry(data) && !cell.IsLossEntry(data) {
+	if revision < position ||
+		revision == position && !cell.IsLayoutEntry(data) && !cell.IsLossEntry(data) && !r.cell.IsFrozen() {
 		panic(fmt.Sprintf("cell %d: revision %d of an applied entry does not exceed position %d",
 			r.id, revision, position))
 	}

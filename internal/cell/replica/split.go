@@ -44,6 +44,8 @@ type splitState struct {
 
 	// requestedKey is where this leader is splitting the cell, or nil.
 	requestedKey []byte
+	// isAutomatic is set if the size or the load of the cell has selected requestedKey.
+	isAutomatic bool
 	// No further entry is proposed before nextProposalAt, unless the last one is applied.
 	nextProposalAt time.Duration
 }
@@ -60,19 +62,14 @@ type pendingChild struct {
 // goroutine. The result is nil if key is a boundary of the cell, INVALID if it cannot become
 // one, and otherwise UNAVAILABLE: the caller repeats the request until the split is applied.
 func (m *Manager) RequestSplit(id directory.GroupID, key []byte, done func(*cutlinev1.Error)) {
-	target, refusal := m.registry.Load().findReplica(id)
-	if refusal != nil {
-		done(refusal)
-		return
-	}
-	target.loop.executor.Post(func() { done(target.requestSplit(key)) })
+	m.runOnReplica(id, done, func(target *replica) { done(target.requestSplit(key)) })
 }
 
 func (r *replica) requestSplit(key []byte) *cutlinev1.Error {
 	switch keys := r.cell.GetRange(); {
-	case r.isClosed.Load():
-		return r.newClosedError()
-	case bytes.Equal(key, keys.Start) || bytes.Equal(key, keys.End):
+	case bytes.Equal(key, keys.Start):
+		return r.keepFirstKey()
+	case bytes.Equal(key, keys.End) && !r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges):
 		return nil
 	case !keys.Contains(key):
 		return newUnavailableError("cell %d does not own key %q", r.id, key)
@@ -84,8 +81,12 @@ func (r *replica) requestSplit(key []byte) *cutlinev1.Error {
 	}
 	if r.split.requestedKey == nil {
 		r.split.requestedKey = key
+		r.split.isAutomatic = false
 		r.wakeGroup()
 		r.advanceSplit(r.config.Clock.GetElapsed())
+	}
+	if bytes.Equal(r.split.requestedKey, key) {
+		r.split.isAutomatic = false
 	}
 	return newUnavailableError("cell %d is preparing a split at key %q", r.id, r.split.requestedKey)
 }
@@ -109,11 +110,12 @@ func (r *replica) advanceSplit(now time.Duration) {
 		return
 	}
 	entryTime, isValid := r.config.Clock.GetClusterTime()
-	if !isValid || !r.group.CanSplit() {
+	if !isValid || !r.group.CanSplit() || r.cell.GetMergeState().Open != nil {
 		s.requestedKey = nil
 		return
 	}
 	split := directory.Split{Parent: r.id, Key: s.requestedKey}
+	split.IsAutomatic = s.isAutomatic && r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges)
 	if isPrepared {
 		split.Child, split.Membership = r.group.NewChildID(), r.group.GetMembership().NewChildMembership()
 	}
@@ -282,12 +284,14 @@ type descriptor struct {
 	keys          keyspace.Range
 	splits        []directory.Split
 	lostIntervals []directory.LostInterval
+	merge         cell.MergeState
 }
 
 // publishDescriptor must precede the position of the entry that has changed the descriptor.
 func (r *replica) publishDescriptor() {
 	r.descriptor.Store(&descriptor{
 		keys: r.cell.GetRange(), splits: r.cell.ListSplits(), lostIntervals: r.cell.ListLostIntervals(),
+		merge: r.cell.GetMergeState(),
 	})
 }
 

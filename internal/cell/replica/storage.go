@@ -56,7 +56,7 @@ func (m *Manager) RecordOverload(now time.Duration) {
 
 // NeedsCheckpoint implements multiraft.Machine.
 func (r *replica) NeedsCheckpoint() bool {
-	if r.HasFlushBacklog() || r.needsFlushForBudget() {
+	if r.HasFlushBacklog() || r.needsFlushForBudget() || r.hasUnsavedMerge() {
 		return true
 	}
 	now := r.config.Clock.GetElapsed()

@@ -83,6 +83,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
+	if r.cell.IsFrozen() {
+		return r.newFrozenError()
+	}
 	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}

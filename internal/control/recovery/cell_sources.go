@@ -50,7 +50,7 @@ func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) lo
 			return lost
 		}
 	}
-	if hasUninspectedAncestor {
+	if hasUninspectedAncestor || lost.source.hasStagedKeys(cell.Range) {
 		// That replica may be more recent than the donor. The next command knows its keys.
 		return lostCell{Cell: cell}
 	}

@@ -260,12 +260,12 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 	for _, survivor := range s.replicas[group] {
 		name := s.cluster.GetNode(survivor.ID.GetNode()).Name
 		switch {
-		case survivor.HasLeader:
+		case survivor.HasLeader && !s.isFrozenForGood(group):
 			// A leader without a majority steps down within two seconds, and the client tries again.
 			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
 			return nil, s.newLoadingError(survivor)
-		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt:
+		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || s.lacksAbsorbedKeys(survivor):
 		case source == nil || compareLogs(survivor, source) > 0:
 			source = survivor
 		}

@@ -70,23 +70,21 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 // keep for a cell of the plan, so the result also has the other cells of those sources.
 func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 	var lostCells []lostCell
-	isSelected := make(map[*replicaReport]bool)
+	isPlanned := make(map[directory.GroupID]bool)
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		if !s.isLost(cell) {
 			continue
 		}
-		lost := s.selectCellSource(cell, lostCells)
-		lostCells = append(lostCells, lost)
-		if lost.source != nil && cell.Range.Overlaps(keys) {
-			isSelected[s.findOrigin(lost.source)] = true
-		}
+		lostCells = append(lostCells, s.selectCellSource(cell, lostCells))
+		isPlanned[cell.ID] = cell.Range.Overlaps(keys)
 	}
-	isPlanned := make(map[directory.GroupID]bool)
-	for _, lost := range lostCells {
-		// A donor precedes its cell. It stays on its node until that cell is recovered, even if it is fenced.
-		hasFencedDonor := lost.isDerived && isPlanned[lost.source.Group]
-		isPlanned[lost.ID] = lost.Range.Overlaps(keys) || isSelected[s.findOrigin(lost.source)] || hasFencedDonor
+	for hasAdded := true; hasAdded; {
+		s.planCellsOfSources(lostCells, isPlanned)
+		var err error
+		if hasAdded, err = s.planMergingCells(isPlanned); err != nil {
+			return nil, err
+		}
 	}
 	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool { return !isPlanned[lost.ID] })
 	for _, lost := range lostCells {
@@ -95,6 +93,21 @@ func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 		}
 	}
 	return lostCells, nil
+}
+
+// planCellsOfSources extends isPlanned to those of lostCells that depend on the source of a planned cell.
+func (s *survey) planCellsOfSources(lostCells []lostCell, isPlanned map[directory.GroupID]bool) {
+	isSelected := make(map[*replicaReport]bool)
+	for _, lost := range lostCells {
+		if lost.source != nil && isPlanned[lost.ID] {
+			isSelected[s.findOrigin(lost.source)] = true
+		}
+	}
+	for _, lost := range lostCells {
+		// A donor precedes its cell. It stays on its node until that cell is recovered, even if it is fenced.
+		hasFencedDonor := lost.isDerived && isPlanned[lost.source.Group]
+		isPlanned[lost.ID] = isPlanned[lost.ID] || isSelected[s.findOrigin(lost.source)] || hasFencedDonor
+	}
 }
 
 // findOrigin returns the replica whose checkpoint has the keys of source, which may be nil.
@@ -109,7 +122,7 @@ func (s *survey) findOrigin(source *replicaReport) *replicaReport {
 func (s *survey) isLost(cell *directory.Cell) bool {
 	membership := s.getNewestMembership(cell.ID, cell.Membership)
 	if cell.Recovery == nil || !membership.IsEpochStart() {
-		return !s.hasMajority(cell.ID, membership)
+		return !s.hasMajority(cell.ID, membership) || s.isFrozenForGood(cell.ID)
 	}
 	// The last recovery is decided, and the question is whether its source can carry it out.
 	node := cell.Recovery.SourceNode

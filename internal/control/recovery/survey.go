@@ -51,6 +51,8 @@ type replicaReport struct {
 	LastLoss      directory.LostInterval   `json:"last_loss,omitzero"`
 	EarlierLosses []directory.LostInterval `json:"earlier_losses,omitempty"`
 
+	OpenMerge *directory.Merge `json:"open_merge,omitempty"`
+
 	// The remaining fields concern unverified replicas; see inspection.
 
 	IsInspecting bool `json:"is_inspecting,omitempty"`
@@ -62,6 +64,7 @@ type replicaReport struct {
 func (r *replicaReport) setOutline(outline replica.Outline) {
 	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
 	r.LogTime = outline.LogTime
+	r.OpenMerge = outline.OpenMerge
 	r.ResolvedRevision = outline.ResolvedRevision
 	r.setIntents(outline.Intents)
 	if last := len(outline.LostIntervals) - 1; last >= 0 {
@@ -115,12 +118,17 @@ type survey struct {
 	// replicas holds those of reports by group, and then by node.
 	replicas map[directory.GroupID][]*replicaReport
 	// tombstones holds the newest one of each group in reports.
-	tombstones map[directory.GroupID]directory.Membership
+	tombstones      map[directory.GroupID]directory.Membership
+	undecidedMerges []directory.Merge
 }
 
 func (s *survey) indexReplicas() {
 	s.replicas = make(map[directory.GroupID][]*replicaReport)
 	s.tombstones = make(map[directory.GroupID]directory.Membership)
+	isMerged := make(map[directory.GroupID]bool)
+	for _, merged := range s.cluster.MergedCells {
+		isMerged[merged.ID] = true
+	}
 	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
 		for group, tombstone := range s.reports[node].Tombstones {
 			if len(tombstone.Voters) > 0 && tombstone.Generation > s.tombstones[group].Generation {
@@ -128,9 +136,14 @@ func (s *survey) indexReplicas() {
 			}
 		}
 		for _, described := range s.reports[node].Replicas {
-			s.replicas[described.Group] = append(s.replicas[described.Group], described)
+			// A replica of an absorbed cell is about to be deleted.
+			if !isMerged[described.Group] {
+				s.applyRecordedMerge(described)
+				s.replicas[described.Group] = append(s.replicas[described.Group], described)
+			}
 		}
 	}
+	s.undecidedMerges = s.listUndecidedMerges()
 }
 
 func (s *survey) mergeHeldPins() []state.HeldPin {

@@ -61,10 +61,8 @@ func (s *Service) describeInspected(
 		described.Data, described.Ancestor = multiraft.DataUnverified, origin.Group
 	}
 	// A loaded replica reports its splits by itself. The next survey repeats a report that fails.
-	cluster := s.config.GetDirectory()
-	isUnrecorded := func(split directory.Split) bool { return cluster.FindCellByID(split.Child) == nil }
-	if slices.ContainsFunc(outline.Splits, isUnrecorded) {
-		s.config.Root.RecordSplits(outline.Splits, callTimeout, func(error) {})
+	if unrecorded := s.config.GetDirectory().ListUnrecordedSplits(outline.Splits); len(unrecorded) > 0 {
+		s.config.Root.RecordSplits(unrecorded, callTimeout, func(error) {})
 	}
 }
 
@@ -92,7 +90,7 @@ func (s *Service) inspectGroup(result *inspection, id directory.GroupID, inherit
 		return
 	}
 	result.pendingCount++
-	group.InspectUnloadedData(cell.IsSplitEntry, func(data multiraft.UnloadedData, err error) {
+	group.InspectUnloadedData(cell.IsLayoutEntry, func(data multiraft.UnloadedData, err error) {
 		outline := inherited
 		if inherited != nil && (data.Store != nil || data.ReplicaID != childID) {
 			// This replica of the child gets nothing from its parent.
@@ -114,10 +112,14 @@ func (s *Service) inspectGroup(result *inspection, id directory.GroupID, inherit
 
 func (s *Service) replaySplits(result *inspection, id directory.GroupID, outline replica.Outline, entries [][]byte) {
 	childExists := func(child directory.GroupID) bool {
-		return s.config.Host.GetGroup(child) != nil || s.config.GetDirectory().FindCellByID(child) != nil
+		cluster := s.config.GetDirectory()
+		return s.config.Host.GetGroup(child) != nil || cluster.FindCellByID(child) != nil ||
+			cluster.FindMergedCell(child) != nil
 	}
 	for _, entry := range entries {
-		if childID, child := outline.ApplySplit(entry, childExists); childID != 0 {
+		if cell.IsMergeEntry(entry) {
+			outline.ApplyMerge(entry)
+		} else if childID, child := outline.ApplySplit(entry, childExists); childID != 0 {
 			s.inspectGroup(result, childID, &child)
 		}
 	}

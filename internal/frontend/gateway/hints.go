@@ -14,13 +14,15 @@ import (
 
 // The directory comes from the root, so it lags behind splits and moves, without bound if the
 // root is unreachable. A node therefore adds hints to it: from the splits that its replicas
-// apply, and from the nodes that it asks after a failed attempt. A cell keeps its first key
-// forever, so hints merge in any order.
+// apply, and from the nodes that it asks after a failed attempt. A cell keeps its first key, and
+// the ID of an absorbed cell is never used again, so hints combine in any order.
 
 const (
 	// lookupInterval separates the look-ups for one route.
 	lookupInterval = 50 * time.Millisecond
 	lookupTimeout  = time.Second
+	// maxSharedMergeCount is the number of recent merges in the answer to a look-up.
+	maxSharedMergeCount = 16
 )
 
 // Hint states that the cell with ID starts at Start, and has had Membership.
@@ -28,6 +30,17 @@ type Hint struct {
 	Start      []byte               `json:"start"`
 	ID         directory.GroupID    `json:"id"`
 	Membership directory.Membership `json:"membership"`
+	// Merged, if set, states instead that the cell with ID was absorbed.
+	Merged *directory.MergedCell `json:"merged,omitempty"`
+}
+
+// NewMergeHint returns the Hint that removes the route of merged.
+func NewMergeHint(merged directory.MergedCell) Hint { return Hint{ID: merged.ID, Merged: &merged} }
+
+// routeAnswer is the answer to a look-up.
+type routeAnswer struct {
+	Hint
+	RecentMerges []directory.MergedCell `json:"recent_merges,omitempty"`
 }
 
 // routeSources holds what the routing table is built from.
@@ -67,13 +80,17 @@ func (g *Gateway) GetRoutedDirectory() *directory.Directory { return g.routes.Lo
 
 // addsTo reports whether h is news to cluster, which knows all of its nodes.
 func (h *Hint) addsTo(cluster *directory.Directory) bool {
+	if h.Merged != nil {
+		// A recovery of the cell has lost the merge.
+		return cluster.FindMergedCell(h.ID) == nil && cluster.GetMembership(h.ID).GetEpoch() <= h.Merged.Epoch
+	}
 	cell := &cluster.Cells[cluster.FindCellIndex(h.Start)]
 	if h.Membership.GetEpoch() < cell.Membership.GetEpoch() {
 		// A recovery has lost the split, so the child must not get the requests for its former keys.
 		return false
 	}
 	isNews := !bytes.Equal(cell.Range.Start, h.Start) || cell.ID == h.ID && h.Membership.Generation > cell.Membership.Generation
-	return isNews && cluster.ValidateMembership(h.ID, h.Membership) == nil
+	return isNews && cluster.FindMergedCell(h.ID) == nil && cluster.ValidateMembership(h.ID, h.Membership) == nil
 }
 
 // mergeSources requires the mutex of g.sources.
@@ -82,12 +99,17 @@ func (g *Gateway) mergeSources(hints []Hint) {
 	if g.sources.hints = nil; len(hints) > 0 {
 		merged = merged.Clone()
 	}
+	// A new cell may start at the first key of an absorbed one, so the merges come first.
+	isMerge, isCell := func(hint Hint) bool { return hint.Merged != nil }, func(hint Hint) bool { return hint.Merged == nil }
+	hints = append(slices.DeleteFunc(slices.Clone(hints), isCell), slices.DeleteFunc(slices.Clone(hints), isMerge)...)
 	for _, hint := range hints {
 		if !hint.addsTo(merged) {
 			continue
 		}
 		g.sources.hints = append(g.sources.hints, hint)
-		if index := merged.FindCellIndex(hint.Start); merged.Cells[index].ID == hint.ID {
+		if hint.Merged != nil {
+			merged.RemoveCell(*hint.Merged)
+		} else if index := merged.FindCellIndex(hint.Start); merged.Cells[index].ID == hint.ID {
 			merged.SetMembership(index, hint.Membership)
 		} else {
 			merged.InsertCell(hint.Start, hint.ID, hint.Membership)
@@ -146,20 +168,27 @@ func (g *Gateway) learnRoutes(answers leaderAnswers) {
 
 // addEncodedHint drops a malformed hint like a lost one.
 func (g *Gateway) addEncodedHint(encoded []byte) {
-	var hint Hint
-	if json.Unmarshal(encoded, &hint) == nil {
-		g.AddHints([]Hint{hint})
+	var answer routeAnswer
+	if json.Unmarshal(encoded, &answer) != nil {
+		return
 	}
+	hints := []Hint{answer.Hint}
+	for _, merged := range answer.RecentMerges {
+		hints = append(hints, NewMergeHint(merged))
+	}
+	g.AddHints(hints)
 }
 
-// serveRoute returns the Hint for the owner of key.
+// serveRoute returns the routeAnswer for the owner of key.
 func (g *Gateway) serveRoute(_ directory.NodeID, key []byte, respond func([]byte, error)) {
-	cell := g.routes.Load().findRoute(key).cell
+	routes := g.routes.Load()
+	cell := routes.findRoute(key).cell
 	hint := Hint{Start: cell.Range.Start, ID: cell.ID, Membership: cell.Membership}
 	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.GetMembership().Generation > hint.Membership.Generation {
 		hint.Membership = group.GetMembership()
 	} else if tombstone := g.config.Host.GetTombstone(cell.ID); tombstone.Generation > hint.Membership.Generation {
 		hint.Membership = tombstone
 	}
-	respond(json.Marshal(hint))
+	merges := routes.directory.MergedCells
+	respond(json.Marshal(routeAnswer{Hint: hint, RecentMerges: merges[max(0, len(merges)-maxSharedMergeCount):]}))
 }

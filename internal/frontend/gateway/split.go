@@ -16,7 +16,10 @@ type splitRequest struct {
 	deadline     time.Duration
 	attemptCount int
 	isSent       bool
-	done         func(*directory.Cell, *cutlinev1.Error)
+	// needsConfirmation is set while the routes have had key as a boundary from the start. A merge may have removed it,
+	// and an automatic one must not do so later.
+	needsConfirmation bool
+	done              func(*directory.Cell, *cutlinev1.Error)
 }
 
 // SplitCell makes key the first key of a cell, and returns that cell. It succeeds if key already
@@ -27,13 +30,16 @@ func (g *Gateway) SplitCell(key []byte, timeout time.Duration, done func(*direct
 		return
 	}
 	request := &splitRequest{gateway: g, key: key, deadline: g.config.Clock.GetElapsed() + timeout, done: done}
+	routes := g.routes.Load()
+	request.needsConfirmation = routes.directory.FeatureLevel >= directory.FeatureLevelCellMerges &&
+		bytes.Equal(routes.findRoute(key).cell.Range.Start, key)
 	request.startAttempt()
 }
 
 func (r *splitRequest) startAttempt() {
 	g := r.gateway
 	owner := g.routes.Load().findRoute(r.key)
-	if bytes.Equal(owner.cell.Range.Start, r.key) {
+	if bytes.Equal(owner.cell.Range.Start, r.key) && !r.needsConfirmation {
 		r.done(owner.cell, nil)
 		return
 	}
@@ -65,6 +71,7 @@ func (r *splitRequest) finishAttempt(hint []byte, err error) {
 	g := r.gateway
 	if err == nil {
 		g.addEncodedHint(hint)
+		r.needsConfirmation = false
 	} else if refusal := cutlinev1.FindError(err); refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID {
 		r.done(nil, refusal)
 		return

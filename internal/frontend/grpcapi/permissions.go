@@ -70,6 +70,7 @@ var permissions = map[string]permission{
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix).markEffect(),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix).markEffect(),
 	// Each cell costs the whole cluster CPU and memory for good.
+	cutlinev1.Placement_MergeCell_FullMethodName:        requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Placement_Recover_FullMethodName:          requireAllKeys(access.Admin).markEffect(),

@@ -14,6 +14,7 @@ type PlacementBackend interface {
 	Recover(request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error))
 	SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
+	RequestMerge(key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
 	GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error))
 	DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
@@ -34,6 +35,14 @@ func (p *placementService) SetRule(ctx context.Context, request *cutlinev1.SetRu
 func (p *placementService) SplitCell(ctx context.Context, request *cutlinev1.SplitCellRequest) (*cutlinev1.SplitCellResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.SplitCellResponse, error)) {
 		backend.placement.RequestSplit(request.Key, getTimeout(ctx), done)
+	})
+}
+
+func (p *placementService) MergeCell(
+	ctx context.Context, request *cutlinev1.MergeCellRequest,
+) (*cutlinev1.MergeCellResponse, error) {
+	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.MergeCellResponse, error)) {
+		backend.placement.RequestMerge(request.Key, getTimeout(ctx), done)
 	})
 }
 

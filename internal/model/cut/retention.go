@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -42,6 +43,26 @@ type Span struct {
 	Floor int64
 	// Pinned holds the sorted distinct pinned positions below Floor.
 	Pinned []int64
+}
+
+// AppendTo appends the binary encoding of s to buffer.
+func (s Span) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Keys.Start), s.Keys.End)
+	buffer = codec.AppendUint(codec.AppendInt(buffer, s.Floor), uint64(len(s.Pinned)))
+	for _, position := range s.Pinned {
+		buffer = codec.AppendInt(buffer, position)
+	}
+	return buffer
+}
+
+// ReadSpan decodes what Span.AppendTo wrote. The result does not alias the input.
+func ReadSpan(reader *codec.Reader) Span {
+	keys := keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())}
+	span := Span{Keys: keys, Floor: reader.ReadInt()}
+	for range reader.ReadCount() {
+		span.Pinned = append(span.Pinned, reader.ReadInt())
+	}
+	return span
 }
 
 // GetFloor returns the lowest position from which the history of all of keys is retained.

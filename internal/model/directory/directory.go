@@ -62,7 +62,7 @@ type Cell struct {
 	Range      keyspace.Range `json:"range"`
 	Region     string         `json:"region"`
 	Membership Membership     `json:"membership"`
-	// Generation counts the splits of this cell. A report names it.
+	// Generation counts the splits and merges of this cell. A report names it.
 	Generation uint32    `json:"generation,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
 	// Losses is nil until a leader of a recovered cell has reported them. It needs FeatureLevelStrictApply.
@@ -92,6 +92,10 @@ type Directory struct {
 	Cells []Cell     `json:"cells"`
 	Root  Membership `json:"root"`
 	Rules []Rule     `json:"rules"`
+	// OpenMerges holds the merges that have begun, and are neither recorded nor cancelled. MergedCells holds the
+	// absorbed cells, oldest first. Clones share both, which need FeatureLevelCellMerges.
+	OpenMerges  []Merge      `json:"open_merges,omitempty"`
+	MergedCells []MergedCell `json:"merged_cells,omitempty"`
 	// RegionOrder lists regions from the best for the root leader on. It is empty until the
 	// root has measured an order that is better than the order of names.
 	RegionOrder []string `json:"region_order,omitempty"`

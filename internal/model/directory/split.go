@@ -15,19 +15,33 @@ const (
 	ChildIDLimit GroupID = 1 << 53
 )
 
-// Split records that a cell has given its keys from Key on to a new cell. A cell keeps its ID
-// and its first key forever. Values are immutable.
+// Split records that a cell has given its keys from Key on to a new cell or, with Merge, that it has absorbed
+// the cell Child, which started at Key. A cell keeps its ID and its first key until it is absorbed. Values are immutable.
 type Split struct {
 	Parent GroupID `json:"parent"`
-	// Generation is that of the parent afterwards: the number of its splits.
+	// Generation is that of the parent afterwards: the number of its splits and merges.
 	Generation uint32  `json:"generation"`
 	Key        []byte  `json:"key"`
 	Child      GroupID `json:"child"`
-	// Membership is the first one of the child.
+	// Membership is the first one of the child. It is zero in a merge.
 	Membership Membership `json:"membership"`
 	// Revision is that of the split. Both cells continue from it.
 	Revision int64 `json:"revision"`
+
+	// The remaining fields need FeatureLevelCellMerges.
+
+	// IsAutomatic is set if the parent has split because of its size or load.
+	IsAutomatic bool   `json:"-"`
+	Merge       *Merge `json:"merge,omitempty"`
+	// Inherited holds the flattened splits of the absorbed cell, which a recovery of the root may lose.
+	Inherited []Split `json:"-"`
 }
+
+// These flags are encoded above the generation of a Split.
+const (
+	automaticSplitFlag = 1 << (32 + iota)
+	mergeFlag
+)
 
 // NewChildMembership returns the first membership of a child of a cell with m: a new
 // replica on the node of each voter and of each mirror. The child is in the epoch of m.
@@ -47,17 +61,40 @@ func NewChildReplicaID(node NodeID) ReplicaID { return NewReplicaID(node, 1) }
 
 // AppendTo appends the binary encoding of s to buffer.
 func (s Split) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(s.Parent)), uint64(s.Generation))
+	generation := uint64(s.Generation)
+	if s.IsAutomatic {
+		generation |= automaticSplitFlag
+	}
+	if s.Merge != nil {
+		generation |= mergeFlag
+	}
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(s.Parent)), generation)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, s.Key), uint64(s.Child))
-	return codec.AppendInt(s.Membership.AppendTo(buffer), s.Revision)
+	buffer = codec.AppendInt(s.Membership.AppendTo(buffer), s.Revision)
+	if s.Merge != nil {
+		buffer = codec.AppendUint(s.Merge.AppendTo(buffer), uint64(len(s.Inherited)))
+		for _, inherited := range s.Inherited {
+			buffer = inherited.AppendTo(buffer)
+		}
+	}
+	return buffer
 }
 
 // ReadSplit decodes what Split.AppendTo wrote. The result does not alias the input.
 func ReadSplit(reader *codec.Reader) Split {
-	return Split{
-		Parent: GroupID(reader.ReadUint()), Generation: uint32(reader.ReadUint()), Key: bytes.Clone(reader.ReadBytes()),
+	parent, generation := GroupID(reader.ReadUint()), reader.ReadUint()
+	split := Split{
+		Parent: parent, Generation: uint32(generation), Key: bytes.Clone(reader.ReadBytes()),
 		Child: GroupID(reader.ReadUint()), Membership: ReadMembership(reader), Revision: reader.ReadInt(),
+		IsAutomatic: generation&automaticSplitFlag != 0,
 	}
+	if generation&mergeFlag != 0 {
+		split.Merge = ReadMerge(reader)
+		for range reader.ReadCount() {
+			split.Inherited = append(split.Inherited, ReadSplit(reader))
+		}
+	}
+	return split
 }
 
 // InsertCell makes a cell with id and membership the owner of key and of the following keys of

@@ -18,8 +18,8 @@ const (
 	maxIndexedVersionCount = 1024
 )
 
-// update holds what has changed between two versions. Nodes, cells and principals are never
-// removed, and a cell keeps its first key.
+// update holds what has changed between two versions. Nodes and principals are never
+// removed. A cell keeps its first key, and is removed by its element of Settings.MergedCells.
 type update struct {
 	BaseVersion uint64 `json:"base_version"`
 	Version     uint64 `json:"version"`
@@ -116,6 +116,10 @@ func (x *UpdateIndex) addVersion(current *Directory) {
 	cellVersions, previousIndex := make([]uint64, len(current.Cells)), 0
 	for index := range current.Cells {
 		cellVersions[index] = current.Version
+		start := current.Cells[index].Range.Start
+		for previousIndex < len(previous.Cells) && bytes.Compare(previous.Cells[previousIndex].Range.Start, start) < 0 {
+			previousIndex++
+		}
 		if previousIndex < len(previous.Cells) && previous.Cells[previousIndex].ID == current.Cells[index].ID {
 			if reflect.DeepEqual(&current.Cells[index], &previous.Cells[previousIndex]) {
 				cellVersions[index] = x.cellVersions[previousIndex]
@@ -199,6 +203,9 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 		next = *changes.Settings
 	}
 	next.Version, next.Nodes, next.Cells = changes.Version, base.Nodes, mergeCells(base.Cells, changes.Cells)
+	for _, merged := range next.MergedCells[min(len(base.MergedCells), len(next.MergedCells)):] {
+		next.Cells = slices.DeleteFunc(next.Cells, func(cell Cell) bool { return cell.ID == merged.ID })
+	}
 	next.Namespaces = changes.Namespaces
 	if !changes.HasAllNamespaces {
 		next.Namespaces = mergeNamespaces(base.Namespaces, changes.Namespaces)

@@ -36,6 +36,9 @@ const (
 	MethodReportSizes
 	// MethodTree needs directory.FeatureLevelPushedCuts.
 	MethodTree
+	// MethodMerge and MethodMergeStep need directory.FeatureLevelCellMerges.
+	MethodMerge
+	MethodMergeStep
 	methodCount
 )
 

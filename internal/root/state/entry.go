@@ -23,8 +23,8 @@ func appendEntryHeader(buffer []byte, entryType uint64, now int64) []byte {
 // EncodeFloorEntry returns an entry that expires the cuts before floor, which is a
 // published cut or the current floor. The entry carries the positions of floor, so
 // Apply does not read the cut log.
-func EncodeFloorEntry(now int64, floor *cut.Cut) []byte {
-	return appendCut(appendEntryHeader(nil, entryFloor, now), floor)
+func (s *State) EncodeFloorEntry(now int64, floor *cut.Cut) []byte {
+	return s.appendCut(appendEntryHeader(nil, entryFloor, now), floor)
 }
 
 // EncodeChangeEntry returns an entry that applies change.
@@ -48,15 +48,15 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	reader := codec.NewReader(entry)
 	entryType, now := reader.ReadUint(), reader.ReadInt()
 	var (
-		values []int64
-		floor  *cut.Cut
-		change *Change
-		gap    TimeGap
-		err    error
+		reported cut.Positions
+		floor    *cut.Cut
+		change   *Change
+		gap      TimeGap
+		err      error
 	)
 	switch entryType {
 	case entryReports:
-		values = s.readValues(reader, now)
+		reported = s.readPositions(reader, now)
 	case entryFloor:
 		floor = s.readCut(reader)
 	case entryChange:
@@ -93,7 +93,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		s.raiseFloor(floor)
 		return Outcome{}, nil
 	case change != nil:
-		defer s.recordAddedCells(s.Directory)
+		defer s.recordLayoutChanges(s.Directory)
 		previous, outcome := s.Latest, Outcome{IsRecoveryBarrier: change.IsRecoveryBarrier()}
 		if outcome.Result = s.applyChange(change); s.Latest != previous {
 			outcome.Cut = s.Latest
@@ -103,6 +103,6 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		s.startAccessEpoch()
 		return outcome, nil
 	default:
-		return Outcome{Cut: s.sealCut(values)}, nil
+		return Outcome{Cut: s.sealCut(reported)}, nil
 	}
 }

@@ -93,10 +93,10 @@ func TestBothViewsAreMonotonicRetainedAndEncoded(t *testing.T) {
 			case 0:
 				declareCrossCell(t, root, horizonPrefixes[index])
 			case 1:
-				applyEntry(t, root, EncodeFloorEntry(now, cuts[random.IntN(len(cuts))]))
+				applyEntry(t, root, root.EncodeFloorEntry(now, cuts[random.IntN(len(cuts))]))
 			case 2:
 				pin := &PinRequest{Name: string(rune('a' + len(root.Pins))), CutNumber: max(root.Floor.Number, 1)}
-				pin.SetCut(cuts[pin.CutNumber-1])
+				pin.SetCut(root, cuts[pin.CutNumber-1])
 				assertEqual(t, "the code of a pin of the oldest cut", applyNewChange(t, root, now, Change{CreatePin: pin}), codeOK)
 			}
 			root = reloadState(t, root)

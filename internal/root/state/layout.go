@@ -1,85 +1,169 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// An entry names a range by its index in key order, among the ranges that the proposer had
-// applied. Cells are only added, and keep their start keys, so the number of those ranges
-// identifies them even if splits were committed in between. A position of a range is also
-// true for the part that its cell kept.
+// An entry names a range by its index in a layout: the start keys of the ranges that the proposer had applied, or those
+// of an earlier cut. Splits and merges may be committed in between. Until the first merge, cells are only added, so
+// the number of ranges identifies a layout. A proposer that has applied a merge adds a hash of the start keys.
 
-// recordAddedCells follows a change of the directory from previous.
-func (s *State) recordAddedCells(previous *directory.Directory) {
-	remaining := previous.Cells
-	if len(remaining) == len(s.Directory.Cells) {
+// LayoutChange adds or removes the cell boundary at Key.
+type LayoutChange struct {
+	Key       []byte `json:"key"`
+	IsRemoval bool   `json:"is_removal,omitempty"`
+}
+
+func (s *State) hasMergedCells() bool { return len(s.Directory.MergedCells) > 0 }
+
+// hashLayout returns 0 before the first merge. Adding or removing a key XORs the result with the hash of that key.
+func (s *State) hashLayout(starts [][]byte) (hash uint64) {
+	if s.hasMergedCells() {
+		for _, start := range starts {
+			hash ^= xxh3.Hash(start)
+		}
+	}
+	return hash
+}
+
+// recordLayoutChanges follows a change of the directory from previous. It appends in place, because a snapshot never
+// reads beyond its own length.
+func (s *State) recordLayoutChanges(previous *directory.Directory) {
+	current := s.Directory
+	if len(previous.Cells) == len(current.Cells) && len(previous.MergedCells) == len(current.MergedCells) {
 		return
 	}
-	for index := range s.Directory.Cells {
-		if id := s.Directory.Cells[index].ID; len(remaining) > 0 && remaining[0].ID == id {
+	if !s.hasMergedCells() {
+		for _, added := range listCellsWithOtherStarts(current, previous) {
+			s.AddedCells = append(s.AddedCells, added.ID)
+		}
+		return
+	}
+	if len(previous.MergedCells) == 0 {
+		s.LayoutChanges = describeAddedCells(s.AddedCells, previous, indexCells(previous))
+		s.UnmergedChangeCount = len(s.AddedCells)
+		s.AddedCells = nil
+	}
+	for _, removed := range listCellsWithOtherStarts(previous, current) {
+		s.LayoutChanges = append(s.LayoutChanges, LayoutChange{Key: removed.Range.Start, IsRemoval: true})
+	}
+	for _, added := range listCellsWithOtherStarts(current, previous) {
+		s.LayoutChanges = append(s.LayoutChanges, LayoutChange{Key: added.Range.Start})
+	}
+	s.layoutHash = s.hashLayout(s.Latest.Positions.Starts)
+}
+
+// listCellsWithOtherStarts returns the cells of cluster at whose first key no cell of other starts.
+func listCellsWithOtherStarts(cluster, other *directory.Directory) (cells []*directory.Cell) {
+	remaining := other.Cells
+	for index := range cluster.Cells {
+		cell := &cluster.Cells[index]
+		for len(remaining) > 0 && bytes.Compare(remaining[0].Range.Start, cell.Range.Start) < 0 {
 			remaining = remaining[1:]
+		}
+		if len(remaining) == 0 || !bytes.Equal(remaining[0].Range.Start, cell.Range.Start) {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+func describeAddedCells(
+	ids []directory.GroupID, cluster *directory.Directory, rangeIndexes map[directory.GroupID]int,
+) (changes []LayoutChange) {
+	for _, id := range ids {
+		changes = append(changes, LayoutChange{Key: cluster.Cells[rangeIndexes[id]].Range.Start})
+	}
+	return changes
+}
+
+// listChangesAfter returns the changes that have followed the layout with rangeCount and hash.
+func (s *State) listChangesAfter(rangeCount, hash uint64) (_ []LayoutChange, isFound bool) {
+	currentCount, currentHash := uint64(len(s.Directory.Cells)), s.layoutHash
+	if !s.hasMergedCells() {
+		addedCount := currentCount - rangeCount
+		if hash != 0 || rangeCount > currentCount || addedCount > uint64(len(s.AddedCells)) {
+			return nil, false
+		}
+		return describeAddedCells(s.AddedCells[len(s.AddedCells)-int(addedCount):], s.Directory, s.rangeIndexes), true
+	}
+	for index := len(s.LayoutChanges); ; index-- {
+		if currentCount == rangeCount && (hash == currentHash || hash == 0 && index <= s.UnmergedChangeCount) {
+			return s.LayoutChanges[index:], true
+		}
+		if index == 0 {
+			return nil, false
+		}
+		undone := s.LayoutChanges[index-1]
+		currentHash ^= xxh3.Hash(undone.Key)
+		if undone.IsRemoval {
+			currentCount++
 		} else {
-			// A snapshot never reads beyond its own length.
-			s.AddedCells = append(s.AddedCells, id)
+			currentCount--
 		}
 	}
 }
 
-// listLaterRanges returns, in order, the indexes in Latest of the ranges that were added
-// after there were rangeCount.
-func (s *State) listLaterRanges(rangeCount int) (indexes []int) {
-	for _, id := range s.AddedCells[len(s.AddedCells)-(len(s.Directory.Cells)-rangeCount):] {
-		indexes = append(indexes, s.rangeIndexes[id])
+// undoLayoutChanges returns the start keys from which changes have led to starts.
+func undoLayoutChanges(starts [][]byte, changes []LayoutChange) [][]byte {
+	if len(changes) > 0 {
+		starts = slices.Clone(starts)
 	}
-	slices.Sort(indexes)
-	return indexes
+	for _, change := range slices.Backward(changes) {
+		index, isFound := slices.BinarySearchFunc(starts, change.Key, bytes.Compare)
+		if change.IsRemoval {
+			starts = slices.Insert(starts, index, change.Key)
+		} else if isFound {
+			starts = slices.Delete(starts, index, index+1)
+		}
+	}
+	return starts
 }
 
-func appendValues(buffer []byte, values []int64, base int64) []byte {
+// appendValues appends the values of the layout with layoutHash. A range count of 0 announces that hash.
+func appendValues(buffer []byte, layoutHash uint64, values []int64, base int64) []byte {
+	if layoutHash != 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, 0), layoutHash)
+	}
 	return cut.AppendColumn(codec.AppendUint(buffer, uint64(len(values))), values, base)
 }
 
-// readValues decodes what appendValues wrote for the current or an earlier set of ranges.
-// Even after a failure, the result has the length of such a set.
-func (s *State) readValues(reader *codec.Reader, base int64) []int64 {
-	rangeCount, currentCount := reader.ReadUint(), len(s.Directory.Cells)
-	if rangeCount > uint64(currentCount) || rangeCount < uint64(currentCount-len(s.AddedCells)) {
-		reader.Fail()
-		rangeCount = uint64(currentCount)
+// readPositions decodes what appendValues wrote for the current or an earlier layout. Even after a failure, the result
+// has such a layout.
+func (s *State) readPositions(reader *codec.Reader, base int64) cut.Positions {
+	var hash uint64
+	rangeCount := reader.ReadUint()
+	if rangeCount == 0 {
+		hash = reader.ReadUint()
+		rangeCount = reader.ReadUint()
 	}
-	values := make([]int64, rangeCount, currentCount)
-	cut.ReadColumn(reader, values, base)
-	return values
+	changes, isFound := s.listChangesAfter(rangeCount, hash)
+	if !isFound {
+		reader.Fail()
+	}
+	starts := undoLayoutChanges(s.Latest.Positions.Starts, changes)
+	positions := cut.Positions{Starts: starts, Values: make([]int64, len(starts))}
+	cut.ReadColumn(reader, positions.Values, base)
+	return positions
 }
 
-// appendCut appends a published cut, or the initial one, without its range boundaries.
-func appendCut(buffer []byte, encoded *cut.Cut) []byte {
-	return appendValues(encoded.AppendPreamble(buffer), encoded.Positions.Values, encoded.SealedAt)
+// appendCut appends a cut that s has published, or the initial one, without its range boundaries.
+func (s *State) appendCut(buffer []byte, encoded *cut.Cut) []byte {
+	positions := encoded.Positions
+	return appendValues(encoded.AppendPreamble(buffer), s.hashLayout(positions.Starts), positions.Values, encoded.SealedAt)
 }
 
 // readCut decodes what appendCut wrote.
 func (s *State) readCut(reader *codec.Reader) *cut.Cut {
 	return cut.ReadWithPositions(reader, func(sealedAt int64) cut.Positions { return s.readPositions(reader, sealedAt) })
-}
-
-func (s *State) readPositions(reader *codec.Reader, sealedAt int64) cut.Positions {
-	positions := cut.Positions{Starts: s.Latest.Positions.Starts, Values: s.readValues(reader, sealedAt)}
-	if later := s.listLaterRanges(len(positions.Values)); len(later) > 0 {
-		positions.Starts = make([][]byte, 0, len(positions.Values))
-		for index, start := range s.Latest.Positions.Starts {
-			if len(later) > 0 && later[0] == index {
-				later = later[1:]
-			} else {
-				positions.Starts = append(positions.Starts, start)
-			}
-		}
-	}
-	return positions
 }
 
 // ReportEncoder builds the entries that seal cuts. Its zero value is ready for use.
@@ -142,16 +226,30 @@ func (e *ReportEncoder) EncodeEntry(current *State, now int64, reports []cut.Rep
 	if !isChanged {
 		return nil
 	}
-	e.entry = appendValues(appendEntryHeader(e.entry[:0], entryReports, now), e.values, now)
+	e.entry = appendValues(appendEntryHeader(e.entry[:0], entryReports, now), current.layoutHash, e.values, now)
 	return e.entry
 }
 
-// sealCut merges values from readValues into a new cut, which retains them. It returns nil
-// if they change nothing.
-func (s *State) sealCut(values []int64) *cut.Cut {
-	for _, index := range s.listLaterRanges(len(values)) {
-		values = slices.Insert(values, index, 0)
+// alignValues returns the value of reported for each range of Latest whose start key it has, and 0 for the others. A
+// position of a range is also true for the part that its cell has kept, and is below that of a later merge.
+func (s *State) alignValues(reported cut.Positions) []int64 {
+	starts := s.Latest.Positions.Starts
+	if &reported.Starts[0] == &starts[0] {
+		return reported.Values
 	}
+	values := make([]int64, len(starts))
+	for index, start := range starts {
+		if reportedIndex, isFound := slices.BinarySearchFunc(reported.Starts, start, bytes.Compare); isFound {
+			values[index] = reported.Values[reportedIndex]
+		}
+	}
+	return values
+}
+
+// sealCut merges reported, from readPositions, into a new cut, which retains its values. It returns nil
+// if they change nothing.
+func (s *State) sealCut(reported cut.Positions) *cut.Cut {
+	values := s.alignValues(reported)
 	isChanged := false
 	for index, previous := range s.Latest.Positions.Values {
 		isChanged = isChanged || values[index] > previous

@@ -91,8 +91,10 @@ type PinRequest struct {
 	EncodedCut []byte `json:"encoded_cut,omitempty"`
 }
 
-// SetCut sets EncodedCut.
-func (r *PinRequest) SetCut(pinned *cut.Cut) { r.EncodedCut = appendCut(nil, pinned) }
+// SetCut sets EncodedCut to pinned, which current has published.
+func (r *PinRequest) SetCut(current *State, pinned *cut.Cut) {
+	r.EncodedCut = current.appendCut(nil, pinned)
+}
 
 func (s *State) findPinIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Pins, name, func(pin Pin, name string) int { return strings.Compare(pin.Name, name) })

@@ -18,6 +18,10 @@ type PlacementChange struct {
 	RetireNode directory.NodeID `json:"retire_node,omitempty"`
 	// ReinstateNode gives a retired node its name back, and retires its successor at the same address.
 	ReinstateNode directory.NodeID `json:"reinstate_node,omitempty"`
+	// BeginMerge and CancelMerge need directory.FeatureLevelCellMerges. CancelMerge is the ID of a merge that one of
+	// its cells has aborted.
+	BeginMerge  *directory.Merge `json:"begin_merge,omitempty"`
+	CancelMerge uint64           `json:"cancel_merge,omitempty"`
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
@@ -36,6 +40,10 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 		s.recordRevocation(next.GetNode(change.RetireNode))
 	case change.ReinstateNode != 0:
 		next.Nodes, err = policy.ReinstateNode(s.Directory, change.ReinstateNode)
+	case change.BeginMerge != nil:
+		err = beginMerge(next, change.BeginMerge)
+	case change.CancelMerge != 0:
+		next.CloseMerge(change.CancelMerge)
 	default:
 		return newInvalid("the placement change has no operation")
 	}

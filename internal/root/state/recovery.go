@@ -67,6 +67,9 @@ func (s *State) recoverCells(recoveries []CellRecovery) *cutlinev1.Error {
 		cell.Recovery = new(recovery.Recovery)
 		cell.Recovery.LostThrough = intervalEnds[recovery.getSourceID()]
 	}
+	if err := closeRecoveredMerges(next, recoveries); err != nil {
+		return err
+	}
 	next.Version++
 	next.RecoveryVersion = next.Version
 	s.Directory = next
@@ -98,11 +101,13 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 		next.KeyGroupsVersion = firstNumber
 	}
 
-	// The position of a range is also one of each part into which it has split.
+	// The position of a range is also one of each part into which it has split. A merge follows the positions
+	// of both its cells.
 	var positions cut.Positions
 	for _, cell := range next.Cells {
 		positions.Starts = append(positions.Starts, cell.Range.Start)
-		positions.Values = append(positions.Values, s.Latest.Positions.GetPosition(cell.Range.Start))
+		first, end := s.Latest.Positions.FindOverlap(cell.Range)
+		positions.Values = append(positions.Values, slices.Max(s.Latest.Positions.Values[first:end]))
 	}
 	s.Directory = next
 	s.rangeIndexes = indexCells(next)
@@ -211,13 +216,13 @@ func decodeChangeEntry(entry []byte) (change *Change, entryType uint64) {
 	return change, entryType
 }
 
-// continuesDirectory reports whether next is at least as new as previous, and has all its nodes and cells.
+// continuesDirectory reports whether next is at least as new as previous, and has all its nodes, cells and merges.
 func continuesDirectory(next, previous *directory.Directory) bool {
 	isMissing := func(cell directory.Cell) bool {
-		return next.Cells[next.FindCellIndex(cell.Range.Start)].ID != cell.ID
+		return next.Cells[next.FindCellIndex(cell.Range.Start)].ID != cell.ID && next.FindMergedCell(cell.ID) == nil
 	}
 	return next.Version >= previous.Version && len(next.Nodes) >= len(previous.Nodes) &&
-		!slices.ContainsFunc(previous.Cells, isMissing)
+		len(next.MergedCells) >= len(previous.MergedCells) && !slices.ContainsFunc(previous.Cells, isMissing)
 }
 
 // IsIndependentOfCuts reports whether entry seals no cut. A recovery keeps only such entries of those that are not known

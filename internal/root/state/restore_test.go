@@ -21,7 +21,7 @@ func newRestoringState() *State {
 // advanceCut seals a cut whose time and watermark are now.
 func advanceCut(s *State, now int64) {
 	s.Time = now
-	s.sealCut([]int64{now})
+	s.sealCut(cut.NewUniformPositions(now))
 }
 
 func requireRestoreStep(t *testing.T, s *State, change RestoreChange, isAccepted bool) {

@@ -57,7 +57,7 @@ func (s *State) appendHeldCuts(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUint(buffer, uint64(len(held)))
 	for _, number := range slices.Sorted(maps.Keys(held)) {
-		buffer = appendCut(buffer, held[number])
+		buffer = s.appendCut(buffer, held[number])
 	}
 	return buffer
 }

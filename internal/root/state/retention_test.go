@@ -55,7 +55,7 @@ func TestFloorsFollowChangingRules(t *testing.T) {
 		// The leader proposes the newest cut that each window has passed.
 		findCut := func(expiryTime int64) *cut.Cut { return cuts[max(0, (expiryTime-990)/10)] }
 		for _, expiryTime := range root.ListDueExpiryTimes(now) {
-			applyEntry(t, root, EncodeFloorEntry(now, findCut(expiryTime)))
+			applyEntry(t, root, root.EncodeFloorEntry(now, findCut(expiryTime)))
 		}
 		retention, oldestNumber := root.BuildRetention(), root.Latest.Number
 		for index, key := range keys {
@@ -73,10 +73,10 @@ func TestLimitedPinNeedsOnlyItsKeys(t *testing.T) {
 	root, policies := New(newDirectory(2)), keyspace.NewPrefixRange([]byte("policy/"))
 	root.Directory.Rules = []directory.Rule{{Prefix: policies.Start, Retention: time.Hour}}
 	old := sealCutAt(t, root, 1000)
-	applyEntry(t, root, EncodeFloorEntry(3000, sealCutAt(t, root, 2000)))
+	applyEntry(t, root, root.EncodeFloorEntry(3000, sealCutAt(t, root, 2000)))
 	createPin := func(request PinRequest) cutlinev1.ErrorCode {
 		request.Name = fmt.Sprint("pin", len(root.Pins))
-		request.SetCut(old)
+		request.SetCut(root, old)
 		return applyNewChange(t, root, 3000, Change{CreatePin: &request})
 	}
 	assertEqual(t, "pin of all keys", createPin(PinRequest{CutNumber: 1}), codeExpired)
@@ -85,7 +85,7 @@ func TestLimitedPinNeedsOnlyItsKeys(t *testing.T) {
 	assertEqual(t, "pin of the policies", createPin(PinRequest{CutNumber: 1, Keys: policies}), codeOK)
 
 	root.Directory = newDirectory(2)
-	applyEntry(t, root, EncodeFloorEntry(3000, root.Latest))
+	applyEntry(t, root, root.EncodeFloorEntry(3000, root.Latest))
 	assertEqual(t, "pin of all keys of the pinned cut", createPin(PinRequest{CutNumber: 1}), codeExpired)
 	assertEqual(t, "pin within the pin", createPin(PinRequest{CutNumber: 1, Keys: keyspace.NewPrefixRange([]byte("policy/a"))}), codeOK)
 	assertEqual(t, "copy of the pin", createPin(PinRequest{SourcePin: "pin0"}), codeOK)
@@ -168,7 +168,7 @@ func TestScheduleMissesNoPeriod(t *testing.T) {
 	// The root was down for four hours. The floor waits until the missed pins exist.
 	late, now := sealCutAt(t, root, 4*hour+10), 4*hour+1000
 	for root.Schedules[0].NextTime <= now {
-		applyEntry(t, root, EncodeFloorEntry(now, late))
+		applyEntry(t, root, root.EncodeFloorEntry(now, late))
 		assertEqual(t, "floor", root.Floor.Number, uint64(0))
 		planned, _ := root.Schedules[0].PlanPin(root.Schedules[0].NextTime)
 		for range 2 {
@@ -176,7 +176,7 @@ func TestScheduleMissesNoPeriod(t *testing.T) {
 		}
 		root = reloadState(t, root)
 	}
-	applyEntry(t, root, EncodeFloorEntry(now, late))
+	applyEntry(t, root, root.EncodeFloorEntry(now, late))
 	assertEqual(t, "floor and pins", []any{root.Floor.Number, listPinnedHours()}, []any{late.Number, []int64{2, 3, 4, 5}})
 
 	assertEqual(t, "deletion", applyNewChange(t, root, now, Change{Retention: &RetentionChange{DeleteSchedule: "s"}}), codeOK)

@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// applySplits records splits in order, and returns the error of the first that does not fit
+// applySplits records splits and merges in order, and returns the error of the first that does not fit
 // the directory yet. If it records any, it seals one cut that has their ranges.
 func (s *State) applySplits(splits []directory.Split) (err *cutlinev1.Error) {
 	next := s.Directory.Clone()
@@ -17,7 +17,7 @@ func (s *State) applySplits(splits []directory.Split) (err *cutlinev1.Error) {
 	for index := 0; index < len(splits) && err == nil; index++ {
 		err = recordSplit(next, &positions, splits[index])
 	}
-	if len(next.Cells) > len(s.Directory.Cells) {
+	if len(next.Cells) > len(s.Directory.Cells) || len(next.MergedCells) > len(s.Directory.MergedCells) {
 		next.Version++
 		s.Directory = next
 		s.rangeIndexes = indexCells(next)
@@ -32,8 +32,10 @@ func recordSplit(cluster *directory.Directory, positions *cut.Positions, split d
 	index := cluster.FindCellIndex(split.Key)
 	parent := &cluster.Cells[index]
 	switch {
-	case parent.ID == split.Child:
+	case cluster.HasRecordedSplit(split):
 		return nil
+	case split.Merge != nil:
+		return recordMerge(cluster, positions, split.Merge, split.Revision)
 	case parent.ID != split.Parent || parent.Generation+1 != split.Generation || bytes.Equal(parent.Range.Start, split.Key):
 		return newInvalid("split %d of cell %d does not follow generation %d of cell %d, which owns its key", split.Generation, split.Parent, parent.Generation, parent.ID)
 	case split.Membership.GetEpoch() < parent.Membership.GetEpoch():

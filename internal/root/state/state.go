@@ -44,8 +44,11 @@ type State struct {
 	// PinResults holds the last maxPinResultCount of those results.
 	PinChangeCount uint64   `json:"pin_change_count"`
 	PinResults     []Result `json:"pin_results"`
-	// AddedCells lists the cells that the initial directory did not have, oldest first.
-	AddedCells []directory.GroupID `json:"added_cells,omitempty"`
+	// AddedCells lists the cells that the initial directory did not have, oldest first. The first merge replaces
+	// it with LayoutChanges, of which the first UnmergedChangeCount precede that merge.
+	AddedCells          []directory.GroupID `json:"added_cells,omitempty"`
+	LayoutChanges       []LayoutChange      `json:"layout_changes,omitempty"`
+	UnmergedChangeCount int                 `json:"unmerged_change_count,omitempty"`
 	// PinFloors is sorted by key, and bounds the floors of the earlier epochs of the root. ArePinFloorsDue is set
 	// from a recovery until the first entry with a time. Both need directory.FeatureLevelStrictApply.
 	PinFloors       []PinFloor `json:"pin_floors,omitempty"`
@@ -61,6 +64,8 @@ type State struct {
 
 	// rangeIndexes maps each cell to its range in Latest.
 	rangeIndexes map[directory.GroupID]int
+	// layoutHash is that of Latest once cells have merged.
+	layoutHash uint64
 	// nextPinExpiry is the earliest ExpiresAt plus ExpiryDelay of Pins, if there are any.
 	nextPinExpiry int64
 }
@@ -130,6 +135,7 @@ func decodePayload(payload []byte) (decoded *State, err error) {
 	if len(decoded.AddedCells) >= len(decoded.Directory.Cells) {
 		return nil, fmt.Errorf("%d of %d cells were added", len(decoded.AddedCells), len(decoded.Directory.Cells))
 	}
+	decoded.layoutHash = decoded.hashLayout(decoded.Latest.Positions.Starts)
 	if err := decoded.readHeldCuts(reader); err != nil {
 		return nil, err
 	}

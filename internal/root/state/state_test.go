@@ -146,7 +146,7 @@ func (m *model) generateChange(random *rand.Rand) *Change {
 		change.CreatePin, request.AsOf = request, (m.time+100-random.Int64N(600))/50*50
 	default:
 		pinned := m.pickCut(random)
-		change.CreatePin, request.CutNumber, request.EncodedCut = request, pinned.Number, appendCut(nil, pinned)
+		change.CreatePin, request.CutNumber, request.EncodedCut = request, pinned.Number, New(newDirectory(1)).appendCut(nil, pinned)
 	}
 	return change
 }
@@ -186,7 +186,7 @@ func compareWithModel(t *testing.T, random *rand.Rand) {
 			expected.mergeReports(reports)
 		case choice < 6:
 			floor := expected.pickCut(random)
-			applyEntry(t, root, EncodeFloorEntry(now, floor))
+			applyEntry(t, root, root.EncodeFloorEntry(now, floor))
 			if floor.SealedAt+retentionMicroseconds <= expected.time {
 				expected.floorNumber = max(expected.floorNumber, floor.Number)
 			}
@@ -274,7 +274,7 @@ func TestDirectoryChangesAreIdempotent(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add(encodeReports(New(newDirectory(2)), 5, []cut.Report{{Cell: 2, Position: 4}}))
-	f.Add(EncodeFloorEntry(500, New(newDirectory(2)).Latest))
+	f.Add(New(newDirectory(2)).EncodeFloorEntry(500, New(newDirectory(2)).Latest))
 	f.Add(EncodeChangeEntry(5, &Change{CreatePin: &PinRequest{Name: "a", CutNumber: 1}}))
 	f.Add(New(newDirectory(2)).Encode()[1:])
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -22,7 +22,7 @@ func TestRecoveryKeepsUncommittedPinsOfCommittedSnapshots(t *testing.T) {
 	uncommitted := [][]byte{sealCut(&majority, 200)}
 	buildCutPin := func(name string, pinned *cut.Cut) Change {
 		request := &PinRequest{Name: name, CutNumber: pinned.Number}
-		request.SetCut(pinned)
+		request.SetCut(root, pinned)
 		return Change{CreatePin: request}
 	}
 	for index, change := range []Change{

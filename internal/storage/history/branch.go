@@ -45,6 +45,7 @@ func (h *History) Branch(keys keyspace.Range, path string) (*History, *checkpoin
 		child.sealedBytes.Add(int64(shared.size))
 	}
 	child.setLayout(files)
+	child.absorbed = h.absorbed
 	child.SetRange(config.Range)
 	return child, config.Store, nil
 }

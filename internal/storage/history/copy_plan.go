@@ -83,6 +83,9 @@ func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetche
 	if peer.headRevision < own.headRevision || peer.flushedRevision < own.flushedRevision {
 		return nil, nil, fmt.Errorf("the history of the peer has progress %+v, before the local %+v", peer.progress, own.progress)
 	}
+	if !peer.absorbed.describesFilesOf(own.absorbed) {
+		return nil, nil, fmt.Errorf("local files precede the merge of cells at revision %d", peer.absorbed.lastRevision)
+	}
 	head := own.headRevision
 	deltas := peer.deltas[countThrough(peer.deltas, head):]
 	bases := peer.bases[countThrough(peer.bases, head):]

@@ -5,7 +5,7 @@
 // delta, a file with every version in a revision interval. A base is a file with the
 // live records at one revision. The chain of a position is the newest base at or
 // below it (or the empty state at revision 0) and the deltas from there on. late_versions.go
-// extends that to versions that are appended out of revision order.
+// extends that to versions that are appended out of revision order, and absorption.go to the keys of merged cells.
 //
 // Invariants:
 //   - Deltas are disjoint, and a file never omits a version of the keys that it covers,
@@ -74,6 +74,7 @@ type History struct {
 	active segment
 	// ownedKeys is Config.Range, less what Narrow has given away.
 	ownedKeys keyspace.Range
+	absorbed  absorptions
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
 	// resolvedRevision is that of the last StartResolvedFlush.
@@ -131,6 +132,7 @@ func Open(config Config) (*History, error) {
 	}
 	history := &History{
 		config: config, lastRevision: files.flushedRevision, sealedRevision: files.flushedRevision,
+		absorbed: files.absorbed,
 	}
 	if err := history.verifyRecentFiles(version, files); err != nil {
 		return nil, err
@@ -155,7 +157,10 @@ func (h *History) SetLiveBytes(size int64) { h.liveBytes.Store(size) }
 // LoadLatest visits every live record at the flushed revision, in key order. The
 // record is valid only during visit.
 func (h *History) LoadLatest(visit func(*record.Record)) error {
-	view := &View{history: h, layout: h.layout.Load(), version: h.config.Store.Acquire(), lastRevision: math.MaxInt64}
+	view := &View{
+		history: h, layout: h.layout.Load(), version: h.config.Store.Acquire(), lastRevision: math.MaxInt64,
+		keys: h.config.Range, absorbed: h.absorbed,
+	}
 	defer view.Release()
 	return view.Read(h.config.Range, math.MaxInt64, func(row *record.Record) bool {
 		visit(row)
@@ -189,6 +194,7 @@ func (h *History) NewView() *View {
 	}
 	return &View{
 		history: h, segments: segments, layout: h.layout.Load(), version: h.config.Store.Acquire(), lastRevision: h.lastRevision,
+		keys: h.config.Range, absorbed: h.absorbed,
 	}
 }
 

@@ -18,7 +18,7 @@ var ErrRetentionOutdated = errors.New("the node has not received the current pin
 // one of the sorted pinned positions. A delete between two such positions becomes a tombstone
 // with Version 0, whose Revision is an upper bound.
 func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
-	files, err := decodeLayout(v.version.Manifest, v.layout)
+	files, err := v.getLayout()
 	if err != nil {
 		return ChangePage{}, err
 	}
@@ -49,7 +49,7 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 // ReadRemainingKeyVersions is ReadKeyVersions for a caller whose pins are current although versions above its
 // floor may have been collected.
 func (v *View) ReadRemainingKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
-	files, err := decodeLayout(v.version.Manifest, v.layout)
+	files, err := v.getLayout()
 	if err != nil {
 		return ChangePage{}, err
 	}
@@ -110,6 +110,9 @@ func (l *layout) getOldestGaplessPosition(key keyspace.Range) int64 {
 	oldest := l.headRevision
 	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].coversRange(key); index-- {
 		oldest = min(oldest, l.deltas[index].afterRevision)
+	}
+	if span := l.absorbed.findSpan(key); oldest < span.revision {
+		return span.Floor
 	}
 	if _, isReadable := l.findChain(key, oldest); isReadable {
 		return oldest

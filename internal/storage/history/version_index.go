@@ -57,6 +57,10 @@ func (h *History) FindRecentVersion(key []byte, position int64, buffer []byte) (
 	// A flush drops a segment only under sealedMutex, and after the layout has its delta.
 	h.sealedMutex.Lock()
 	defer h.sealedMutex.Unlock()
+	mergeRevision := h.absorbed.lastRevision
+	if position < mergeRevision || len(h.sealed) > 0 && h.sealed[0].lastRevision <= mergeRevision {
+		return buffer, LookupUnknown
+	}
 	hasNewerVersion := false
 	for index := len(h.sealed); index >= 0; index-- {
 		searched := &h.active

@@ -9,6 +9,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -262,6 +263,9 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 	leader := c.FindLeader(group)
 	if leader == nil {
 		return fmt.Errorf("no leader")
+	}
+	if c.hasOpenMerge(group) {
+		return errors.New("a merge is open")
 	}
 	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(c.invariants.getOrigin(group))
 	voterCount, learnerCount := len(initial.Voters), len(initial.Learners)

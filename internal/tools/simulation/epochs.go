@@ -167,6 +167,8 @@ func (i *invariants) replayCell(log *referenceLog, entryCount int) *cell.Cell {
 	for _, data := range log.proposals[:entryCount] {
 		if cell.IsSplitEntry(data) {
 			i.divideCell(replayed, data)
+		} else if cell.IsMergeEntry(data) {
+			i.applyMergeStep(replayed, data)
 		} else if len(data) > 0 {
 			i.cluster.requireSuccess(replayed.Apply(data, discardingObserver{}))
 		}
@@ -174,11 +176,18 @@ func (i *invariants) replayCell(log *referenceLog, entryCount int) *cell.Cell {
 	return replayed
 }
 
-// markLostChildren marks the children of splits that neither kept nor the directory of source has.
+// markLostChildren marks the children of splits that neither kept nor the directory of source has, and
+// restores the cells of such merges.
 func (i *invariants) markLostChildren(source *Node, splits, kept []directory.Split) {
 	for _, split := range splits {
-		isKept := slices.ContainsFunc(kept, func(other directory.Split) bool { return other.Child == split.Child })
-		if child := i.groups[split.Child]; !isKept && source.started.GetDirectory().FindCellByID(split.Child) == nil {
+		isKept := slices.ContainsFunc(kept, func(other directory.Split) bool {
+			return other.Child == split.Child && (other.Merge == nil) == (split.Merge == nil)
+		})
+		switch child, cluster := i.groups[split.Child], source.started.GetDirectory(); {
+		case isKept || cluster.FindMergedCell(split.Child) != nil:
+		case split.Merge != nil:
+			child.isMerged = false
+		case cluster.FindCellByID(split.Child) == nil:
 			child.isLost = true
 			i.markLostChildren(source, child.cell.ListSplits(), nil)
 		}

@@ -137,6 +137,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	if changesVoters {
 		stopVoterRules = i.startVoterRules()
 	}
+	stopMerges := i.startMerges()
 	for faultCount := 0; faultCount < MinFaultCount || c.countOperationsWithoutTransfers() < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
@@ -148,6 +149,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 		countsDuringFaults[name] -= count
 	}
 	stopSplits()
+	stopMerges()
 	stopPlacementEvents()
 	stopVoterRules()
 	c.Scheduler.RunFor(maxFaultDuration)

@@ -26,6 +26,7 @@ const maxRevisionLead = 2 * time.Second
 //   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
+//   - A cell is absorbed only while it is frozen, and resumes only after an abort.
 //   - A recovered cell commits no write on a single disk.
 //   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.
@@ -55,6 +56,9 @@ type invariants struct {
 	// onReport, if set, sees each valid report that a node sends.
 	onReport func(sender *environment.Process, report cut.Report)
 	onSplit  func(applier *Node, split directory.Split)
+	onMerge  func(applier *Node, entry cell.MergeEntry, isCommitted bool)
+	// mergedStarts lists the boundaries that merges have removed.
+	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
 	// hasCompressedEntry is set once a cell has applied such an entry.
@@ -76,8 +80,10 @@ type referenceLog struct {
 	purgedCell *cell.Cell
 	// origin is the initial cell from which a child descends, and otherwise 0.
 	origin directory.GroupID
-	// splitIndexes holds the index of each split of cell.
+	// splitIndexes holds the index of each split and merge of cell.
 	splitIndexes []uint64
+	// isMerged marks a cell that another has absorbed.
+	isMerged bool
 }
 
 type referenceEntry struct{ term, dataHash uint64 }
@@ -117,6 +123,8 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 			i.applyRootEntry(data)
 		} else if cell.IsSplitEntry(data) {
 			i.applySplitEntry(applier, log, index, data)
+		} else if cell.IsMergeEntry(data) {
+			i.applyMergeEntry(applier, log, index, term, data)
 		} else if len(data) > 0 {
 			i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}

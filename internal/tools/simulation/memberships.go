@@ -104,7 +104,7 @@ func (c *Cluster) checkPlacement() error {
 	for _, holder := range c.Nodes {
 		for _, replica := range holder.GetRunning().Host.ListGroups() {
 			log := c.invariants.groups[replica.GetID()]
-			if log == nil || log.isLost || !c.GetMembership(replica.GetID()).HasNode(holder.GetID()) {
+			if log == nil || log.isLost || log.isMerged || !c.GetMembership(replica.GetID()).HasNode(holder.GetID()) {
 				return fmt.Errorf("node %s has not deleted its replica of group %d", holder.Identity.Name, replica.GetID())
 			}
 		}

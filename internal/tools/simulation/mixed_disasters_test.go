@@ -10,7 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// TestDisastersAmongChanges loses majorities while cells split and move, mirrors change, nodes join, and single
+// TestDisastersAmongChanges loses majorities while cells split, merge and move, mirrors change, nodes join, and single
 // workers stall. Some nodes start on a copy of their directory, before the loss or when they return.
 //
 // The returning nodes reach the survivors, because a cell without mirrors could otherwise serve its earlier epoch.
@@ -79,6 +79,8 @@ func (d *disaster) startChanges() (stop func()) {
 		switch choice := d.random.IntN(12); {
 		case choice < 2 && len(d.ListCells()) < 16:
 			operator.SplitCell(operator.chooseSplitKey(cell), func(error) {})
+		case choice >= 10:
+			operator.mergeRandomCell(func(error) {})
 		case choice == 2:
 			mirrors := slices.DeleteFunc([]string{"r00", "r01", "r02"}, func(string) bool { return d.random.IntN(3) == 0 })
 			d.Logf("mirroring prefix %s in %v", GetKeyPrefix(cell), mirrors)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -22,8 +23,8 @@ func newDisaster(s *scenario) *disaster {
 	return &disaster{scenario: s, injector: newInjector(s.Cluster)}
 }
 
-// TestRandomDisasters loses majorities twice, among splits, lagging replicas and other faults. Survivors restart
-// during each recovery. The lost nodes then return, with their old disks or with empty ones.
+// TestRandomDisasters loses majorities twice, among splits, merges, lagging replicas and other faults.
+// Survivors restart during each recovery. The lost nodes then return, with their old disks or with empty ones.
 func TestRandomDisasters(t *testing.T) {
 	options := recoveryOptions
 	options.seedCount = 12
@@ -52,6 +53,7 @@ func (d *disaster) loseNodes() {
 	}
 	d.survivors = excludeNodes(d.Nodes, d.lostNodes...)
 	splitter := d.NewClient("splitter", d.lostNodes...)
+	d.mergeCellsUntilRandomStep(splitter)
 	for range 4 {
 		splitter.SplitCell(splitter.chooseSplitKey(splitter.chooseCell()), func(error) {})
 		d.blockLinks(d.lostNodes, []*Node{chooseElement(d.random, d.survivors)})
@@ -63,6 +65,21 @@ func (d *disaster) loseNodes() {
 		d.Scheduler.RunFor(chooseStepDelay(d.injector))
 	}
 	d.Network.Heal()
+}
+
+// mergeCellsUntilRandomStep splits and merges cells of the lost nodes. It returns right after a random step of one merge.
+func (d *disaster) mergeCellsUntilRandomStep(operator *Client) {
+	for range 3 {
+		key := operator.chooseSplitKey(operator.chooseCell())
+		operator.SplitCell(key, func(error) { operator.MergeCell(key, func(error) {}) })
+	}
+	remainingStepCount := 1 + d.random.IntN(9)
+	d.ObserveMerges(func(*Node, cell.MergeEntry, bool) { remainingStepCount-- })
+	d.Scheduler.RunUntil(3*time.Second, func() bool { return remainingStepCount <= 0 })
+	d.ObserveMerges(nil)
+	if d.random.IntN(2) == 0 {
+		d.blockLinks(d.lostNodes, d.survivors)
+	}
 }
 
 func (d *disaster) recoverGroups() {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A random run requests splits until it has maxRandomSplitCount, up to maxSplitDelay apart.
+	// A random run requests splits until maxRandomSplitCount are not merged, up to maxSplitDelay apart.
 	maxRandomSplitCount = 6
 	maxSplitDelay       = 4 * time.Second
 )
@@ -80,7 +80,7 @@ func (i *invariants) applyRootEntry(data []byte) {
 		return
 	}
 	for _, id := range i.children {
-		if i.groups[id].isLost {
+		if i.groups[id].isLost || i.groups[id].isMerged {
 			continue
 		}
 		child := i.groups[id].cell
@@ -136,8 +136,8 @@ func (c *Cluster) ObserveSplits(observe func(applier *Node, split directory.Spli
 // ListCells returns the ID and the range of each cell after the committed splits, in key order.
 func (c *Cluster) ListCells() (cells []directory.Cell) {
 	for _, id := range slices.Sorted(maps.Keys(c.invariants.groups)) {
-		if reference := c.invariants.groups[id].cell; reference != nil && !c.invariants.groups[id].isLost {
-			cells = append(cells, directory.Cell{ID: id, Range: reference.GetRange()})
+		if log := c.invariants.groups[id]; log.cell != nil && !log.isLost && !log.isMerged {
+			cells = append(cells, directory.Cell{ID: id, Range: log.cell.GetRange()})
 		}
 	}
 	slices.SortFunc(cells, func(left, right directory.Cell) int { return bytes.Compare(left.Range.Start, right.Range.Start) })
@@ -150,8 +150,10 @@ func (c *Cluster) FindCell(key []byte) directory.Cell {
 	return cells[slices.IndexFunc(cells, func(candidate directory.Cell) bool { return candidate.Range.Contains(key) })]
 }
 
-// SplitCell asks one node for a split at key, and requires a confirmed split to be committed.
+// SplitCell asks one node for a split at key, and requires a confirmed split to be committed, unless a
+// concurrent merge has removed it.
 func (c *Client) SplitCell(key []byte, done func(error)) {
+	mergeCount := len(c.cluster.invariants.mergedStarts)
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(*directory.Cell, error)) {
 		running.Gateway.SplitCell(key, attemptTimeout, func(child *directory.Cell, refusal *cutlinev1.Error) {
 			if refusal != nil {
@@ -161,7 +163,8 @@ func (c *Client) SplitCell(key []byte, done func(error)) {
 			}
 		})
 	}, func(child *directory.Cell, err error) {
-		if owner := c.cluster.FindCell(key); err == nil && (owner.ID != child.ID || !bytes.Equal(owner.Range.Start, key)) {
+		isMerged := slices.Contains(c.cluster.invariants.mergedStarts[mergeCount:], string(key))
+		if owner := c.cluster.FindCell(key); err == nil && !isMerged && (owner.ID != child.ID || !bytes.Equal(owner.Range.Start, key)) {
 			c.cluster.Failf("the split at %q returned cell %d, but cell %d owns %v", key, child.ID, owner.ID, owner.Range)
 		}
 		done(err)
@@ -180,7 +183,11 @@ func (i *injector) startSplits() (stop func()) {
 	client, preferred, isStopped := i.NewClient("splitter", i.Nodes...), chooseElement(i.random, i.Initial.Cells), false
 	var requestSplit func()
 	requestSplit = func() {
-		if isStopped || i.counts["split"] >= maxRandomSplitCount {
+		if isStopped {
+			return
+		}
+		if i.counts["split"]-i.counts["merge"] >= maxRandomSplitCount {
+			i.Scheduler.Schedule(maxSplitDelay, requestSplit)
 			return
 		}
 		initial := chooseElement(i.random, []directory.Cell{preferred, chooseElement(i.random, i.Initial.Cells)})

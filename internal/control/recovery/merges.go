@@ -1,0 +1,120 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// Package control/merge has the steps of a merge. A recovery meets one in two states.
+//
+//   - The root has recorded it. Each replica of the left cell has staged it, and commits it as a source.
+//   - It is undecided. If the left cell has a majority, that decides it first. Otherwise its lost voters may have
+//     committed it and accepted writes, so both cells start new epochs, with lost intervals that cover those writes.
+
+// applyRecordedMerge gives described the keys that it has as a source, if it has staged a merge that the root has recorded.
+func (s *survey) applyRecordedMerge(described *replicaReport) {
+	merge := described.OpenMerge
+	if merge != nil && merge.Left == described.Group && s.cluster.HasCommittedMerge(merge) {
+		described.Keys.End = merge.Keys.End
+		described.SplitCount = int(merge.LeftGeneration) + 1
+	}
+}
+
+// hasStagedKeys reports whether r has some of keys only in a staged merge, which a donor cannot pass on.
+func (r *replicaReport) hasStagedKeys(keys keyspace.Range) bool {
+	return r.OpenMerge != nil && r.OpenMerge.Left == r.Group && r.OpenMerge.Keys.Overlaps(keys)
+}
+
+// lacksAbsorbedKeys reports whether survivor is from before a merge of its cell, as on an old disk.
+func (s *survey) lacksAbsorbedKeys(survivor *replicaReport) bool {
+	if len(s.cluster.MergedCells) == 0 || !survivor.hasKnownKeys() {
+		return false
+	}
+	cell := &s.cluster.Cells[s.cluster.FindCellIndex(survivor.Keys.Start)]
+	isAhead := survivor.SplitCount > int(cell.Generation) && survivor.Membership.GetEpoch() >= cell.Membership.GetEpoch()
+	return cell.ID == survivor.Group && !isAhead && !survivor.Keys.Includes(cell.Range)
+}
+
+// listUndecidedMerges returns the open merges of the directory, and those of frozen cells that a recovered root has lost.
+func (s *survey) listUndecidedMerges() []directory.Merge {
+	merges := slices.Clone(s.cluster.OpenMerges)
+	for index := range s.cluster.Cells {
+		cell := &s.cluster.Cells[index]
+		merge := s.findOpenMerge(cell.ID)
+		if merge == nil || merge.Right != cell.ID || merge.Epoch != cell.Membership.GetEpoch() {
+			continue
+		}
+		isListed := slices.ContainsFunc(merges, func(listed directory.Merge) bool { return listed.ID == merge.ID })
+		if !isListed && !s.cluster.HasCancelledMerge(merge) {
+			merges = append(merges, *merge)
+		}
+	}
+	return merges
+}
+
+// findOpenMerge returns the open merge of the most recent replica of a cell, or nil.
+func (s *survey) findOpenMerge(id directory.GroupID) *directory.Merge {
+	if len(s.replicas[id]) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(s.replicas[id], func(left, right *replicaReport) int {
+		epochOrder := cmp.Compare(left.Membership.GetEpoch(), right.Membership.GetEpoch())
+		return cmp.Or(epochOrder, cmp.Compare(left.Position, right.Position))
+	}).OpenMerge
+}
+
+// getLeftCell returns the predecessor of the right cell of merge. That is merge.Left, unless the root has lost its split.
+func (s *survey) getLeftCell(merge *directory.Merge) *directory.Cell {
+	return &s.cluster.Cells[s.cluster.FindCellIndex(merge.Keys.Start)-1]
+}
+
+// isFrozenForGood reports whether the cell with id waits for the decision of a left cell that can make none.
+func (s *survey) isFrozenForGood(id directory.GroupID) bool {
+	return slices.ContainsFunc(s.undecidedMerges, func(merge directory.Merge) bool {
+		if open := s.findOpenMerge(merge.Right); merge.Right != id || open == nil || open.ID != merge.ID {
+			return false
+		}
+		left := s.getLeftCell(&merge)
+		return left.Membership.GetEpoch() > merge.Epoch || s.isLost(left)
+	})
+}
+
+// planMergingCells extends isPlanned, which has each lost cell, to both cells of each undecided merge. It reports whether
+// it has added a cell, and fails while a cell with a majority has yet to settle its merge.
+func (s *survey) planMergingCells(isPlanned map[directory.GroupID]bool) (hasAdded bool, _ error) {
+	for _, merge := range s.undecidedMerges {
+		left := s.getLeftCell(&merge)
+		isLeftPlanned, isLeftLost := isPlanned[left.ID]
+		isRightPlanned, isRightLost := isPlanned[merge.Right]
+		switch {
+		case isLeftPlanned == isRightPlanned || left.Membership.GetEpoch() > merge.Epoch:
+		case isLeftLost && isRightLost:
+			isPlanned[left.ID] = true
+			isPlanned[merge.Right] = true
+			hasAdded = true
+		case s.cluster.FindOpenMerge(merge.Right) != nil || s.mayHaveAbsorbed(left, &merge):
+			return false, newUnavailableError("cells %d and %d are still settling their merge", merge.Left, merge.Right)
+		}
+	}
+	return hasAdded, nil
+}
+
+// mayHaveAbsorbed reports whether a replica of left has staged or committed merge.
+func (s *survey) mayHaveAbsorbed(left *directory.Cell, merge *directory.Merge) bool {
+	return slices.ContainsFunc(s.replicas[left.ID], func(survivor *replicaReport) bool {
+		return survivor.hasStagedKeys(merge.Keys) || survivor.SplitCount > int(left.Generation)
+	})
+}
+
+// listLeftReplicas returns the replicas of the cell that may have absorbed the cell with id.
+func (s *survey) listLeftReplicas(id directory.GroupID) []*replicaReport {
+	for _, merge := range s.undecidedMerges {
+		if merge.Right == id {
+			return s.replicas[merge.Left]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package leasing
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// HasLegacyLocks reports whether s has locks of 14cca3b that it has not converted.
+func (s *State) HasLegacyLocks() bool {
+	return s.legacy.holders.byLease.Len() > 0 || s.legacy.acquisitions.byLease.Len() > 0
+}
+
+// AbsorbState adds other, the state of a cell with rows and without legacy locks, in a merge at revision. A check that is
+// stale in either cell stays stale, and a barrier is complete only if it is in both.
+func (s *State) AbsorbState(other *State, rows iter.Seq[*record.Record], revision int64) {
+	if s.endRevisions == nil {
+		s.endRevisions = slices.Clone(other.endRevisions)
+	}
+	for bucket, endRevision := range other.endRevisions {
+		s.endRevisions[bucket] = max(s.endRevisions[bucket], endRevision)
+	}
+	s.Barrier = Barrier{
+		RecoveryVersion: max(s.Barrier.RecoveryVersion, other.Barrier.RecoveryVersion),
+		minLiveRevision: max(s.Barrier.minLiveRevision, other.Barrier.minLiveRevision),
+		SettledThrough:  min(s.Barrier.SettledThrough, other.Barrier.SettledThrough),
+	}
+	if !s.IsKeyed() && !other.IsKeyed() {
+		return
+	}
+	s.fences.startRevision = cmp.Or(s.fences.startRevision, revision)
+	other.fences.startRevision = cmp.Or(other.fences.startRevision, revision)
+	// The two tables can derive different tenures from one row.
+	for row := range rows {
+		if getRowLease(row) != 0 {
+			s.fences.setClosedFence(row, other.fences.deriveFence(row).startRevision)
+		}
+	}
+	for key, stored := range other.fences.byKey.Scan {
+		s.fences.setFence(key, stored)
+	}
+}

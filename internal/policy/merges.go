@@ -1,0 +1,54 @@
+package policy
+
+import (
+	"bytes"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// maxOpenMergeCount bounds directory.Directory.OpenMerges.
+const maxOpenMergeCount = 64
+
+// PlanMerge returns the next attempt to remove the cell boundary at key. The error is INVALID or CONDITION_FAILED if
+// waiting cannot help, and otherwise UNAVAILABLE.
+func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cutlinev1.Error) {
+	const invalid, unavailable = cutlinev1.ErrorCode_ERROR_CODE_INVALID, cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	const conditionFailed = cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+	index := cluster.FindCellIndex(key)
+	if index == 0 || !bytes.Equal(cluster.Cells[index].Range.Start, key) {
+		return nil, cutlinev1.Errorf(unavailable, "the root has recorded no cell boundary at key %q", key)
+	}
+	left, right := &cluster.Cells[index-1], &cluster.Cells[index]
+	switch {
+	case cluster.FeatureLevel < directory.FeatureLevelCellMerges:
+		return nil, cutlinev1.Errorf(conditionFailed, "cells merge only once all nodes have been upgraded")
+	case needsBoundary(cluster.Rules, key):
+		return nil, cutlinev1.Errorf(invalid, "the placement rules or quotas need the cell boundary at key %q", key)
+	case left.Membership.GetEpoch() != right.Membership.GetEpoch():
+		return nil, NewSeparateRecoveryError(left.ID, right.ID)
+	case left.Region != right.Region:
+		return nil, cutlinev1.Errorf(unavailable, "cells %d and %d are not yet in the same region", left.ID, right.ID)
+	case cluster.FindOpenMerge(left.ID) != nil || cluster.FindOpenMerge(right.ID) != nil:
+		return nil, cutlinev1.Errorf(unavailable, "cell %d or %d is part of another merge", left.ID, right.ID)
+	case len(cluster.OpenMerges) >= maxOpenMergeCount:
+		return nil, cutlinev1.Errorf(unavailable, "%d merges are in progress, which is the limit", maxOpenMergeCount)
+	}
+	return &directory.Merge{
+		ID: cluster.Version + 1, RootEpoch: cluster.Root.GetEpoch(), Left: left.ID, Right: right.ID, Keys: right.Range,
+		LeftGeneration: left.Generation, RightGeneration: right.Generation, Epoch: left.Membership.GetEpoch(),
+	}, nil
+}
+
+func needsBoundary(rules []directory.Rule, key []byte) bool {
+	_, isFound := slices.BinarySearchFunc(ListRuleBoundaries(rules), key, bytes.Compare)
+	return isFound
+}
+
+// NewSeparateRecoveryError refuses the merge of two cells whose epochs or lost intervals differ. One list of intervals
+// would either refuse exact snapshots of one cell, or serve lost ones of the other.
+func NewSeparateRecoveryError(left, right directory.GroupID) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+		"cells %d and %d cannot merge, because recoveries have given them different lost intervals", left, right)
+}
