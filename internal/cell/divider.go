@@ -121,7 +121,9 @@ func (s *resultSet) copyResult(log *resultLog, index int) int {
 func (d *Divider) Finish() *Cell {
 	d.child.revision, d.child.keyGroups = d.state.Revision, d.state.KeyGroups
 	d.child.expiry = d.state.expiry
+	d.child.splits = d.state.Splits
 	d.child.merge = d.state.merge
+	d.child.isFrozen = d.state.merge.IsFrozen()
 	d.child.commits = d.state.commits.BuildState()
 	d.child.lostIntervals = d.state.lostIntervals
 	d.state.Release()
