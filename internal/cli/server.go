@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/server"
@@ -81,6 +82,10 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for moves and mirrors (default 32MiB)")
 	flags.Var((*byteSize)(&settings.FlushBytes), "flush-size", "writes of a cell per history file, for benchmarks (default 16MiB)")
+	flags.Var((*byteSize)(&settings.SplitBytes), "split-size",
+		"split a cell whose rows take more memory than this (default 512MiB)")
+	flags.DurationVar(&settings.MergeDelay, "merge-after", replica.DefaultMergeDelay,
+		"merge small cells from automatic splits that have been cool for this long")
 	flags.Func("accept-time", "let cluster time step forward to wall clocks within 15 minutes of this RFC 3339 `TIME`",
 		func(text string) error {
 			accepted, err := time.Parse(time.RFC3339, text)

@@ -120,7 +120,7 @@ func ChargeRuleUpdate(cluster *directory.Directory, rules []directory.Rule, auth
 }
 
 // checkNewBoundaries permits a split only at a bound of a prefix that an administrator of all keys has granted.
-// Cells never merge, so no limit on the number of rules bounds the splits that they cause over time.
+// Such cells never merge by themselves, so no limit on the number of rules bounds their count over time.
 func checkNewBoundaries(cluster *directory.Directory, rules []directory.Rule) *cutlinev1.Error {
 	previous := ListRuleBoundaries(cluster.Rules)
 	for _, boundary := range ListRuleBoundaries(rules) {

@@ -40,6 +40,9 @@ type Options struct {
 	MoveBytesPerSecond int64
 	// FlushBytes is the size of the writes of a cell per history file. 0 selects the default.
 	FlushBytes int64
+	// SplitBytes and MergeDelay are MaxCellBytes and MergeDelay of replica.SplitPolicy.
+	SplitBytes int64
+	MergeDelay time.Duration
 	// A zero budget selects the default.
 	MemoryBudgetBytes, DiskReserveBytes int64
 	// AcceptedTime is node.Config.AcceptedTime.
@@ -71,6 +74,10 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 	}
 	if o.FlushBytes != 0 && (o.FlushBytes < 1<<10 || o.FlushBytes > 64<<20) {
 		return nil, newInvalid("--flush-size is %d bytes; it must be 1KiB to 64MiB", o.FlushBytes)
+	}
+	if o.SplitBytes != 0 && o.SplitBytes < 4<<20 || o.MergeDelay != 0 && o.MergeDelay < time.Second {
+		const format = "--split-size is %d bytes and --merge-after %v; they must be at least 4MiB and 1s"
+		return nil, newInvalid(format, o.SplitBytes, o.MergeDelay)
 	}
 	if o.MetricsListen != "" {
 		if _, _, err := o.checkListener("--metrics-listen", o.MetricsListen); err != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
 	"github.com/muralto/cutline/internal/frontend/access"
@@ -217,6 +218,7 @@ func (i *instance) runNode(
 		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
 		UsesTLS: i.guard != nil,
 		Tuning: node.Tuning{
+			Splits:   replica.SplitPolicy{MaxCellBytes: i.options.SplitBytes, MergeDelay: i.options.MergeDelay},
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),
 		},
 		OnReady: func(ready *node.Node) {

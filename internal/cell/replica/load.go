@@ -29,7 +29,10 @@ const (
 	maxCellLeaseCount = 150_000
 )
 
-// SplitPolicy sets when a leader splits its cell. Zero values select the defaults in parentheses.
+// DefaultMergeDelay outlasts the pauses of a periodic load, which would otherwise split and merge a cell in turn.
+const DefaultMergeDelay = 5 * time.Minute
+
+// SplitPolicy sets when a leader splits or merges its cell. Zero values select the defaults in parentheses.
 type SplitPolicy struct {
 	// MaxCellBytes (512 MiB) bounds the live table.
 	MaxCellBytes int64
@@ -38,14 +41,14 @@ type SplitPolicy struct {
 	MinWriteRate float64
 	// Window (2 s) is the time over which load is measured. A split by load takes five.
 	Window time.Duration
-	// MergeDelay (5 min) is the time for which two cells must have been cool before they merge automatically.
+	// MergeDelay (DefaultMergeDelay) is the time for which two cells must have been cool before they merge automatically.
 	MergeDelay time.Duration
 }
 
 func (p SplitPolicy) addDefaults() SplitPolicy {
 	return SplitPolicy{
 		MaxCellBytes: cmp.Or(p.MaxCellBytes, 512<<20), MinWriteRate: cmp.Or(p.MinWriteRate, 5000),
-		Window: cmp.Or(p.Window, 2*time.Second), MergeDelay: cmp.Or(p.MergeDelay, 5*time.Minute),
+		Window: cmp.Or(p.Window, 2*time.Second), MergeDelay: cmp.Or(p.MergeDelay, DefaultMergeDelay),
 	}
 }
 

@@ -57,6 +57,16 @@ func (l *ledger) addReports(request []byte, now time.Duration) (response []byte,
 	return response, reader.Err()
 }
 
+// removeMergedCells drops the sizes of recently absorbed cells, whose rows another cell reports.
+func (l *ledger) removeMergedCells(merged []directory.MergedCell) {
+	const maxRecentCount = 256
+	for _, sizes := range l.sizes {
+		for _, cell := range merged[max(0, len(merged)-maxRecentCount):] {
+			delete(sizes, cell.ID)
+		}
+	}
+}
+
 func (l *ledger) expireSizes(now time.Duration) {
 	for prefix, sizes := range l.sizes {
 		for cell, reported := range sizes {

@@ -6,13 +6,16 @@ import (
 	"math"
 )
 
-// A resumption or a split within a large revision gives one cell several cursors, whose boundary may lie inside a
-// key group. They read independently, so a watch must deliver them in step, or it would divide later transactions.
+// A merge, a resumption or a split within a large revision gives one cell several cursors, whose boundary may lie
+// inside a key group. They read independently, so a watch must deliver them in step, or it would divide later
+// transactions.
 
 // startsInCell reports whether the first key of c is not the first of its cell.
 func (c *cursor) startsInCell() bool {
-	if c.mayStartInCell {
-		owned := c.subscription.consumer.hub.config.Gateway.FindCellRange(c.keys.Start)
+	routes := c.subscription.consumer.hub.config.Gateway
+	if mergeCount := len(routes.GetRoutedDirectory().MergedCells); c.mayStartInCell || mergeCount != c.mergeCount {
+		owned := routes.FindCellRange(c.keys.Start)
+		c.mergeCount = mergeCount
 		c.mayStartInCell = !bytes.Equal(owned.Start, c.keys.Start)
 	}
 	return c.mayStartInCell

@@ -56,8 +56,9 @@ type cursor struct {
 	state        cursorState
 	// err is set in stateFailed.
 	err *cutlinev1.Error
-	// mayStartInCell is cleared once keys is known to start at the boundary of a cell.
+	// mayStartInCell is cleared once keys is known to start at the boundary of a cell, as of mergeCount merges.
 	mayStartInCell bool
+	mergeCount     int
 	// tail is set in stateTailing, and roster once a poll of it has included the cursor. The
 	// position of the roster then counts too: see refreshPosition.
 	tail   *tail

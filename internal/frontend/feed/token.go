@@ -109,7 +109,10 @@ func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 // has a part for each cell, and one for each key within a revision at which a feed has stopped and not yet caught up.
 func (s *subscription) getMaxTokenParts() int {
 	const partsPerCell, sparePartCount = 4, 256
-	return partsPerCell*len(s.consumer.hub.config.Gateway.ListBoundaries(s.keys)) + sparePartCount
+	routes := s.consumer.hub.config.Gateway
+	// The token may precede merges.
+	cellCount := len(routes.ListBoundaries(s.keys)) + len(routes.GetRoutedDirectory().MergedCells)
+	return partsPerCell*cellCount + sparePartCount
 }
 
 func (t *tokenCodec) decodeToken(token []byte, maxPartCount int) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {

@@ -179,7 +179,7 @@ func compareWithModel(t *testing.T, random *rand.Rand) {
 			}
 			entry := encodeReports(root, now, reports)
 			if entry == nil {
-				entry = appendValues(appendEntryHeader(nil, entryReports, now), root.Latest.Positions.Values, now)
+				entry = appendValues(appendEntryHeader(nil, entryReports, now), 0, root.Latest.Positions.Values, now)
 			}
 			isNew := encodeReports(root, now, reports) != nil
 			assertEqual(t, "a cut is sealed", applyEntry(t, root, entry).Cut != nil, isNew)

@@ -22,7 +22,7 @@ func TestRecoveryKeepsUncommittedPinsOfCommittedSnapshots(t *testing.T) {
 	uncommitted := [][]byte{sealCut(&majority, 200)}
 	buildCutPin := func(name string, pinned *cut.Cut) Change {
 		request := &PinRequest{Name: name, CutNumber: pinned.Number}
-		request.SetCut(root, pinned)
+		request.SetCut(source, pinned)
 		return Change{CreatePin: request}
 	}
 	for index, change := range []Change{

@@ -201,7 +201,8 @@ func (v *View) readDividedChanges(files *layout, query ChangeQuery, position int
 // readExportedChanges returns the first page of query, whose range lies in one span, through the merge of that span.
 func (v *View) readExportedChanges(files *layout, query ChangeQuery, position int64) (ChangePage, error) {
 	span := v.absorbed.findSpan(query.Range)
-	found, isComplete := files.findChain(query.Range, span.revision)
+	// A base at the merge has only the live rows.
+	found, isComplete := files.findChain(query.Range, span.revision-1)
 	if !isComplete || query.After < span.Floor {
 		return ChangePage{}, newChangesExpiredError(query.After, query.Range)
 	}

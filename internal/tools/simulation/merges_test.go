@@ -1,12 +1,17 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // TestMergesUnderRandomFaults splits and merges far more often than TestRandomFaults. With four nodes, the two cells of a
@@ -50,4 +55,188 @@ func (s *scenario) chooseWrittenKey() []byte {
 		return chooseElement(s.random, [][]byte{lease.Keys.Start, []byte(keyspace.NamespaceRoot)})
 	}
 	return key
+}
+
+func (s *scenario) requestMerge(key string, gateways ...*Node) error {
+	return Await(s.Cluster, func(done func(error)) { s.NewClient("merger", gateways...).MergeCell([]byte(key), done) })
+}
+
+// mergeAt repeats a merge through gateways until it is confirmed.
+func (s *scenario) mergeAt(key string, gateways ...*Node) {
+	s.retryUntilSuccess("a merge at "+key, func() (checker.Outcome, string) {
+		err := s.requestMerge(key, gateways...)
+		return checker.ClassifyError(err), fmt.Sprint(err)
+	})
+}
+
+// runUntilMergeStep requests the merge at key, and returns as the first replica applies step.
+func (s *scenario) runUntilMergeStep(key string, step cell.MergeStep) {
+	isReached, client := false, s.NewClient("merger", s.Nodes...)
+	s.ObserveMerges(func(_ *Node, entry cell.MergeEntry, _ bool) { isReached = isReached || entry.Step == step })
+	var sendRequest func(error)
+	sendRequest = func(error) {
+		if !isReached {
+			client.MergeCell([]byte(key), sendRequest)
+		}
+	}
+	sendRequest(nil)
+	s.stepUntil(RecoveryTimeout, fmt.Sprint("a replica applies merge step ", step), func() bool { return isReached })
+}
+
+// splitWithWrites splits s.cell, and returns the boundary and a write on each side of it.
+func (s *scenario) splitWithWrites() (boundary string, writes []*checker.Operation) {
+	boundary = formatKey(s.cell, "m")
+	s.splitAt(boundary, s.Nodes...)
+	for _, name := range []string{"a", "x"} {
+		writes = append(writes, s.waitForPut(failoverTimeout, formatKey(s.cell, name), s.Nodes...))
+	}
+	s.waitForHealth()
+	return boundary, writes
+}
+
+func (s *scenario) waitForValues(writes []*checker.Operation, gateways ...*Node) {
+	for _, write := range writes {
+		s.waitForPut(RecoveryTimeout, string(write.Key)+"-probe", gateways...)
+		s.requireValue(write, gateways...)
+	}
+}
+
+func TestMergeKeepsEarlierCutsAndDeletes(t *testing.T) {
+	options := scenarioOptions{Config: Config{Retention: time.Minute, Tuning: node.Tuning{RetainedLogBytes: 1}}, seedCount: 2}
+	runScenario(t, options, func(s *scenario) {
+		deleted := formatKey(s.cell, "z")
+		cuts := []*checker.CutObservation{s.waitForContainingCut(s.waitForPut(failoverTimeout, deleted, s.Nodes...), s.Nodes...)}
+		boundary, writes := s.splitWithWrites()
+		cuts = append(cuts, s.getLatestCut(s.Nodes...))
+		cuts = append(cuts, s.waitForContainingCut(s.requireAcknowledged(s.deleteKey(deleted, s.Nodes...)), s.Nodes...))
+		// One replica misses the commit, and copies a checkpoint from after it.
+		_, followers := s.getRoles(s.cell.ID)
+		s.runUntilMergeStep(boundary, cell.CommitStep)
+		followers[0].PowerLoss()
+		s.Scheduler.RunFor(15 * time.Second)
+		followers[0].Start()
+		for range 2 {
+			s.waitForHealth()
+			s.waitForValues(writes, s.Nodes...)
+			for _, member := range s.Nodes {
+				s.requireAbsent(deleted, member)
+				for _, earlier := range append(cuts, s.getLatestCut(member)) {
+					s.requireScan(Target{Cut: earlier.Number}, getScenarioRange(s.cell), member)
+				}
+			}
+			restartNodes(s.Nodes...)
+		}
+		s.require(s.countInstalledCheckpoints(followers[0], s.cell.ID) > 0, "the lagging replica has copied no checkpoint")
+	})
+}
+
+func TestMergeSurvivesPowerLossAtEachStep(t *testing.T) {
+	runScenario(t, scenarioOptions{seedCount: 2, meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		for step := cell.FreezeStep; step <= cell.CommitStep; step++ {
+			boundary, writes := s.splitWithWrites()
+			s.runUntilMergeStep(boundary, step)
+			restartNodes(s.Nodes...)
+			s.waitForValues(writes, s.Nodes...)
+			s.mergeAt(boundary, s.Nodes...)
+		}
+	})
+}
+
+func TestBegunMergeEndsWithoutRoot(t *testing.T) {
+	options := scenarioOptions{Config: Config{RegionCount: 3, NodesPerRegion: 4}, meanDelay: 300 * time.Millisecond}
+	runScenario(t, options, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		s.runUntilMergeStep(boundary, cell.FreezeStep)
+		region := s.ListRegionNodes(2)
+		s.partitionNodes(region...)
+		for range 2 {
+			for _, gateway := range region {
+				s.waitForValues(writes, gateway)
+			}
+			restartNodes(region...)
+		}
+		s.require(s.FindCell([]byte(boundary)).ID == s.cell.ID, "the merge has not committed")
+		s.splitAt(boundary, region...)
+		for _, gateway := range region {
+			s.waitForValues(writes, gateway)
+		}
+	})
+}
+
+// The only survivor is a mirror that has missed the commit. The root has recorded the merge in every second seed.
+func TestRecoveryDuringMerge(t *testing.T) {
+	options := recoveryOptions
+	options.CellsPerRegion, options.meanDelay = 1, 300*time.Millisecond
+	runScenario(t, options, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		boundary, writes := s.splitWithWrites()
+		lostNodes, mirror, isRecorded := s.ListRegionNodes(2), s.findMirror(s.cell.ID), s.config.Seed%2 == 0
+		s.runUntilMergeStep(boundary, cell.CommitStep)
+		if s.blockLinks(lostNodes, []*Node{mirror}); !isRecorded {
+			s.partitionNodes(lostNodes...)
+		}
+		lostWrite := s.waitForPut(failoverTimeout, formatKey(s.cell, "y"), lostNodes...)
+		s.Scheduler.RunFor(3 * time.Second)
+		cutPower(lostNodes)
+		s.Network.Heal()
+		// The prefix names only keys of the right cell.
+		response := s.RecoverGroups(newPrefixRecovery(string(writes[1].Key)), mirror)
+		s.require(findRecovery(response, s.cell.ID) != nil && isRecorded == (len(response.Groups) == 1), "the plan is %v", response)
+		s.waitForValues(writes, mirror)
+		s.requireLostInterval(mirror, Target{AsOf: lostWrite.Revision}, keyspace.NewKeyRange([]byte(lostWrite.Key)))
+	})
+}
+
+func TestFrozenCellWaitsForLeftCellAndIsRecoveredWithIt(t *testing.T) {
+	options := recoveryOptions
+	options.CellsPerRegion, options.NodesPerRegion, options.meanDelay, options.seedCount = 1, 4, 400*time.Millisecond, 1
+	runScenario(t, options, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		right, members := s.FindCell([]byte(boundary)).ID, s.ListReplicaNodes(s.cell.ID)
+		moved := members[slices.IndexFunc(members, func(member *Node) bool { return s.findSubstitute(member) != nil })]
+		s.require(s.RequestMove(right, moved, s.findSubstitute(moved)), "cell %d cannot move", right)
+		s.WaitUntil(RecoveryTimeout, "the right cell has moved", func() bool { return !s.GetMembership(right).HasNode(moved.GetID()) })
+		s.waitForHealth()
+		// The left cell loses its majority and the right cell keeps one. Their common survivor never learns of the commit.
+		leader := s.FindLeader(s.cell.ID)
+		survivor := excludeNodes(members, moved, leader)[0]
+		s.runUntilMergeStep(boundary, cell.CommitStep)
+		lostNodes := excludeNodes(members, survivor)
+		s.partitionNodes(lostNodes...)
+		lostWrite := s.waitForPut(failoverTimeout, formatKey(s.cell, "y"), lostNodes...)
+		cutPower(lostNodes)
+		s.Network.Heal()
+		s.Scheduler.RunFor(8 * time.Second)
+		read := s.getKey(string(lostWrite.Key), survivor)
+		s.require(read.Outcome == checker.OutcomeRefused, "a get from the frozen cell ended as %s", read.Outcome)
+		response := s.RecoverGroups(newPrefixRecovery(string(writes[0].Key)), survivor)
+		s.require(findRecovery(response, right) != nil, "the plan omits the frozen cell: %v", response)
+		s.waitForValues(writes, survivor)
+		s.requireLostInterval(survivor, Target{AsOf: lostWrite.Revision}, keyspace.NewKeyRange([]byte(lostWrite.Key)))
+	})
+}
+
+func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
+	splits := replica.SplitPolicy{MaxCellBytes: 4 << 20, MergeDelay: 3 * time.Second}
+	config := Config{CellsPerRegion: 2, Retention: 5 * time.Second, Tuning: node.Tuning{Splits: splits}}
+	runScenario(t, scenarioOptions{Config: config, meanDelay: 400 * time.Millisecond}, func(s *scenario) {
+		const keyCount = 48
+		s.splitAt(formatKey(s.cell, "requested"), s.Nodes...)
+		expectedCount := len(s.ListCells()) + 1
+		for index := range keyCount {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, 100+index), 256<<10, s.Nodes...))
+		}
+		s.WaitUntil(RecoveryTimeout, "the cell has split three times", func() bool { return len(s.ListCells()) >= expectedCount+2 })
+		kept := s.FindCell([]byte(formatKey(s.cell, 100+keyCount/2)))
+		s.splitAt(string(kept.Range.Start), s.Nodes...)
+		s.Scheduler.RunFor(3 * splits.MergeDelay)
+		s.require(s.countLogLines("starting a merge") == 0, "a large cell has started a merge")
+		for index := range keyCount {
+			s.requireAcknowledged(s.deleteKey(formatKey(s.cell, 100+index), s.Nodes...))
+		}
+		s.WaitUntil(2*time.Minute, "the empty cells have merged", func() bool { return len(s.ListCells()) <= expectedCount })
+		s.Scheduler.RunFor(30 * time.Second)
+		s.require(len(s.ListCells()) == expectedCount && s.FindCell(kept.Range.Start).ID == kept.ID,
+			"a requested boundary is gone: %v", s.ListCells())
+	})
 }
