@@ -23,7 +23,8 @@ func (s *survey) boundLostRevisions(lost lostCell) (bound int64) {
 	if lost.source == nil {
 		return 0
 	}
-	for _, survivor := range slices.Concat(s.replicas[lost.ID], s.replicas[lost.source.Group], s.listLeftReplicas(lost.ID)) {
+	partnerReplicas := s.replicas[s.findMergePartner(lost.ID)]
+	for _, survivor := range slices.Concat(s.replicas[lost.ID], s.replicas[lost.source.Group], partnerReplicas) {
 		bound = max(bound, survivor.Position+1, survivor.LogTime)
 	}
 	return bound

@@ -109,12 +109,15 @@ func (s *survey) mayHaveAbsorbed(left *directory.Cell, merge *directory.Merge) b
 	})
 }
 
-// listLeftReplicas returns the replicas of the cell that may have absorbed the cell with id.
-func (s *survey) listLeftReplicas(id directory.GroupID) []*replicaReport {
+// findMergePartner returns the other cell of the undecided merge of the cell with id, or 0.
+func (s *survey) findMergePartner(id directory.GroupID) directory.GroupID {
 	for _, merge := range s.undecidedMerges {
-		if merge.Right == id {
-			return s.replicas[merge.Left]
+		switch leftID := s.getLeftCell(&merge).ID; id {
+		case leftID:
+			return merge.Right
+		case merge.Right:
+			return leftID
 		}
 	}
-	return nil
+	return 0
 }

@@ -18,17 +18,35 @@ type sourceKey struct {
 }
 
 // selectRecoveredCells returns the cells that overlap keys and have had a recovery, if only as part of an ancestor.
-// Like selectLostCells, it adds the other cells of their sources.
+// Like selectLostCells, it adds the other cells of their sources and of their merges.
 func (s *survey) selectRecoveredCells(keys keyspace.Range) map[directory.GroupID]bool {
-	isListed, isSelected := make(map[directory.GroupID]bool), make(map[sourceKey]bool)
-	sources := make(map[directory.GroupID]sourceKey)
+	isListed := make(map[directory.GroupID]bool)
+	for index := range s.cluster.Cells {
+		cell := &s.cluster.Cells[index]
+		isListed[cell.ID] = cell.Range.Overlaps(keys) && s.getNewestMembership(cell.ID, cell.Membership).GetEpoch() > 0
+	}
+	for hasAdded := true; hasAdded; {
+		s.listCellsOfSources(isListed)
+		hasAdded = false
+		for index := range s.cluster.Cells {
+			if cell := &s.cluster.Cells[index]; cell.Recovery != nil && isListed[cell.Recovery.MergePartner] {
+				hasAdded = hasAdded || !isListed[cell.ID]
+				isListed[cell.ID] = true
+			}
+		}
+	}
+	return isListed
+}
+
+// listCellsOfSources extends isListed to the cells that were recovered from the source of a listed cell.
+func (s *survey) listCellsOfSources(isListed map[directory.GroupID]bool) {
+	sources, isSelected := make(map[directory.GroupID]sourceKey), make(map[sourceKey]bool)
 	var initialCell directory.GroupID
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		if cell.ID < directory.FirstChildID {
 			initialCell = cell.ID
 		}
-		isListed[cell.ID] = cell.Range.Overlaps(keys) && s.getNewestMembership(cell.ID, cell.Membership).GetEpoch() > 0
 		if cell.Recovery != nil {
 			source := sourceKey{initialCell, cell.Recovery.SourceNode, cell.Recovery.LostThrough}
 			sources[cell.ID], isSelected[source] = source, isSelected[source] || isListed[cell.ID]
@@ -44,7 +62,6 @@ func (s *survey) selectRecoveredCells(keys keyspace.Range) map[directory.GroupID
 			isListed[cell.ID] = isListed[cell.ID] || donorEpoch == cell.Membership.GetEpoch()
 		}
 	}
-	return isListed
 }
 
 // listLostIntervals returns the most recent list that the directory or any replica of cell has.

@@ -194,6 +194,7 @@ func (s *survey) planCell(
 		described.LostAfter = cmp.Or(lost.source.ResolvedRevision, lost.source.Position)
 	}
 	recovery.Recovery.LostThrough = s.boundLostRevisions(lost)
+	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()
 	planned.cells = append(planned.cells, recovery)

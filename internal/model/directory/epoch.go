@@ -74,6 +74,8 @@ type Recovery struct {
 	// LostThrough is at least every revision of the earlier epochs. For the root it is a time after the recovery,
 	// and 0 until the first entry with a time at FeatureLevelCheckedState.
 	LostThrough int64 `json:"lost_through,omitempty"`
+	// MergePartner is the other cell of a merge that was undecided, or 0. It needs FeatureLevelCellMerges.
+	MergePartner GroupID `json:"merge_partner,omitempty"`
 }
 
 // GetDonorID returns the cell of the replica from which the source of c gets its keys. It is 0 unless c is at the start

@@ -34,6 +34,9 @@ func changeLayout(t *testing.T, root *State, key []byte, now int64) {
 func TestCutsKeepTheirLayoutsAcrossMerges(t *testing.T) {
 	random, cluster := rand.New(rand.NewPCG(1, 0)), newDirectory(3)
 	cluster.FeatureLevel = directory.FeatureLevelCellMerges
+	for index := range cluster.Cells {
+		cluster.SetMembership(index, cluster.Root)
+	}
 	root := New(cluster)
 	var cuts []*cut.Cut
 	var encodedCuts [][]byte

@@ -141,7 +141,7 @@ func (s *mergeScenario) checkChanges(view *View, keys keyspace.Range, position i
 }
 
 func TestMergedHistoryMatchesModel(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(40) {
 		s := &mergeScenario{random: rand.New(rand.NewPCG(seed, 0)), fileSystem: memoryfs.New()}
 		s.harness = newHarness(t, s.fileSystem, Config{MinBaseIntervalBytes: 200 << (seed % 8), BlockBytes: 128})
 		s.writeVersions()

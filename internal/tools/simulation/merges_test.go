@@ -3,9 +3,11 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -225,6 +227,7 @@ func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
 		expectedCount := len(s.ListCells()) + 1
 		for index := range keyCount {
 			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, 100+index), 256<<10, s.Nodes...))
+			s.Scheduler.RunFor(100 * time.Millisecond)
 		}
 		s.WaitUntil(RecoveryTimeout, "the cell has split three times", func() bool { return len(s.ListCells()) >= expectedCount+2 })
 		kept := s.FindCell([]byte(formatKey(s.cell, 100+keyCount/2)))
@@ -238,5 +241,41 @@ func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
 		s.Scheduler.RunFor(30 * time.Second)
 		s.require(len(s.ListCells()) == expectedCount && s.FindCell(kept.Range.Start).ID == kept.ID,
 			"a requested boundary is gone: %v", s.ListCells())
+	})
+}
+
+// The watch has a cursor for each former cell. Its consumer is slow, so the cursors pause and catch up separately.
+func TestWatchFromBeforeMergeDividesNoTransaction(t *testing.T) {
+	runSeeds(t, scenarioOptions{meanDelay: 400 * time.Millisecond}, func(s *scenario) {
+		const txnCount = 300
+		prefix := formatKey(s.cell, "group/")
+		s.splitAt(prefix+"m", s.Nodes...)
+		s.waitForHealth()
+		watch := &checker.Feed{Kind: checker.FeedWatch, Start: checker.ByteString(prefix), End: checker.ByteString(prefix + "~")}
+		reader := s.NewClient("watcher", s.Nodes[0]).StartFeed(watch, func() {})
+		s.Scheduler.RunFor(2 * time.Second)
+		s.mergeAt(prefix+"m", s.Nodes...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			s.NewClient("operator", s.Nodes...).SetGroupDepth(prefix, uint32(strings.Count(prefix, "/")), done)
+		}))
+		reader.ResponseDelay = 20 * time.Millisecond
+		store := s.newLeaseStore(s.Nodes...)
+		for range txnCount {
+			request := (&cutlinev1.PutRequest{Key: []byte(prefix + "a")}).BuildTxn()
+			large := &cutlinev1.PutRequest{Key: []byte(prefix + "z"), Value: make([]byte, 2000)}
+			request.Success = append(request.Success, large.BuildTxn().Success...)
+			operation, _ := request.BuildOperation()
+			_, err := store.executeUnrecorded(operation)
+			s.requireSuccess(err)
+		}
+		s.WaitUntil(RecoveryTimeout, "the watch has every change", func() bool {
+			changeCount := 0
+			for _, batch := range watch.Batches {
+				s.require(len(batch.Changes)%2 == 0, "a response divides a transaction")
+				changeCount += len(batch.Changes)
+			}
+			return changeCount == 2*txnCount
+		})
+		s.require(len(reader.Errors) == 0, "the watch was resumed after %v", reader.Errors)
 	})
 }
