@@ -14,7 +14,7 @@ import (
 func TestAscendingKeysWithTTLKeepBoundedCellCount(t *testing.T) {
 	t.Parallel()
 	// A cell is full after about 2 s, and can merge once its keys and their history have expired.
-	const splitCount, maxCellCount = 10, 9
+	const splitCount, maxCellCount = 7, 5
 	c := startCluster(t, devcluster.Config{
 		Plan:            provision.Plan{CellCount: 1, Retention: time.Second},
 		ServerArguments: []string{"--split-size", "4MiB", "--merge-after", "1s"},
@@ -23,29 +23,29 @@ func TestAscendingKeysWithTTLKeepBoundedCellCount(t *testing.T) {
 	_, err := c.client.Put(ctx, "permanent", []byte("value"))
 	requireNoError(t, err)
 	seenIDs, value := make(map[uint64]bool), make([]byte, 128<<10)
+	waitForCellCount := func(maxCount int) {
+		waitUntil(t, fmt.Sprintf("there are at most %d cells", maxCount), func() error {
+			cells := c.getStatus().Cells
+			for _, cell := range cells {
+				seenIDs[cell.Id] = true
+			}
+			if len(cells) > maxCount {
+				return fmt.Errorf("%d of %d are left", len(cells), len(seenIDs))
+			}
+			return nil
+		})
+	}
 	ticker := time.NewTicker(40 * time.Millisecond)
 	defer ticker.Stop()
 	for index := 0; len(seenIDs) <= splitCount; index++ {
 		<-ticker.C
 		_, err := c.client.Put(ctx, fmt.Sprintf("events/%08d", index), value, client.WithTTL(3*time.Second))
 		requireNoError(t, err)
-		if index%10 != 0 {
-			continue
-		}
-		cells := c.getStatus().Cells
-		if len(cells) > maxCellCount {
-			t.Fatalf("the cluster has %d cells after %d splits", len(cells), len(seenIDs)-1)
-		}
-		for _, cell := range cells {
-			seenIDs[cell.Id] = true
+		if index%10 == 0 {
+			waitForCellCount(maxCellCount)
 		}
 	}
-	waitUntil(t, "one cell is left", func() error {
-		if cellCount := len(c.getStatus().Cells); cellCount > 1 {
-			return fmt.Errorf("there are %d", cellCount)
-		}
-		return nil
-	})
+	waitForCellCount(1)
 	c.runCommand("get", "permanent").requireExitCode(t, 0)
 	c.runCommand("verify").requireExitCode(t, 0)
 }

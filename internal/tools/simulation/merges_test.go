@@ -279,3 +279,14 @@ func TestWatchFromBeforeMergeDividesNoTransaction(t *testing.T) {
 		s.require(len(reader.Errors) == 0, "the watch was resumed after %v", reader.Errors)
 	})
 }
+
+func TestMergeAbortsWithoutEveryReplica(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		victim := excludeNodes(s.Nodes, s.FindLeader(s.cell.ID), s.FindLeader(s.FindCell([]byte(boundary)).ID))[0]
+		s.runUntilMergeStep(boundary, cell.FreezeStep)
+		victim.PowerLoss()
+		s.waitForPut(failoverTimeout, string(writes[1].Key), excludeNodes(s.Nodes, victim)...)
+		s.require(s.FindCell([]byte(boundary)).ID != s.cell.ID, "the merge has committed without %s", victim.Identity.Name)
+	})
+}
