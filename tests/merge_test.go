@@ -53,12 +53,12 @@ func TestAscendingKeysWithTTLKeepBoundedCellCount(t *testing.T) {
 func TestKeyGroupIsDeclaredAcrossMergedBoundary(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, devcluster.Config{Plan: provision.Plan{CellCount: 1}}), newContext(t, waitTimeout)
-	for _, key := range []string{"t/a/m", "t/b"} {
+	for _, key := range []string{"t/a/m", "u"} {
 		c.runCommand("cell", "split", key).requireExitCode(t, 0)
 	}
 	c.runWrite("put", "t/a/x", "old")
 	for index := range 9 {
-		_, err := c.client.Put(ctx, fmt.Sprint("t/b/", index), make([]byte, 1<<20))
+		_, err := c.client.Put(ctx, fmt.Sprint("u/", index), make([]byte, 1<<20))
 		requireNoError(t, err)
 	}
 	c.runCommand("rule", "set", "t/", "--group-depth", "2").requireMessage(t, 2, "cutline cell merge")
@@ -69,11 +69,11 @@ func TestKeyGroupIsDeclaredAcrossMergedBoundary(t *testing.T) {
 	c.runCommand("txn", "put", "t/a/b", "1", "put", "t/a/y", "2").requireExitCode(t, 0)
 	c.runCommand("get", "t/a/x").requireExitCode(t, 0)
 
-	if _, err := c.client.MergeCell(ctx, "t/b"); !errors.Is(err, client.ErrConditionFailed) {
+	if _, err := c.client.MergeCell(ctx, "u"); !errors.Is(err, client.ErrConditionFailed) {
 		t.Fatalf("the merge of a cell with 9 MiB returns %v", err)
 	}
-	c.runCommand("cell", "split", "t/b/5").requireExitCode(t, 0)
-	for _, key := range []string{"t/b", "t/b/5"} {
+	c.runCommand("cell", "split", "u/5").requireExitCode(t, 0)
+	for _, key := range []string{"u", "u/5"} {
 		c.runCommand("cell", "merge", key).requireExitCode(t, 0)
 	}
 	c.runCommand("rule", "set", "q/", "--quota", "1MiB", "--wait").requireExitCode(t, 0)

@@ -125,8 +125,10 @@ func (h *Host) mayHaveLostState(group directory.GroupID, replica directory.Repli
 }
 
 // needsFloors reports whether adoptFloors is still to come. After a fence, the replica can only start a new epoch.
+// An absorbed cell has no voter left to ask. Its replica loads only to derive its children, and is never admitted.
 func (a *admission) needsFloors() bool {
-	return a.isSuspect && a.group.getAdmissionState() == admissionPending
+	g := a.group
+	return a.isSuspect && g.getAdmissionState() == admissionPending && !g.changes.getNewestMembership().IsFinal()
 }
 
 // isUnconfirmedCopy reports whether this replica counts as a copy in rule 5.

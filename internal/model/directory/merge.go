@@ -54,6 +54,11 @@ func (c MergedCell) GetFinalMembership() Membership {
 	return Membership{Generation: uint32(c.Epoch)<<epochGenerationShift | (1<<epochGenerationShift - 1)}
 }
 
+// IsFinal reports whether m is a result of MergedCell.GetFinalMembership.
+func (m Membership) IsFinal() bool {
+	return m.Generation == MergedCell{Epoch: m.GetEpoch()}.GetFinalMembership().Generation
+}
+
 // AppendTo appends the binary encoding of m to buffer.
 func (m *Merge) AppendTo(buffer []byte) []byte {
 	for _, field := range []uint64{

@@ -290,3 +290,17 @@ func TestMergeAbortsWithoutEveryReplica(t *testing.T) {
 		s.require(s.FindCell([]byte(boundary)).ID != s.cell.ID, "the merge has committed without %s", victim.Identity.Name)
 	})
 }
+
+func TestAbsorbedCellIsDeletedFromCopiedDirectory(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		boundary, _ := s.splitWithWrites()
+		_, followers := s.getRoles(s.cell.ID)
+		s.runUntilMergeStep(boundary, cell.CommitStep)
+		followers[0].Kill()
+		disk := followers[0].Machine.GetDisk()
+		disk.RestoreFiles(disk.TakeSnapshot())
+		s.Scheduler.RunFor(3 * time.Second)
+		followers[0].Start()
+		s.waitForHealth()
+	})
+}
