@@ -1,5 +1,13 @@
 package mutation
 
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
 // mergeMutations break one rule of cell merges each. The scenario is in the package of the mutated file, or else in
 // the simulation.
 var mergeMutations = []mutation{
@@ -104,9 +112,41 @@ var mergeMutations = []mutation{
 		replacement: "case false &&",
 	},
 	{
+		name: "wait_for_voters_of_absorbed_cell", path: "internal/consensus/multiraft/admission.go",
+		scenario:    "TestAbsorbedCellIsDeletedFromCopiedDirectory",
+		original:    " && !g.changes.getNewestMembership().IsFinal()",
+		replacement: "",
+	},
+	{
 		name: "divide_transaction_at_merged_boundary", path: "internal/frontend/feed/divided_cells.go",
 		scenario:    "TestWatchFromBeforeMergeDividesNoTransaction",
 		original:    " || mergeCount != c.mergeCount",
 		replacement: "",
 	},
+}
+
+func TestMergeMutations(t *testing.T) {
+	for _, applied := range mergeMutations {
+		t.Run(applied.name, func(t *testing.T) {
+			overlayPath := writeOverlay(t, applied)
+			if !*isEnabled {
+				t.Skip("the mutation applies; running it needs -mutations")
+			}
+			t.Parallel()
+			packagePath := "./" + filepath.Dir(applied.path)
+			scenarios, err := os.ReadFile(filepath.Join(repositoryRoot, simulationPackage, "merges_test.go"))
+			requireSuccess(t, err)
+			if strings.Contains(string(scenarios), applied.scenario) {
+				packagePath = simulationPackage
+			}
+			pattern := formatRunPattern(applied.scenario)
+			runCommand(t, "go", "test", "-vet=off", "-run", pattern, packagePath)
+			command := exec.CommandContext(t.Context(),
+				"go", "test", "-vet=off", "-overlay", overlayPath, "-run", pattern, packagePath)
+			command.Dir = repositoryRoot
+			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+applied.scenario) {
+				t.Fatalf("%s did not fail:\n%s", applied.scenario, output)
+			}
+		})
+	}
 }
