@@ -94,6 +94,9 @@ func (s *Service) takeReports(reports []cut.Report, firstRound uint64) (_ []cut.
 		}
 	}
 	clear(s.messages)
+	if cluster := s.cluster.Load(); cluster != nil {
+		s.received.RemoveCells(cluster.ListRecentMergedCells())
+	}
 	reports = s.received.FinishRound(reports, firstRound)
 	return reports, s.received.GetRound()
 }

@@ -199,6 +199,8 @@ func (r *replica) applyMergeEntry(data []byte) error {
 	r.dropPreparation()
 	r.split.isPurging = false
 	r.quota.unpurgedBytes = 0
+	// The absorbed cell may not have finished its pass after a recovery.
+	r.expiry.repair.startedAt = 0
 	r.publishSize()
 	r.config.Logger.Info("merged two cells", "cell", r.id, "absorbed", entry.Merge.Right, "revision", r.cell.GetRevision())
 	splits := r.cell.ListSplits()

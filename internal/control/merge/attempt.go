@@ -21,6 +21,9 @@ type attempt struct {
 	ledID    directory.GroupID
 	merge    directory.Merge
 	deadline time.Duration
+	// leftLeader led the left cell before the merge began, and checkDuration is the time that asking all replicas took.
+	leftLeader    directory.NodeID
+	checkDuration time.Duration
 	// failure is why the merge is aborted, or nil.
 	failure *cutlinev1.Error
 }
@@ -47,17 +50,18 @@ func (a *attempt) newRequest(id directory.GroupID, step cell.MergeStep) replica.
 	return replica.MergeRequest{Cell: id, Merge: a.merge, Step: step}
 }
 
-// callCell sends request to each replica of its cell. If none leads, the cell may have moved while the root is
-// unreachable, so the whole region is asked.
+// callCell sends a step to the leader of its cell if that is known, and any other request to each replica. If no replica
+// can abort, the cell may have moved while the root is unreachable, so the whole region is asked.
 func (a *attempt) callCell(request replica.MergeRequest, done func(replicaStatuses)) {
 	cluster, self := a.config.GetRoutedDirectory(), a.config.Endpoint.GetNodeID()
 	nodes := directory.ListNodes(cluster.GetMembership(request.Cell).ListReplicas())
-	isSettling := request.Step == cell.AbortStep || request.Step == cell.ResumeStep
-	if len(nodes) == 0 || isSettling && request.Cell == a.ledID {
+	if request.Step == cell.StageStep || request.Step == cell.CommitStep {
+		nodes = []directory.NodeID{a.leftLeader}
+	} else if len(nodes) == 0 || request.Step != 0 && request.Cell == a.ledID {
 		nodes = []directory.NodeID{self}
 	}
 	a.callReplicas(nodes, request, func(statuses replicaStatuses) {
-		if isSettling && statuses.findLeader() == 0 && statuses.getPhase() < cell.MergeAborted && a.isOverdue() {
+		if request.Step == cell.AbortStep && statuses.findLeader() == 0 && !isDecided(statuses) && a.isOverdue() {
 			a.callReplicas(append(cluster.ListRegionNodes(cluster.GetNode(self).Region), self), request, done)
 		} else {
 			done(statuses)
@@ -118,14 +122,16 @@ func (a *attempt) planMerge(key []byte, isAutomatic bool) {
 		a.finishAttempt(err)
 		return
 	}
-	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout
+	startedAt := a.config.Clock.GetElapsed()
 	a.callCell(a.newRequest(a.merge.Left, 0), func(left replicaStatuses) {
 		a.callCell(a.newRequest(a.merge.Right, 0), func(right replicaStatuses) {
 			if err := a.checkReplicas(left, right); err != nil {
 				a.finishAttempt(err)
 				return
 			}
-			a.exportCell(a.finishAttempt, func([]byte) { a.beginMerge(left.findLeader()) })
+			a.leftLeader = left.findLeader()
+			a.checkDuration = a.config.Clock.GetElapsed() - startedAt
+			a.exportCell(a.finishAttempt, func([]byte) { a.beginMerge() })
 		})
 	})
 }
@@ -171,7 +177,7 @@ func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byt
 }
 
 // beginMerge is step 1. If its result is lost, checkCells cancels the merge.
-func (a *attempt) beginMerge(leftLeader directory.NodeID) {
+func (a *attempt) beginMerge() {
 	change := state.PlacementChange{BeginMerge: new(a.merge)}
 	a.config.ChangePlacement(change, rootTimeout, func(cluster *directory.Directory, err error) {
 		a.config.Loop.Post(func() {
@@ -181,30 +187,27 @@ func (a *attempt) beginMerge(leftLeader directory.NodeID) {
 				a.finishAttempt(newUnavailableError("the merge of cell %d was cancelled", a.ledID))
 			} else {
 				a.merge = *open
-				a.freezeCell(leftLeader)
+				a.freezeCell()
 			}
 		})
 	})
 }
 
 // freezeCell is step 2.
-func (a *attempt) freezeCell(leftLeader directory.NodeID) {
+func (a *attempt) freezeCell() {
 	a.config.Logger.Info("starting a merge", "cell", a.merge.Right, "into", a.merge.Left, "is_automatic", a.merge.IsAutomatic)
-	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout
-	isFrozenHere := func(statuses replicaStatuses) bool {
-		return statuses[a.config.Endpoint.GetNodeID()].Phase == cell.MergeOpen
-	}
-	a.runStep(a.newRequest(a.merge.Right, cell.FreezeStep), "freeze", isFrozenHere, func(replicaStatuses) {
-		a.exportCell(a.settleMerge, func(export []byte) { a.stageExport(leftLeader, export) })
+	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout + timeoutPerCheck*a.checkDuration
+	a.runStep(a.newRequest(a.merge.Right, cell.FreezeStep), "freeze", isOpen, func(replicaStatuses) {
+		a.exportCell(a.settleMerge, a.stageExport)
 	})
 }
 
 // stageExport is steps 3 and 4. The export is sent once.
-func (a *attempt) stageExport(leftLeader directory.NodeID, export []byte) {
+func (a *attempt) stageExport(export []byte) {
 	const action = "save the merge on every replica"
 	stage := a.newRequest(a.merge.Left, cell.StageStep)
 	stage.Export = export
-	a.callReplicas([]directory.NodeID{leftLeader}, stage, func(replicaStatuses) {
+	a.callCell(stage, func(replicaStatuses) {
 		a.runStep(a.newRequest(a.merge.Right, 0), action, isSaved, func(replicaStatuses) {
 			a.runStep(a.newRequest(a.merge.Left, 0), action, isSaved, a.commitMerge)
 		})

@@ -48,9 +48,11 @@ const (
 	pollInterval  = 10 * time.Millisecond
 	callTimeout   = time.Second
 	rootTimeout   = 5 * time.Second
-	// The coordinator aborts a merge attemptTimeout after it began. The left cell does so after abandonedTimeout.
+	// The coordinator aborts a merge after attemptTimeout, plus timeoutPerCheck times the two round trips to the most
+	// distant replicas. Without a coordinator, the left cell does so after abandonedTimeout.
 	attemptTimeout   = 2 * time.Second
-	abandonedTimeout = 2 * attemptTimeout
+	timeoutPerCheck  = 3
+	abandonedTimeout = 5 * time.Second
 	// maxExportBytes bounds the entry of step 3, and the time for which step 5 stops an event loop. Automatic merges
 	// stay below maxAutomaticExportBytes.
 	maxExportBytes          = 8 << 20

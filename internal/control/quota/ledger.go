@@ -57,11 +57,10 @@ func (l *ledger) addReports(request []byte, now time.Duration) (response []byte,
 	return response, reader.Err()
 }
 
-// removeMergedCells drops the sizes of recently absorbed cells, whose rows another cell reports.
+// removeMergedCells drops the sizes of absorbed cells, whose rows another cell reports.
 func (l *ledger) removeMergedCells(merged []directory.MergedCell) {
-	const maxRecentCount = 256
 	for _, sizes := range l.sizes {
-		for _, cell := range merged[max(0, len(merged)-maxRecentCount):] {
+		for _, cell := range merged {
 			delete(sizes, cell.ID)
 		}
 	}

@@ -106,7 +106,7 @@ func (s *Service) UpdateLimits() {
 
 func (s *Service) runRound() {
 	s.ledger.expireSizes(s.config.GetElapsed())
-	s.ledger.removeMergedCells(s.config.GetDirectory().MergedCells)
+	s.ledger.removeMergedCells(s.config.GetDirectory().ListRecentMergedCells())
 	s.isMeasuring = len(s.limits.bytesByPrefix) > 0
 	if !s.isMeasuring {
 		s.usedBytes = nil

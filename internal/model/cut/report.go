@@ -68,6 +68,17 @@ func (t *ReportTable) Merge(reports []Report) (isChanged bool) {
 	return isChanged
 }
 
+// RemoveCells drops the rows of merged, which every refresh would otherwise repeat for good.
+func (t *ReportTable) RemoveCells(merged []directory.MergedCell) {
+	for _, cell := range merged {
+		if index := findRow(t.rows, cell.ID, len(t.rows)); index < len(t.rows) && t.rows[index].Cell == cell.ID {
+			t.rows = slices.Delete(t.rows, index, index+1)
+			t.cellList = nil
+			t.cellListRound = t.round
+		}
+	}
+}
+
 // findRow returns the index of the first row at or above cell. It tries the rows from
 // hint on first, because the cells of a few senders interleave.
 func findRow(rows []reportRow, cell directory.GroupID, hint int) int {

@@ -92,6 +92,12 @@ func (d *Directory) FindMergedCell(id GroupID) *MergedCell {
 	return nil
 }
 
+// ListRecentMergedCells returns the absorbed cells whose leaders may have reported until a moment ago.
+func (d *Directory) ListRecentMergedCells() []MergedCell {
+	const maxRecentCount = 256
+	return d.MergedCells[max(0, len(d.MergedCells)-maxRecentCount):]
+}
+
 // FindOpenMerge returns the element of OpenMerges that involves the cell with id, or nil.
 func (d *Directory) FindOpenMerge(id GroupID) *Merge {
 	for index := range d.OpenMerges {

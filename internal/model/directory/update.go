@@ -19,15 +19,17 @@ const (
 )
 
 // update holds what has changed between two versions. Nodes and principals are never
-// removed. A cell keeps its first key, and is removed by its element of Settings.MergedCells.
+// removed. A cell keeps its first key, and is removed by its element of MergedCells.
 type update struct {
 	BaseVersion uint64 `json:"base_version"`
 	Version     uint64 `json:"version"`
-	// Settings holds the fields other than the version, nodes, cells, principals and namespaces, if any has changed.
+	// Settings holds the fields that update has no field for, if any has changed.
 	Settings   *Directory         `json:"settings,omitempty"`
 	Nodes      []Node             `json:"nodes,omitempty"`
 	Cells      []Cell             `json:"cells,omitempty"`
 	Principals []indexedPrincipal `json:"principals,omitempty"`
+	// MergedCells holds the added ones.
+	MergedCells []MergedCell `json:"merged_cells,omitempty"`
 	// Namespaces holds the added and changed ones, or all if HasAllNamespaces is set, as it is after a removal.
 	Namespaces       []Namespace `json:"namespaces,omitempty"`
 	HasAllNamespaces bool        `json:"has_all_namespaces,omitempty"`
@@ -42,6 +44,7 @@ func (d *Directory) getSettings() Directory {
 	settings := *d
 	settings.Version, settings.Nodes, settings.Cells, settings.Access.Principals = 0, nil, nil, nil
 	settings.Namespaces = nil
+	settings.MergedCells = nil
 	return settings
 }
 
@@ -65,6 +68,7 @@ type UpdateIndex struct {
 	cellVersions      []uint64
 	principalVersions []uint64
 	namespaceVersions []uint64
+	mergeVersions     []uint64
 	// namespaceRemovalVersion is the last version that lacked a name of its predecessor.
 	namespaceRemovalVersion uint64
 	// encodings caches the results for latest by base version; 0 is the whole directory.
@@ -94,6 +98,10 @@ func (x *UpdateIndex) addVersion(current *Directory) {
 		// A recovery of the root may remove parts, so no update crosses one.
 		previous = new(Directory)
 		x.versions, x.nodeVersions, x.principalVersions = nil, nil, nil
+		x.mergeVersions = nil
+	}
+	for len(x.mergeVersions) < len(current.MergedCells) {
+		x.mergeVersions = append(x.mergeVersions, current.Version)
 	}
 	if !reflect.DeepEqual(current.getSettings(), previous.getSettings()) {
 		x.settingsVersion = current.Version
@@ -171,6 +179,7 @@ func (x *UpdateIndex) encodeSince(baseVersion uint64) []byte {
 			changes.Principals = append(changes.Principals, indexedPrincipal{index, x.latest.Access.Principals[index]})
 		}
 	}
+	changes.MergedCells = selectChanged(x.latest.MergedCells, x.mergeVersions, baseVersion)
 	changes.Namespaces = selectChanged(x.latest.Namespaces, x.namespaceVersions, baseVersion)
 	if x.namespaceRemovalVersion > baseVersion {
 		changes.Namespaces = x.latest.Namespaces
@@ -203,7 +212,8 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 		next = *changes.Settings
 	}
 	next.Version, next.Nodes, next.Cells = changes.Version, base.Nodes, mergeCells(base.Cells, changes.Cells)
-	for _, merged := range next.MergedCells[min(len(base.MergedCells), len(next.MergedCells)):] {
+	next.MergedCells = append(slices.Clip(base.MergedCells), changes.MergedCells...)
+	for _, merged := range changes.MergedCells {
 		next.Cells = slices.DeleteFunc(next.Cells, func(cell Cell) bool { return cell.ID == merged.ID })
 	}
 	next.Namespaces = changes.Namespaces

@@ -206,6 +206,7 @@ func (a *Aggregator) refreshStages() {
 		for _, s := range []*stage{&a.primary[level], &a.standby[level]} {
 			if s.remainingRefreshCount > 0 {
 				if s.startRefresh() {
+					s.table.RemoveCells(a.config.GetDirectory().ListRecentMergedCells())
 					a.scheduleRounds(s, 1)
 				}
 			} else if s.remainingSendCount == 0 {

@@ -16,6 +16,7 @@ import (
 
 // splitUnderBusyWatches splits the cell of target between two sequences of puts, while each replica serves a watch
 // of both. At this rate the watches alternate between polls and direct reads of their local replica.
+// The cells then merge again.
 func (i *injector) splitUnderBusyWatches(target faultTarget) {
 	const putInterval, maxPutDuration = 300 * time.Microsecond, 200 * time.Millisecond
 	prefix := target.key + "-busy/"
@@ -39,6 +40,9 @@ func (i *injector) splitUnderBusyWatches(target faultTarget) {
 	sendPut(0)
 	i.splitAt(prefix+"m", target.leader)
 	stopAt = i.Scheduler.GetTime() + pollInterval
+	i.Scheduler.RunFor(time.Second)
+	i.mergeAt(prefix+"m", target.leader)
+	Await(i.Cluster, func(done func(*checker.Operation)) { writer.Put(prefix+"z-merged", done) })
 	i.Scheduler.RunFor(time.Second)
 	for _, reader := range readers {
 		reader.Stop()

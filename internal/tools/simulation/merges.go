@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // A random run requests merges up to maxMergeDelay apart.
@@ -69,6 +71,15 @@ func (c *Client) MergeCell(key []byte, done func(error)) {
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, send, func(_ *cutlinev1.MergeCellResponse, err error) {
 		c.cluster.Logf("the merge at %q returned error %v", key, err)
 		done(err)
+	})
+}
+
+// mergeAt repeats a merge through gateways until it is confirmed.
+func (c *Cluster) mergeAt(key string, gateways ...*Node) {
+	client := c.NewClient("merger", gateways...)
+	c.retryUntilSuccess("a merge at "+key, func() (checker.Outcome, string) {
+		err := Await(c, func(done func(error)) { client.MergeCell([]byte(key), done) })
+		return checker.ClassifyError(err), fmt.Sprint(err)
 	})
 }
 

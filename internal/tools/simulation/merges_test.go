@@ -59,18 +59,6 @@ func (s *scenario) chooseWrittenKey() []byte {
 	return key
 }
 
-func (s *scenario) requestMerge(key string, gateways ...*Node) error {
-	return Await(s.Cluster, func(done func(error)) { s.NewClient("merger", gateways...).MergeCell([]byte(key), done) })
-}
-
-// mergeAt repeats a merge through gateways until it is confirmed.
-func (s *scenario) mergeAt(key string, gateways ...*Node) {
-	s.retryUntilSuccess("a merge at "+key, func() (checker.Outcome, string) {
-		err := s.requestMerge(key, gateways...)
-		return checker.ClassifyError(err), fmt.Sprint(err)
-	})
-}
-
 // runUntilMergeStep requests the merge at key, and returns as the first replica applies step.
 func (s *scenario) runUntilMergeStep(key string, step cell.MergeStep) {
 	isReached, client := false, s.NewClient("merger", s.Nodes...)
@@ -141,6 +129,19 @@ func TestMergeSurvivesPowerLossAtEachStep(t *testing.T) {
 			s.waitForValues(writes, s.Nodes...)
 			s.mergeAt(boundary, s.Nodes...)
 		}
+	})
+}
+
+func TestMergeWithMirrorsInSixRegions(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 6}, meanDelay: 500 * time.Millisecond}, func(s *scenario) {
+		s.MirrorPrefix("r05", "r00", "r01", "r02", "r03", "r04")
+		boundary, writes := s.splitWithWrites()
+		s.runUntilMergeStep(boundary, cell.FreezeStep)
+		frozenAt := s.Scheduler.GetTime()
+		s.stepUntil(failoverTimeout, "the merge has committed", func() bool { return s.FindCell([]byte(boundary)).ID == s.cell.ID })
+		t.Logf("the cell was frozen for %v", s.Scheduler.GetTime()-frozenAt)
+		s.require(s.countLogLines("aborted a merge") == 0, "a merge was aborted without a fault")
+		s.waitForValues(writes, s.Nodes...)
 	})
 }
 
