@@ -2,8 +2,8 @@ package mutation
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -126,27 +126,13 @@ var mergeMutations = []mutation{
 }
 
 func TestMergeMutations(t *testing.T) {
-	for _, applied := range mergeMutations {
-		t.Run(applied.name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, applied)
-			if !*isEnabled {
-				t.Skip("the mutation applies; running it needs -mutations")
-			}
-			t.Parallel()
-			packagePath := "./" + filepath.Dir(applied.path)
-			scenarios, err := os.ReadFile(filepath.Join(repositoryRoot, simulationPackage, "merges_test.go"))
-			requireSuccess(t, err)
-			if strings.Contains(string(scenarios), applied.scenario) {
-				packagePath = simulationPackage
-			}
-			pattern := formatRunPattern(applied.scenario)
-			runCommand(t, "go", "test", "-vet=off", "-run", pattern, packagePath)
-			command := exec.CommandContext(t.Context(),
-				"go", "test", "-vet=off", "-overlay", overlayPath, "-run", pattern, packagePath)
-			command.Dir = repositoryRoot
-			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+applied.scenario) {
-				t.Fatalf("%s did not fail:\n%s", applied.scenario, output)
-			}
-		})
-	}
+	scenarios, err := os.ReadFile(filepath.Join(repositoryRoot, simulationPackage, "merges_test.go"))
+	requireSuccess(t, err)
+	runScriptedMutations(t, mergeMutations, func(scenario string) string {
+		if strings.Contains(string(scenarios), scenario) {
+			return simulationPackage
+		}
+		index := slices.IndexFunc(mergeMutations, func(listed mutation) bool { return listed.scenario == scenario })
+		return "./" + filepath.Dir(mergeMutations[index].path)
+	})
 }
