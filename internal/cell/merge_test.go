@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"fmt"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -17,7 +18,7 @@ type mergeHarness struct {
 	merge       directory.Merge
 }
 
-func newMergeHarness(t *testing.T) *mergeHarness {
+func newMergeHarness(t testing.TB) *mergeHarness {
 	h := &mergeHarness{left: newExpiryHarness(t), right: newExpiryHarness(t)}
 	h.left.cell.keys.End = []byte("m")
 	h.right.cell.keys.Start = []byte("m")
@@ -151,5 +152,24 @@ func TestMergeKeepsDecisions(t *testing.T) {
 	h.mergeCells()
 	if h.left.cell.commits.FindDecision(attempt) == nil {
 		t.Fatal("the merge has lost a decision")
+	}
+}
+
+// BenchmarkMergeCommit stages and commits 1 MiB of rows with 100 bytes each.
+func BenchmarkMergeCommit(b *testing.B) {
+	h := newMergeHarness(b)
+	h.applyStep(h.right, FreezeStep, MergeOpen)
+	export := AppendExportHeader(nil, h.right.cell.CaptureState(), []cut.Span{{Keys: h.merge.Keys}})
+	for index := 0; len(export) < 1<<20; index++ {
+		row := record.Record{Key: fmt.Appendf(nil, "x%019d", index), Value: make([]byte, 80), Revision: 1, CreateRevision: 1}
+		export = AppendExportVersion(export, &row)
+	}
+	for b.Loop() {
+		left := restoreState(b, h.left.cell.CaptureState())
+		_, _ = left.ApplyMerge(MergeEntry{Step: StageStep, Merge: h.merge, Export: export})
+		if absorbed, err := left.ApplyMerge(MergeEntry{Step: CommitStep, Merge: h.merge}); absorbed == nil {
+			b.Fatal("the merge has not committed: ", err)
+		}
+		left.Release()
 	}
 }

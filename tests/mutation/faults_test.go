@@ -231,7 +231,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "read_keys_of_child_from_parent", path: "internal/cell/read.go",
-		original:    "if !c.keys.Contains(operation.Key) {",
+		original:    "if c.isFrozen || !c.keys.Contains(operation.Key) {",
 		replacement: "if false {",
 	},
 	{
