@@ -129,8 +129,8 @@ func (c *Client) SplitCell(ctx context.Context, key string) (cellID uint64, _ er
 }
 
 // MergeCell merges the cell that starts at key into its predecessor, and returns the ID of that. It succeeds if no cell
-// starts at key, so it is repeated after a node failure until the timeout. A boundary that the rules need is ErrInvalid.
-// A cell with more than 8 MiB of rows and retained versions is ErrConditionFailed.
+// starts at key, so it is repeated after a node failure until the timeout. A boundary that the rules need is
+// ErrInvalid. A cell with more than 8 MiB of rows and retained versions is ErrConditionFailed.
 func (c *Client) MergeCell(ctx context.Context, key string) (cellID uint64, _ error) {
 	const method = cutlinev1.Placement_MergeCell_FullMethodName
 	request := &cutlinev1.MergeCellRequest{Key: []byte(key)}

@@ -141,8 +141,8 @@ func (c *Cell) FindMergeObstacle(merge *directory.Merge) string {
 	return ""
 }
 
-// ApplyMerge executes a merge entry. A step that the state does not permit only advances the revision, unless the cell is
-// frozen. The result is nil unless the entry commits a merge. The caller must then add it to the history.
+// ApplyMerge executes a merge entry. A step that the state does not permit only advances the revision, unless the cell
+// is frozen. The result is nil unless the entry commits a merge. The caller must then add it to the history.
 // No Divider may still need the records of the cell at a CommitStep.
 func (c *Cell) ApplyMerge(entry MergeEntry) (absorbed *Export, err error) {
 	state, merge := &c.merge, &entry.Merge

@@ -120,8 +120,8 @@ func (c *Cell) absorbResults(right *Cell) {
 	}
 }
 
-// absorbMeasuredTime returns Export.basisShift, and takes over the grace periods of right. The time since the freeze counts
-// towards no TTL of right: no lease could be renewed, and no step of the clock was recorded.
+// absorbMeasuredTime returns Export.basisShift, and takes over the grace periods of right. The time since the freeze
+// counts towards no TTL of right: no lease could be renewed, and no step of the clock was recorded.
 func (c *Cell) absorbMeasuredTime(right *Cell) (basisShift int64) {
 	if !right.expiry.isUsed() {
 		return 0

@@ -70,7 +70,8 @@ func TestFrozenCellServesNothingUntilItResumes(t *testing.T) {
 	h.right.now += second
 	h.applyStep(h.right, AbortStep, MergeOpen)
 	write, read := h.right.applyOperation(newWrite(put, 100, "x", "value")), getKey(h.right.cell, "x")
-	if write.Error.GetCode() != unavailable || read.Error.GetCode() != unavailable || h.right.cell.GetRevision() != revision {
+	if write.Error.GetCode() != unavailable || read.Error.GetCode() != unavailable ||
+		h.right.cell.GetRevision() != revision {
 		t.Fatalf("a put returns %v and a get %v; revision %d is now %d", write, read, revision, h.right.cell.GetRevision())
 	}
 	h.applyStep(h.right, ResumeStep, MergeAborted)
@@ -97,7 +98,8 @@ func TestStagedCellRefusesSplits(t *testing.T) {
 	h := newMergeHarness(t)
 	h.applyStep(h.right, FreezeStep, MergeOpen)
 	h.applyStep(h.left, StageStep, MergeOpen)
-	split := directory.Split{Key: []byte("f"), Child: 9, Membership: directory.Membership{Voters: []directory.ReplicaID{1}}}
+	split := directory.Split{Key: []byte("f"), Child: 9}
+	split.Membership.Voters = []directory.ReplicaID{1}
 	if _, child, err := h.left.cell.ApplySplit(EncodeSplitEntry(h.left.now, split)); child != nil || err != nil {
 		t.Fatalf("the split has child %v and error %v", child, err)
 	}
@@ -121,7 +123,8 @@ func TestMergeKeepsRetryResultsAndRevivesNoRow(t *testing.T) {
 	if retry := h.left.applyOperation(newWrite(increment, 100, "x", "")); retry.Revision != first.Revision {
 		t.Fatalf("the retry returns %v, and the first attempt %v", retry, first)
 	}
-	if next := h.left.applyOperation(newWrite(increment, 101, "x", "")); next.Counter != 2 || next.Revision <= first.Revision {
+	next := h.left.applyOperation(newWrite(increment, 101, "x", ""))
+	if next.Counter != 2 || next.Revision <= first.Revision {
 		t.Fatalf("the increment after %v returns %v", first, next)
 	}
 	if read := getKey(h.left.cell, "unpurged"); read.Row != nil || read.Error != nil {
@@ -148,7 +151,8 @@ func TestMergeKeepsDeadlines(t *testing.T) {
 func TestMergeKeepsDecisions(t *testing.T) {
 	h := newMergeHarness(t)
 	attempt := twophase.AttemptID{1}
-	h.right.cell.commits.AddDecision(&twophase.Decision{Resolve: twophase.Resolve{Attempt: attempt, Revision: 7}, HomeKey: []byte("x")})
+	resolve := twophase.Resolve{Attempt: attempt, Revision: 7}
+	h.right.cell.commits.AddDecision(&twophase.Decision{Resolve: resolve, HomeKey: []byte("x")})
 	h.mergeCells()
 	if h.left.cell.commits.FindDecision(attempt) == nil {
 		t.Fatal("the merge has lost a decision")

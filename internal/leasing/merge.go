@@ -13,8 +13,8 @@ func (s *State) HasLegacyLocks() bool {
 	return s.legacy.holders.byLease.Len() > 0 || s.legacy.acquisitions.byLease.Len() > 0
 }
 
-// AbsorbState adds other, the state of a cell with rows and without legacy locks, in a merge at revision. A check that is
-// stale in either cell stays stale, and a barrier is complete only if it is in both.
+// AbsorbState adds other, the state of a cell with rows and without legacy locks, in a merge at revision. A check that
+// is stale in either cell stays stale, and a barrier is complete only if it is in both.
 func (s *State) AbsorbState(other *State, rows iter.Seq[*record.Record], revision int64) {
 	if s.endRevisions == nil {
 		s.endRevisions = slices.Clone(other.endRevisions)

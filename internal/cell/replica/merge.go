@@ -90,7 +90,8 @@ func (m *Manager) ServeMergeRequest(request *MergeRequest, done func(MergeStatus
 func (r *replica) getMergeStatus(merge *directory.Merge) MergeStatus {
 	status := MergeStatus{
 		Phase: r.cell.GetMergePhase(merge), IsLeader: r.group.IsLeader(), Membership: r.group.GetMembership(),
-		Obstacle: cmp.Or(r.cell.FindMergeObstacle(merge), r.findMergeObstacle(merge)), LostIntervals: r.cell.ListLostIntervals(),
+		Obstacle:      cmp.Or(r.cell.FindMergeObstacle(merge), r.findMergeObstacle(merge)),
+		LostIntervals: r.cell.ListLostIntervals(),
 	}
 	status.IsSaved = status.Phase == cell.MergeOpen && !r.hasUnsavedMerge()
 	return status

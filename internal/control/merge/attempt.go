@@ -13,8 +13,8 @@ import (
 	"github.com/muralto/cutline/internal/root/state"
 )
 
-// attempt coordinates one merge from its right cell, or settles one from either cell. It runs on Config.Loop, and stores
-// nothing that safety depends on.
+// attempt coordinates one merge from its right cell, or settles one from either cell. It runs on Config.Loop, and
+// stores nothing that safety depends on.
 type attempt struct {
 	*Service
 	// ledID is the cell that this node leads.
@@ -50,8 +50,8 @@ func (a *attempt) newRequest(id directory.GroupID, step cell.MergeStep) replica.
 	return replica.MergeRequest{Cell: id, Merge: a.merge, Step: step}
 }
 
-// callCell sends a step to the leader of its cell if that is known, and any other request to each replica. If no replica
-// can abort, the cell may have moved while the root is unreachable, so the whole region is asked.
+// callCell sends a step to the leader of its cell if that is known, and any other request to each replica. If no
+// replica can abort, the cell may have moved while the root is unreachable, so the whole region is asked.
 func (a *attempt) callCell(request replica.MergeRequest, done func(replicaStatuses)) {
 	cluster, self := a.config.GetRoutedDirectory(), a.config.Endpoint.GetNodeID()
 	nodes := directory.ListNodes(cluster.GetMembership(request.Cell).ListReplicas())
@@ -71,8 +71,11 @@ func (a *attempt) callCell(request replica.MergeRequest, done func(replicaStatus
 
 func (a *attempt) isOverdue() bool { return a.config.Clock.GetElapsed() >= a.deadline }
 
-// pollCell repeats request until its statuses satisfy isDone, the cell has decided the merge, or the deadline has passed.
-func (a *attempt) pollCell(request replica.MergeRequest, isDone func(replicaStatuses) bool, done func(replicaStatuses)) {
+// pollCell repeats request until its statuses satisfy isDone, the cell has decided the merge, or the deadline has
+// passed.
+func (a *attempt) pollCell(
+	request replica.MergeRequest, isDone func(replicaStatuses) bool, done func(replicaStatuses),
+) {
 	startedAt := a.config.Clock.GetElapsed()
 	var poll func()
 	poll = func() {
@@ -136,8 +139,8 @@ func (a *attempt) planMerge(key []byte, isAutomatic bool) {
 	})
 }
 
-// checkReplicas requires all replicas of both cells. Each one of the right cell has then applied its splits, and so keeps
-// the keys of its children until they are saved, even if it is deleted.
+// checkReplicas requires all replicas of both cells. Each one of the right cell has then applied its splits, and so
+// keeps the keys of its children until they are saved, even if it is deleted.
 func (a *attempt) checkReplicas(left, right replicaStatuses) *cutlinev1.Error {
 	if err := cmp.Or(checkCellReplicas(a.merge.Left, left), checkCellReplicas(a.merge.Right, right)); err != nil {
 		return err
@@ -195,7 +198,8 @@ func (a *attempt) beginMerge() {
 
 // freezeCell is step 2.
 func (a *attempt) freezeCell() {
-	a.config.Logger.Info("starting a merge", "cell", a.merge.Right, "into", a.merge.Left, "is_automatic", a.merge.IsAutomatic)
+	a.config.Logger.Info("starting a merge",
+		"cell", a.merge.Right, "into", a.merge.Left, "is_automatic", a.merge.IsAutomatic)
 	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout + timeoutPerCheck*a.checkDuration
 	a.runStep(a.newRequest(a.merge.Right, cell.FreezeStep), "freeze", isOpen, func(replicaStatuses) {
 		a.exportCell(a.settleMerge, a.stageExport)
@@ -264,7 +268,8 @@ func (a *attempt) finishMerge(phase cell.MergePhase) {
 		a.finishAttempt(nil)
 	case cell.MergeAborted:
 		a.config.Logger.Info("aborted a merge", "cell", a.merge.Right, "into", a.merge.Left, "cause", a.failure.GetMessage())
-		a.config.ChangePlacement(state.PlacementChange{CancelMerge: a.merge.ID}, rootTimeout, func(*directory.Directory, error) {
+		change := state.PlacementChange{CancelMerge: a.merge.ID}
+		a.config.ChangePlacement(change, rootTimeout, func(*directory.Directory, error) {
 			a.config.Loop.Post(func() { a.finishAttempt(a.failure) })
 		})
 	default:

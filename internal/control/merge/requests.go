@@ -29,8 +29,8 @@ type request struct {
 	done        func(*directory.Cell, *cutlinev1.Error)
 }
 
-// MergeCell removes the cell boundary at key, and passes the cell that owns key to done, on any goroutine. It succeeds if
-// no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect.
+// MergeCell removes the cell boundary at key, and passes the cell that owns key to done, on any goroutine. It succeeds
+// if no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect.
 func (s *Service) MergeCell(key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error)) {
 	if err := cutlinev1.ValidateKey(key); err != nil {
 		done(nil, err)

@@ -1,4 +1,5 @@
-// Package merge lets a cell, the left one, absorb its successor, the right one. The leader of the right cell coordinates.
+// Package merge lets a cell, the left one, absorb its successor, the right one. The leader of the right cell
+// coordinates.
 //
 //  1. Begin. The root records the merge as open, and gives it an ID.
 //  2. Freeze. The right cell stops at a revision F. It serves only its history from then on.
@@ -10,8 +11,8 @@
 // # Why it is safe
 //
 // The log of the left cell alone decides: it has either step 5 or an abort. It also carries all data, so the cells need
-// no common node, and a replay, a lagging replica or a mirror needs nothing from the right cell. Steps 2 to 5 need no root.
-// Each rule prevents one interleaving:
+// no common node, and a replay, a lagging replica or a mirror needs nothing from the right cell. Steps 2 to 5 need no
+// root. Each rule prevents one interleaving:
 //
 //   - The right cell resumes only with proof of an abort: from a replica of the left cell in the same epoch, or from
 //     the directory. After a mere timeout, both cells could own the keys.
@@ -170,7 +171,8 @@ func (r replicaStatuses) findLeader() (leader directory.NodeID) {
 // isTrueOfAll reports whether every replica in the membership of the leader has answered, and satisfies condition.
 func (r replicaStatuses) isTrueOfAll(condition func(replica.MergeStatus) bool) bool {
 	membership := r[r.findLeader()].Membership
-	return len(membership.Voters) > 0 && !slices.ContainsFunc(membership.ListReplicas(), func(id directory.ReplicaID) bool {
+	replicas := membership.ListReplicas()
+	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(id directory.ReplicaID) bool {
 		status := r[id.GetNode()]
 		return status.Membership.Generation != membership.Generation || !condition(status)
 	})

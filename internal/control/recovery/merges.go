@@ -14,7 +14,8 @@ import (
 //   - It is undecided. If the left cell has a majority, that decides it first. Otherwise its lost voters may have
 //     committed it and accepted writes, so both cells start new epochs, with lost intervals that cover those writes.
 
-// applyRecordedMerge gives described the keys that it has as a source, if it has staged a merge that the root has recorded.
+// applyRecordedMerge gives described the keys that it has as a source, if it has staged a merge that the root has
+// recorded.
 func (s *survey) applyRecordedMerge(described *replicaReport) {
 	merge := described.OpenMerge
 	if merge != nil && merge.Left == described.Group && s.cluster.HasCommittedMerge(merge) {
@@ -38,7 +39,8 @@ func (s *survey) lacksAbsorbedKeys(survivor *replicaReport) bool {
 	return cell.ID == survivor.Group && !isAhead && !survivor.Keys.Includes(cell.Range)
 }
 
-// listUndecidedMerges returns the open merges of the directory, and those of frozen cells that a recovered root has lost.
+// listUndecidedMerges returns the open merges of the directory, and those of frozen cells that a recovered root has
+// lost.
 func (s *survey) listUndecidedMerges() []directory.Merge {
 	merges := slices.Clone(s.cluster.OpenMerges)
 	for index := range s.cluster.Cells {
@@ -66,7 +68,8 @@ func (s *survey) findOpenMerge(id directory.GroupID) *directory.Merge {
 	}).OpenMerge
 }
 
-// getLeftCell returns the predecessor of the right cell of merge. That is merge.Left, unless the root has lost its split.
+// getLeftCell returns the predecessor of the right cell of merge. That is merge.Left, unless the root has lost its
+// split.
 func (s *survey) getLeftCell(merge *directory.Merge) *directory.Cell {
 	return &s.cluster.Cells[s.cluster.FindCellIndex(merge.Keys.Start)-1]
 }
@@ -82,8 +85,8 @@ func (s *survey) isFrozenForGood(id directory.GroupID) bool {
 	})
 }
 
-// planMergingCells extends isPlanned, which has each lost cell, to both cells of each undecided merge. It reports whether
-// it has added a cell, and fails while a cell with a majority has yet to settle its merge.
+// planMergingCells extends isPlanned, which has each lost cell, to both cells of each undecided merge. It reports
+// whether it has added a cell, and fails while a cell with a majority has yet to settle its merge.
 func (s *survey) planMergingCells(isPlanned map[directory.GroupID]bool) (hasAdded bool, _ error) {
 	for _, merge := range s.undecidedMerges {
 		left := s.getLeftCell(&merge)

@@ -100,7 +100,8 @@ func (g *Gateway) mergeSources(hints []Hint) {
 		merged = merged.Clone()
 	}
 	// A new cell may start at the first key of an absorbed one, so the merges come first.
-	isMerge, isCell := func(hint Hint) bool { return hint.Merged != nil }, func(hint Hint) bool { return hint.Merged == nil }
+	isMerge := func(hint Hint) bool { return hint.Merged != nil }
+	isCell := func(hint Hint) bool { return hint.Merged == nil }
 	hints = append(slices.DeleteFunc(slices.Clone(hints), isCell), slices.DeleteFunc(slices.Clone(hints), isMerge)...)
 	for _, hint := range hints {
 		if !hint.addsTo(merged) {

@@ -16,7 +16,8 @@ const (
 )
 
 // Split records that a cell has given its keys from Key on to a new cell or, with Merge, that it has absorbed
-// the cell Child, which started at Key. A cell keeps its ID and its first key until it is absorbed. Values are immutable.
+// the cell Child, which started at Key. A cell keeps its ID and its first key until it is absorbed. Values are
+// immutable.
 type Split struct {
 	Parent GroupID `json:"parent"`
 	// Generation is that of the parent afterwards: the number of its splits and merges.

@@ -34,7 +34,8 @@ func recordMerge(
 		cell := &cluster.Cells[index]
 		return cell.ID == id && cell.GetReportGeneration() == merge.Epoch.GetReportGeneration(generation)
 	}
-	if index == 0 || !isCell(index-1, merge.Left, merge.LeftGeneration) || !isCell(index, merge.Right, merge.RightGeneration) {
+	if index == 0 || !isCell(index-1, merge.Left, merge.LeftGeneration) ||
+		!isCell(index, merge.Right, merge.RightGeneration) {
 		return newInvalid("merge %d does not follow the generations of cells %d and %d", merge.ID, merge.Left, merge.Right)
 	}
 	cluster.Cells[index-1].Generation++

@@ -21,7 +21,8 @@ func changeLayout(t *testing.T, root *State, key []byte, now int64) {
 		Child: directory.FirstChildID + directory.GroupID(now),
 	}
 	if planned, err := policy.PlanMerge(root.Directory, key); err == nil {
-		code := applyChange(t, root, now, Change{ID: RequestID{uint64(now)}, Placement: &PlacementChange{BeginMerge: planned}})
+		begin := Change{ID: RequestID{uint64(now)}, Placement: &PlacementChange{BeginMerge: planned}}
+		code := applyChange(t, root, now, begin)
 		assertEqual(t, "code of BeginMerge", code, cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED)
 		split = root.Directory.FindOpenMerge(owner.ID).NewSplit(now)
 	}
@@ -46,7 +47,8 @@ func TestCutsKeepTheirLayoutsAcrossMerges(t *testing.T) {
 		updates.Encode(previous, 0)
 		cuts, encodedCuts = append(cuts, root.Latest), append(encodedCuts, root.appendCut(nil, root.Latest))
 		reported := previous.Cells[random.IntN(len(previous.Cells))]
-		reports := encodeReports(root, now, []cut.Report{{Cell: reported.ID, Generation: reported.Generation, Position: now - 1}})
+		report := cut.Report{Cell: reported.ID, Generation: reported.Generation, Position: now - 1}
+		reports := encodeReports(root, now, []cut.Report{report})
 		key := fmt.Appendf(nil, "key%04d", random.IntN(6))
 		changeLayout(t, root, key, now)
 		expected := root.Latest.Positions.Clone()
@@ -57,7 +59,8 @@ func TestCutsKeepTheirLayoutsAcrossMerges(t *testing.T) {
 		assertEqual(t, "latest positions", root.Latest.Positions, expected)
 		assertEqual(t, "position of the changed cell", expected.GetPosition(key), now)
 		for index, encoded := range encodedCuts {
-			assertEqual(t, "positions of an earlier cut", root.readCut(codec.NewReader(encoded)).Positions, cuts[index].Positions)
+			decoded := root.readCut(codec.NewReader(encoded))
+			assertEqual(t, "positions of an earlier cut", decoded.Positions, cuts[index].Positions)
 		}
 		updated, err := directory.DecodeUpdate(updates.Encode(root.Directory, previous.Version), previous)
 		assertEqual(t, "error of the update", err, nil)

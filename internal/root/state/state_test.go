@@ -146,7 +146,8 @@ func (m *model) generateChange(random *rand.Rand) *Change {
 		change.CreatePin, request.AsOf = request, (m.time+100-random.Int64N(600))/50*50
 	default:
 		pinned := m.pickCut(random)
-		change.CreatePin, request.CutNumber, request.EncodedCut = request, pinned.Number, New(newDirectory(1)).appendCut(nil, pinned)
+		change.CreatePin, request.CutNumber = request, pinned.Number
+		request.SetCut(New(newDirectory(1)), pinned)
 	}
 	return change
 }

@@ -39,8 +39,8 @@ type absorptions struct {
 }
 
 // Export visits versions from which Absorb can serve spans through position, each key in revision order. No floor of
-// spans may exceed position. It stops early and returns false if a revision has more versions than a page, or once visit
-// returns false.
+// spans may exceed position. It stops early and returns false if a revision has more versions than a page, or once
+// visit returns false.
 func (v *View) Export(spans []cut.Span, position int64, visit func(*record.Record) bool) (isComplete bool, err error) {
 	isComplete = true
 	visitVersion := func(version *record.Record) bool {

@@ -124,7 +124,9 @@ func (s *mergeScenario) checkChanges(view *View, keys keyspace.Range, position i
 			return err
 		}
 		var actual, expected []string
-		requireSuccess(s, page.VisitVersions(false, func(version, _ *record.Record) { actual = append(actual, formatRow(version)) }))
+		requireSuccess(s, page.VisitVersions(false, func(version, _ *record.Record) {
+			actual = append(actual, formatRow(version))
+		}))
 		for index := range s.versions {
 			version := &s.versions[index]
 			isInPart := version.Revision == page.Position+1 && bytes.Compare(version.Key, page.NextKey) < 0

@@ -15,8 +15,7 @@ import (
 // A random run requests merges up to maxMergeDelay apart.
 const maxMergeDelay = 2 * time.Second
 
-// applyMergeEntry applies a merge entry to the reference of a cell. It requires that no key ever has two owners, and that
-// a recovery from any replica would find the merge.
+// applyMergeEntry applies a merge entry to the reference of a cell. It requires that no key ever has two owners.
 func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, term uint64, data []byte) {
 	entry, err := cell.DecodeMergeEntry(data)
 	i.cluster.requireSuccess(err)
@@ -55,7 +54,8 @@ func (i *invariants) applyMergeStep(reference *cell.Cell, data []byte) (isCommit
 
 func (c *Cluster) hasOpenMerge(group directory.GroupID) bool {
 	reference := c.invariants.groups[group].cell
-	return reference != nil && reference.GetMergeState().Open != nil || c.invariants.root.Directory.FindOpenMerge(group) != nil
+	return reference != nil && reference.GetMergeState().Open != nil ||
+		c.invariants.root.Directory.FindOpenMerge(group) != nil
 }
 
 // ObserveMerges calls observe as the first replica applies each step of a merge. It replaces the previous observer.

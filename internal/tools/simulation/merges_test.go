@@ -16,8 +16,8 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// TestMergesUnderRandomFaults splits and merges far more often than TestRandomFaults. With four nodes, the two cells of a
-// merge are often on different ones.
+// TestMergesUnderRandomFaults splits and merges far more often than TestRandomFaults. With four nodes, the two cells of
+// a merge are often on different ones.
 func TestMergesUnderRandomFaults(t *testing.T) {
 	options := scenarioOptions{Config: Config{NodesPerRegion: 4, CellsPerRegion: 2}, seedCount: 8}
 	options.Tuning = node.Tuning{RetainedLogBytes: 4 << 10, Balancer: randomBalancerSettings}
@@ -92,10 +92,12 @@ func (s *scenario) waitForValues(writes []*checker.Operation, gateways ...*Node)
 }
 
 func TestMergeKeepsEarlierCutsAndDeletes(t *testing.T) {
-	options := scenarioOptions{Config: Config{Retention: time.Minute, Tuning: node.Tuning{RetainedLogBytes: 1}}, seedCount: 2}
+	options := scenarioOptions{Config: Config{Retention: time.Minute}, seedCount: 2}
+	options.Tuning.RetainedLogBytes = 1
 	runScenario(t, options, func(s *scenario) {
 		deleted := formatKey(s.cell, "z")
-		cuts := []*checker.CutObservation{s.waitForContainingCut(s.waitForPut(failoverTimeout, deleted, s.Nodes...), s.Nodes...)}
+		firstWrite := s.waitForPut(failoverTimeout, deleted, s.Nodes...)
+		cuts := []*checker.CutObservation{s.waitForContainingCut(firstWrite, s.Nodes...)}
 		boundary, writes := s.splitWithWrites()
 		cuts = append(cuts, s.getLatestCut(s.Nodes...))
 		cuts = append(cuts, s.waitForContainingCut(s.requireAcknowledged(s.deleteKey(deleted, s.Nodes...)), s.Nodes...))
@@ -138,7 +140,9 @@ func TestMergeWithMirrorsInSixRegions(t *testing.T) {
 		boundary, writes := s.splitWithWrites()
 		s.runUntilMergeStep(boundary, cell.FreezeStep)
 		frozenAt := s.Scheduler.GetTime()
-		s.stepUntil(failoverTimeout, "the merge has committed", func() bool { return s.FindCell([]byte(boundary)).ID == s.cell.ID })
+		s.stepUntil(failoverTimeout, "the merge has committed", func() bool {
+			return s.FindCell([]byte(boundary)).ID == s.cell.ID
+		})
 		t.Logf("the cell was frozen for %v", s.Scheduler.GetTime()-frozenAt)
 		s.require(s.countLogLines("aborted a merge") == 0, "a merge was aborted without a fault")
 		s.waitForValues(writes, s.Nodes...)
@@ -184,7 +188,8 @@ func TestRecoveryDuringMerge(t *testing.T) {
 		s.Network.Heal()
 		// The prefix names only keys of the right cell.
 		response := s.RecoverGroups(newPrefixRecovery(string(writes[1].Key)), mirror)
-		s.require(findRecovery(response, s.cell.ID) != nil && isRecorded == (len(response.Groups) == 1), "the plan is %v", response)
+		s.require(findRecovery(response, s.cell.ID) != nil && isRecorded == (len(response.Groups) == 1),
+			"the plan is %v", response)
 		s.waitForValues(writes, mirror)
 		s.requireLostInterval(mirror, Target{AsOf: lostWrite.Revision}, keyspace.NewKeyRange([]byte(lostWrite.Key)))
 	})
@@ -198,7 +203,9 @@ func TestFrozenCellWaitsForLeftCellAndIsRecoveredWithIt(t *testing.T) {
 		right, members := s.FindCell([]byte(boundary)).ID, s.ListReplicaNodes(s.cell.ID)
 		moved := members[slices.IndexFunc(members, func(member *Node) bool { return s.findSubstitute(member) != nil })]
 		s.require(s.RequestMove(right, moved, s.findSubstitute(moved)), "cell %d cannot move", right)
-		s.WaitUntil(RecoveryTimeout, "the right cell has moved", func() bool { return !s.GetMembership(right).HasNode(moved.GetID()) })
+		s.WaitUntil(RecoveryTimeout, "the right cell has moved", func() bool {
+			return !s.GetMembership(right).HasNode(moved.GetID())
+		})
 		s.waitForHealth()
 		// The left cell loses its majority and the right cell keeps one. Their common survivor never learns of the commit.
 		leader := s.FindLeader(s.cell.ID)
@@ -230,7 +237,9 @@ func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
 			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, 100+index), 256<<10, s.Nodes...))
 			s.Scheduler.RunFor(100 * time.Millisecond)
 		}
-		s.WaitUntil(RecoveryTimeout, "the cell has split three times", func() bool { return len(s.ListCells()) >= expectedCount+2 })
+		s.WaitUntil(RecoveryTimeout, "the cell has split three times", func() bool {
+			return len(s.ListCells()) >= expectedCount+2
+		})
 		kept := s.FindCell([]byte(formatKey(s.cell, 100+keyCount/2)))
 		s.splitAt(string(kept.Range.Start), s.Nodes...)
 		s.Scheduler.RunFor(3 * splits.MergeDelay)
@@ -252,7 +261,8 @@ func TestWatchFromBeforeMergeDividesNoTransaction(t *testing.T) {
 		prefix := formatKey(s.cell, "group/")
 		s.splitAt(prefix+"m", s.Nodes...)
 		s.waitForHealth()
-		watch := &checker.Feed{Kind: checker.FeedWatch, Start: checker.ByteString(prefix), End: checker.ByteString(prefix + "~")}
+		start := checker.ByteString(prefix)
+		watch := &checker.Feed{Kind: checker.FeedWatch, Start: start, End: start + "~"}
 		reader := s.NewClient("watcher", s.Nodes[0]).StartFeed(watch, func() {})
 		s.Scheduler.RunFor(2 * time.Second)
 		s.mergeAt(prefix+"m", s.Nodes...)
@@ -303,5 +313,29 @@ func TestAbsorbedCellIsDeletedFromCopiedDirectory(t *testing.T) {
 		s.Scheduler.RunFor(3 * time.Second)
 		followers[0].Start()
 		s.waitForHealth()
+	})
+}
+
+// The recovered root lacks two splits and a merge. Only the left cell still knows the split of the absorbed one.
+func TestRecoveredRootLearnsLostMerge(t *testing.T) {
+	options := recoveryOptions
+	options.CellsPerRegion, options.meanDelay = 1, 400*time.Millisecond
+	runScenario(t, options, func(s *scenario) {
+		survivors := s.ListRegionNodes(0)
+		others := excludeNodes(s.Nodes, survivors...)
+		s.partitionNodes(survivors...)
+		var writes []*checker.Operation
+		for _, name := range []string{"m", "t"} {
+			s.splitAt(formatKey(s.cell, name), others...)
+			writes = append(writes, s.waitForPut(failoverTimeout, formatKey(s.cell, name), others...))
+		}
+		s.mergeAt(formatKey(s.cell, "m"), others...)
+		s.Scheduler.RunFor(2 * time.Second)
+		startOthers := cutPower(others)
+		s.Network.Heal()
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		startOthers()
+		s.waitForHealth()
+		s.waitForValues(writes, survivors...)
 	})
 }

@@ -67,7 +67,8 @@ func (d *disaster) loseNodes() {
 	d.Network.Heal()
 }
 
-// mergeCellsUntilRandomStep splits and merges cells of the lost nodes. It returns right after a random step of one merge.
+// mergeCellsUntilRandomStep splits and merges cells of the lost nodes. It returns right after a random step of one
+// merge.
 func (d *disaster) mergeCellsUntilRandomStep(operator *Client) {
 	for range 3 {
 		key := operator.chooseSplitKey(operator.chooseCell())

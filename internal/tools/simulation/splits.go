@@ -164,7 +164,8 @@ func (c *Client) SplitCell(key []byte, done func(error)) {
 		})
 	}, func(child *directory.Cell, err error) {
 		isMerged := slices.Contains(c.cluster.invariants.mergedStarts[mergeCount:], string(key))
-		if owner := c.cluster.FindCell(key); err == nil && !isMerged && (owner.ID != child.ID || !bytes.Equal(owner.Range.Start, key)) {
+		owner := c.cluster.FindCell(key)
+		if err == nil && !isMerged && (owner.ID != child.ID || !bytes.Equal(owner.Range.Start, key)) {
 			c.cluster.Failf("the split at %q returned cell %d, but cell %d owns %v", key, child.ID, owner.ID, owner.Range)
 		}
 		done(err)
