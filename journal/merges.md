@@ -1,0 +1,62 @@
+# Merges
+
+Ascending keys with a TTL split by size, and each parent is empty one TTL later. Without merges the number of cells grew forever, and a
+boundary inside a key group prevented its declaration for good. [The manual](../docs/merges.md) describes the result.
+
+## How the data moves
+
+Only the last option was built. The others were weighed.
+
+| Option | Problem |
+| --- | --- |
+| Move both cells to the same nodes, and let each left replica take over its local right replica | Apply then depends on another group's state. A replay, a lagging mirror and a restored disk each need a rule for a missing right replica. The left cell's files have one sequence of revisions, so the history needs a second chain. |
+| Move only live rows, and keep the right cell for its history | A pin keeps that cell forever, with its own routing, repair and recovery. |
+| Put the state and the retained versions into one entry of the left cell's log | The size is limited. |
+
+With the data in the log, apply stays a function of the log. Raft needed no new rule for the merge itself, and the balancer no change.
+`BenchmarkMergeCommit` stages and commits 1 MiB of 100-byte rows in 10.9, 12.6 and 13.8 ms on a busy machine, without the append to the history.
+That stops an event loop, so automatic merges are limited to 1 MiB and requested ones to 8 MiB. The cells that motivated merges are empty.
+
+The right cell was frozen for about 80 ms on three local processes (one merge), and for 542 ms in the simulation with mirrors in five other
+regions. The lower bound is three commits and one round trip to the most distant replica. The rest is the tick that starts the checkpoints, and polling.
+
+## Who decides
+
+If the root decided, `recover` would only have to read the directory. But the right cell would stay frozen while the root is unreachable (I8), and a
+recovery of the root can lose a decision too. So the left cell's log decides, and the root only records the intent and the result.
+
+A first plan committed in the entry that carries the data. A mirror could then miss that entry, the right cell be deleted, and the region be lost:
+old rows would be on no disk. Staging first, and waiting for a checkpoint on every replica, lets any survivor repeat the commit. The cost is that no
+cells merge while one of their replicas is down.
+
+## History
+
+The absorbed versions are appended as late versions, which transactions across cells had already introduced. Files from before the merge hide the absorbed
+keys, instead of being rewritten, so the left cell may be of any size.
+
+## Layouts of cuts
+
+Root entries named a layout by its number of ranges, which merges make ambiguous. Writing the start keys into each entry would add about 50 KB to each floor
+and pin at 2,400 cells. Instead the root keeps the list of boundary changes, and an entry adds the XOR of the hashes of its start keys. A cluster
+without merges encodes what it did before.
+
+## What the tests found
+
+| Bug | Found by |
+| --- | --- |
+| A base written exactly at the merge revision replaced the delta in the chain, so feeds skipped all absorbed changes but the newest. | `TestRandomDisasters` seed 6, and then `TestMergedHistoryMatchesModel` |
+| `recover` planned both cells of an undecided merge, but its polls listed only the one in the prefix. | `TestRecoveryDuringMerge` |
+| On a copied disk, a replica of an absorbed cell waited for voters that no longer existed, and was never deleted. | 3 of 120 seeds; now `TestAbsorbedCellIsDeletedFromCopiedDirectory` |
+
+The first 100 seeds of `TestRandomFaults` passed, but had only 52 merges, because some replica is nearly always down. Each run now ends with a merge
+under watches, and `TestMergesUnderRandomFaults` leaves more time between faults.
+
+Reading the code found three more assumptions that cells only split. A watch cached that a cursor starts at a cell boundary, and could then divide a
+transaction of a group that was declared across it. The limit on the parts of a resume token followed the number of cells. The tables of reports never dropped a row.
+
+## Left open
+
+- Cells with different lost intervals never merge. That needs intervals by key range.
+- Tombstones in the directory, boundary changes in the root and the left cell's list of splits only grow.
+- One sequence has no remedy, and was reasoned, not run. A recovery of the root loses a merge and its intent, the left cell is unreachable, and an
+  operator restarts only the right cell with `--allow-empty`. If the left cell returns, the root refuses its merge, and its range lags in cuts.
