@@ -17,7 +17,7 @@ With the data in the log, apply stays a function of the log. Raft needed no new 
 `BenchmarkMergeCommit` stages and commits 1 MiB of 100-byte rows in 10.9, 12.6 and 13.8 ms on a busy machine, without the append to the history.
 That stops an event loop, so automatic merges are limited to 1 MiB and requested ones to 8 MiB. The cells that motivated merges are empty.
 
-The right cell was frozen for about 80 ms on three local processes (one merge), and for 542 ms in the simulation with mirrors in five other
+The right cell was frozen for 79 and 113 ms in two merges on three busy local processes, and for 542 ms in the simulation with mirrors in five other
 regions. The lower bound is three commits and one round trip to the most distant replica. The rest is the tick that starts the checkpoints, and polling.
 
 ## Who decides
@@ -46,6 +46,7 @@ without merges encodes what it did before.
 | --- | --- |
 | A base written exactly at the merge revision replaced the delta in the chain, so feeds skipped all absorbed changes but the newest. | `TestRandomDisasters` seed 6, and then `TestMergedHistoryMatchesModel` |
 | `recover` planned both cells of an undecided merge, but its polls listed only the one in the prefix. | `TestRecoveryDuringMerge` |
+| The refusal of a large cell was repeated for half a second after a split had made it small. | `TestKeyGroupIsDeclaredAcrossMergedBoundary` |
 | On a copied disk, a replica of an absorbed cell waited for voters that no longer existed, and was never deleted. | 3 of 120 seeds; now `TestAbsorbedCellIsDeletedFromCopiedDirectory` |
 
 The first 100 seeds of `TestRandomFaults` passed, but had only 52 merges, because some replica is nearly always down. Each run now ends with a merge

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -265,7 +266,7 @@ func (r *replica) isSmall() bool {
 // LedCell describes a cell that this node leads.
 type LedCell struct {
 	ID    directory.GroupID
-	Start []byte
+	Keys  keyspace.Range
 	Merge cell.MergeState
 	// IsCool and RecordBytes select the candidates for automatic merges.
 	IsCool      bool
@@ -280,7 +281,7 @@ func (m *Manager) ScanLedCells(yield func(LedCell) bool) {
 		}
 		descriptor := hosted.descriptor.Load()
 		if !yield(LedCell{
-			ID: hosted.id, Start: descriptor.keys.Start, Merge: descriptor.merge,
+			ID: hosted.id, Keys: descriptor.keys, Merge: descriptor.merge,
 			IsCool: hosted.isCool(), RecordBytes: hosted.quota.size.Load().SizeBytes,
 		}) {
 			return

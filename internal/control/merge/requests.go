@@ -111,12 +111,15 @@ func (s *Service) serveRequest(_ directory.NodeID, encoded []byte, respond func(
 				continue
 			}
 			state := s.getCellState(id)
-			if state.failure != nil && s.config.Clock.GetElapsed() < state.failedAt+failureLifetime {
+			isRecent := s.config.Clock.GetElapsed() < state.failedAt+failureLifetime
+			if state.failure != nil && isRecent && state.requestedKeys.Equal(led.Keys) {
 				respond(state.failure.MarshalVT())
 				return
 			}
 			if !state.isRunning && led.Merge.Open == nil && s.config.GetDirectory().FindOpenMerge(id) == nil {
-				s.newAttempt(id).planMerge(led.Start, false)
+				state.requestedKeys = led.Keys
+				state.failure = nil
+				s.newAttempt(id).planMerge(led.Keys.Start, false)
 			}
 		}
 		respond(nil, nil)

@@ -92,9 +92,10 @@ type Service struct {
 type cellState struct {
 	// isRunning is set while the service coordinates or settles a merge of the cell.
 	isRunning bool
-	// failure ended the last requested attempt, at the elapsed time failedAt.
-	failure  *cutlinev1.Error
-	failedAt time.Duration
+	// failure ended the last requested attempt, which was for requestedKeys, at the elapsed time failedAt.
+	requestedKeys keyspace.Range
+	failure       *cutlinev1.Error
+	failedAt      time.Duration
 	// The next automatic attempt is due at dueAt, which is backoff after the last one.
 	dueAt, backoff time.Duration
 	// The cell has been the left one of the merge with openID since openedAt.
@@ -134,7 +135,7 @@ func (s *Service) checkCells() {
 		case state.isRunning:
 		case open == nil:
 			if now >= state.dueAt && s.runningCount < maxAutomaticCount {
-				s.newAttempt(led.ID).planMerge(led.Start, true)
+				s.newAttempt(led.ID).planMerge(led.Keys.Start, true)
 			}
 		case open.Left == led.ID && state.openID != open.ID:
 			state.openID = open.ID
