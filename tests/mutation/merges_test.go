@@ -118,6 +118,12 @@ var mergeMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "export_without_timeout", path: "internal/control/merge/attempt.go",
+		scenario:    "TestFrozenCellResumesWhileItsExportStalls",
+		original:    "PostAfter(attemptTimeout,",
+		replacement: "PostAfter(time.Hour,",
+	},
+	{
 		name: "divide_transaction_at_merged_boundary", path: "internal/frontend/feed/divided_cells.go",
 		scenario:    "TestWatchFromBeforeMergeDividesNoTransaction",
 		original:    " || mergeCount != c.mergeCount",

@@ -72,7 +72,6 @@ func (f *fixture) GetID() directory.GroupID        { return testCellID }
 func (f *fixture) GetLoop() executor.Loop          { return f }
 func (f *fixture) GetLeader() directory.NodeID     { return 1 }
 func (f *fixture) IsLeader() bool                  { return f.isLeader }
-func (f *fixture) IsPreserving() bool              { return false }
 func (f *fixture) IsMirror() bool                  { return false }
 func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }

@@ -180,10 +180,6 @@ func (r *replica) applyMergeEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if entry.Step == cell.CommitStep && r.group.IsPreserving() {
-		// A fenced replica also applies its uncommitted entries, and must not announce a merge that was aborted.
-		return nil
-	}
 	// Only a replay can get here with unfinished children.
 	for entry.Step == cell.CommitStep && len(r.split.children) > 0 {
 		r.copyForChild()

@@ -29,7 +29,6 @@ type raftGroup interface {
 	GetLeader() directory.NodeID
 	IsAdmitted() bool
 	IsMirror() bool
-	IsPreserving() bool
 	ReportCorruption(err error)
 	SetUnreadable(isUnreadable bool)
 	GetMembership() directory.Membership

@@ -58,9 +58,6 @@ const (
 
 func (f *fence) isFenced() bool { return f.state != fenceAbsent }
 
-// IsPreserving reports whether the replica is being preserved for inspection, and so may apply uncommitted entries.
-func (g *Group) IsPreserving() bool { return g.fence.state >= fenceSaving }
-
 // mayBeSuperseded reports whether the replica is fenced, or its node cannot tell yet.
 func (f *fence) mayBeSuperseded() bool {
 	check := f.group.host.config.MayBeSuperseded

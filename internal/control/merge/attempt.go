@@ -163,19 +163,26 @@ func checkCellReplicas(id directory.GroupID, statuses replicaStatuses) *cutlinev
 	return nil
 }
 
+// exportCell has a timeout, because scans or a stalled disk can occupy the workers while the cell is frozen.
 func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byte)) {
 	maxBytes := maxExportBytes
 	if a.merge.IsAutomatic {
 		maxBytes = maxAutomaticExportBytes
 	}
+	isPending := true
+	finish := func(export []byte, err *cutlinev1.Error) {
+		if isPending && err != nil {
+			fail(err)
+		} else if isPending {
+			next(export)
+		}
+		isPending = false
+	}
+	a.config.Loop.PostAfter(attemptTimeout, func() {
+		finish(nil, newUnavailableError("cell %d did not read its history in time", a.merge.Right))
+	})
 	a.config.Replicas.ExportCell(a.merge.Right, maxBytes, func(export []byte, err *cutlinev1.Error) {
-		a.config.Loop.Post(func() {
-			if err != nil {
-				fail(err)
-			} else {
-				next(export)
-			}
-		})
+		a.config.Loop.Post(func() { finish(export, err) })
 	})
 }
 

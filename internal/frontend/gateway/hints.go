@@ -81,8 +81,9 @@ func (g *Gateway) GetRoutedDirectory() *directory.Directory { return g.routes.Lo
 // addsTo reports whether h is news to cluster, which knows all of its nodes.
 func (h *Hint) addsTo(cluster *directory.Directory) bool {
 	if h.Merged != nil {
-		// A recovery of the cell has lost the merge.
-		return cluster.FindMergedCell(h.ID) == nil && cluster.GetMembership(h.ID).GetEpoch() <= h.Merged.Epoch
+		// A directory that has a recovery of either cell, and lacks the merge, has given up the merge.
+		return cluster.FindMergedCell(h.ID) == nil &&
+			max(cluster.GetMembership(h.ID).GetEpoch(), cluster.GetMembership(h.Merged.Left).GetEpoch()) <= h.Merged.Epoch
 	}
 	cell := &cluster.Cells[cluster.FindCellIndex(h.Start)]
 	if h.Membership.GetEpoch() < cell.Membership.GetEpoch() {

@@ -26,17 +26,18 @@ type Merge struct {
 	IsAutomatic bool `json:"is_automatic,omitempty"`
 }
 
-// MergedCell is the tombstone of a cell that the Merge with MergeID has absorbed in Epoch. Without it, a stale
-// route to the cell would look like the child of a split that the directory lacks.
+// MergedCell is the tombstone of a cell that Left has absorbed in Epoch, by the Merge with MergeID. Without it, a
+// stale route to the cell would look like the child of a split that the directory lacks.
 type MergedCell struct {
 	ID      GroupID `json:"id"`
+	Left    GroupID `json:"left"`
 	MergeID uint64  `json:"merge"`
 	Epoch   Epoch   `json:"epoch,omitempty"`
 }
 
 // GetMergedCell returns the tombstone that the commit of m leaves.
 func (m *Merge) GetMergedCell() MergedCell {
-	return MergedCell{ID: m.Right, MergeID: m.ID, Epoch: m.Epoch}
+	return MergedCell{ID: m.Right, Left: m.Left, MergeID: m.ID, Epoch: m.Epoch}
 }
 
 // NewSplit returns the record of the commit of m at revision.

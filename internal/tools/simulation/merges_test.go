@@ -302,6 +302,15 @@ func TestMergeAbortsWithoutEveryReplica(t *testing.T) {
 	})
 }
 
+func TestFrozenCellResumesWhileItsExportStalls(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		s.runUntilMergeStep(boundary, cell.FreezeStep)
+		defer stallExecutor(s.FindLeader(s.FindCell([]byte(boundary)).ID), node.ReadExecutor)()
+		s.waitForPut(failoverTimeout, string(writes[1].Key), s.Nodes...)
+	})
+}
+
 func TestAbsorbedCellIsDeletedFromCopiedDirectory(t *testing.T) {
 	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
 		boundary, _ := s.splitWithWrites()
