@@ -47,6 +47,8 @@ type AdmissionRequest struct {
 	// IsRetried is set if the client probably repeats a refused request. Other requests are not refused for their
 	// delay while less than LargeQueueBytes are in progress, so a burst or a closed loop of them does not fail.
 	IsRetried bool
+	// IsDeferrable is set if such requests wait before their admission while Admission.IsBacklogged is true.
+	IsDeferrable bool
 	// Random is uniformly distributed.
 	Random uint8
 }
@@ -71,6 +73,7 @@ type Credit struct {
 	sourceIndex  uint16
 	requestCount uint8
 	isExempt     bool
+	isDeferrable bool
 	hasFailed    bool
 }
 
@@ -88,6 +91,8 @@ type Admission struct {
 	hotCell hotCellLimiter
 	// totalBytes includes the requests that wait for a retry, and node does not.
 	totalBytes atomic.Int64
+	// deferrableBytes is the part of node that has AdmissionRequest.IsDeferrable.
+	deferrableBytes atomic.Int64
 	// dominantCell is the last cell for which isDominant was true.
 	dominantCell atomic.Pointer[Window]
 	// syncLatency is the last value of SetSyncLatency.
@@ -148,6 +153,7 @@ func (a *Admission) AdmitRequest(request AdmissionRequest, now time.Duration) (C
 		sourceIndex:  sourceIndex,
 		requestCount: weight,
 		isExempt:     decision != Admitted,
+		isDeferrable: request.IsDeferrable,
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -230,6 +236,9 @@ func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration
 	if a.node.requestCount == 0 {
 		// The overload has drained. Further pacing would refuse a part of the next burst of a light load.
 		a.node.sheddingUntil = 0
+	}
+	if credit.isDeferrable {
+		a.deferrableBytes.Add(byteCount)
 	}
 	credit.cell.nodeBytes.Add(byteCount)
 	if a.isDominant(credit.cell) {

@@ -39,9 +39,9 @@ type cellWindows struct {
 	freshness        cellFreshness
 }
 
-// GetRequestBytes returns an estimate of the memory of the admitted operations.
+// GetRequestBytes returns an estimate of the memory of the admitted and the deferred operations.
 func (g *Gateway) GetRequestBytes() int64 {
-	return g.admission.reads.GetAdmittedBytes() + g.admission.writes.GetAdmittedBytes()
+	return g.admission.reads.GetAdmittedBytes() + g.admission.writes.GetAdmittedBytes() + g.deferredBytes.Load()
 }
 
 // selectAdmission returns the admission of c, and the window of its cell in it.
@@ -85,11 +85,12 @@ func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 	}
 	admission, window := c.selectAdmission()
 	request := flow.AdmissionRequest{
-		Cell:      window,
-		SizeBytes: len(c.operation.Key) + len(c.operation.End) + len(c.operation.Value),
-		Source:    c.operation.Principal,
-		Random:    c.random,
-		IsRetried: c.isStreamed,
+		Cell:         window,
+		SizeBytes:    len(c.operation.Key) + len(c.operation.End) + len(c.operation.Value),
+		Source:       c.operation.Principal,
+		Random:       c.random,
+		IsRetried:    c.isStreamed,
+		IsDeferrable: !c.isStreamed && c.scope == scopeOrigin && isDeferrable(c.operation.Type),
 	}
 	if request.Source == 0 {
 		request.Source = uint32(c.caller.Connection)

@@ -38,8 +38,9 @@ type FrontEnd struct {
 	reader    *replica.Reader
 	writer    *replica.Writer
 	// submissions holds the operations of other goroutines.
-	submissions *executor.Queue[submission]
-	sharing     sharingPolicy
+	submissions    *executor.Queue[submission]
+	deferredWrites deferredWrites
+	sharing        sharingPolicy
 
 	// While isTurnOpen is set, finishTask is deferred, and the next three fields hold the values of this turn.
 	isTurnOpen  bool

@@ -83,7 +83,9 @@ type Gateway struct {
 
 	sources     routeSources
 	largeWrites largeWriteBudget
-	localReads  localReads
+	// deferredBytes is the size of the deferredWrites of all loops.
+	deferredBytes atomic.Int64
+	localReads    localReads
 	// slowSources tracks the reads of history from peers.
 	slowSources    *peer.SlowPeers
 	pairedFailures pairedFailures

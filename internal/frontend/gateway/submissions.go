@@ -48,10 +48,16 @@ func (g *Gateway) submitOperations(batch ...submission) {
 func (f *FrontEnd) startSubmissions(batch []submission) {
 	f.BeginBatch(nil)
 	for _, submitted := range batch {
-		c := f.newCall(submitted.operation.GetId(), submitted.timeout)
-		f.sharing.recordSubmission()
-		c.caller.Receiver = submitted.done
-		c.requiredNode = submitted.requiredNode
-		f.startCall(c, submitted.operation)
+		if !f.deferWrite(submitted) {
+			f.startCall(f.newSubmittedCall(submitted), submitted.operation)
+		}
 	}
+}
+
+func (f *FrontEnd) newSubmittedCall(submitted submission) *call {
+	c := f.newCall(submitted.operation.GetId(), submitted.timeout)
+	f.sharing.recordSubmission()
+	c.caller.Receiver = submitted.done
+	c.requiredNode = submitted.requiredNode
+	return c
 }

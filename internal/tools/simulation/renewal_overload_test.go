@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// requireRenewalsUnderLoad requires that holders renew their leases promptly and lose none, while writerCount closed
+// loops of unary puts overload each node.
+func requireRenewalsUnderLoad(t *testing.T, seed uint64, writerCount int) {
+	const ttl, holderCount, renewalRetryDelay = 3 * time.Second, 40, 50 * time.Millisecond
+	const valueBytes, putRetryDelay = 16 << 10, 500 * time.Millisecond
+	hardware := smallMachine
+	hardware.CPU.BytesPerSecond = 16 << 20
+	c := newSeededLimitedCluster(t, seed, 3, 2, hardware)
+	store := c.newLeaseStore(c.Nodes...)
+	var longestRenewal time.Duration
+	var expiredCount, servedCount, failedCount int
+	var renewLease func(id int64)
+	renewLease = func(id int64) {
+		renewAt := c.Scheduler.GetTime() + ttl/3
+		Request(chooseElement(store.random, c.Nodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.RenewLeasesResponse, error)) {
+			running.Leases.RenewLeases(leases.Caller{}, &cutlinev1.RenewLeasesRequest{Ids: []int64{id}}, attemptTimeout, respond)
+		}, func(response *cutlinev1.RenewLeasesResponse, err error) {
+			longestRenewal = max(longestRenewal, c.Scheduler.GetTime()-renewAt+ttl/3)
+			switch {
+			case err == nil && response.Renewals[0].Error == nil:
+				c.Scheduler.Schedule(max(renewAt-c.Scheduler.GetTime(), 0), func() { renewLease(id) })
+			case err == nil && response.Renewals[0].Error.Code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:
+				expiredCount++
+			default:
+				c.Scheduler.Schedule(renewalRetryDelay, func() { renewLease(id) })
+			}
+		})
+	}
+	for range holderCount {
+		renewLease(store.requireLease(ttl))
+	}
+
+	value, loadEndsAt := make([]byte, valueBytes), c.Scheduler.GetTime()+3*ttl
+	var sendPut func(target *Node)
+	sendPut = func(target *Node) {
+		if c.Scheduler.GetTime() > loadEndsAt {
+			return
+		}
+		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(formatKey(c.Initial.Cells[0], "key")), Value: value}
+		Request(target, cutlinev1.MaxTimeout, func(running *node.Node, respond func(bool, error)) {
+			running.Gateway.Execute([]*cutlinev1.Operation{put}, func(result *cutlinev1.Result) { respond(result.Error == nil, nil) })
+		}, func(isServed bool, _ error) {
+			if isServed {
+				servedCount++
+				sendPut(target)
+			} else {
+				failedCount++
+				c.Scheduler.Schedule(putRetryDelay, func() { sendPut(target) })
+			}
+		})
+	}
+	for index := range writerCount * len(c.Nodes) {
+		sendPut(c.Nodes[index%len(c.Nodes)])
+	}
+	c.Scheduler.RunFor(5 * ttl)
+	t.Logf("the longest renewal took %v; %d puts succeeded and %d failed", longestRenewal, servedCount, failedCount)
+	if expiredCount > 0 || longestRenewal >= attemptTimeout || servedCount < writerCount {
+		t.Fatalf("%d leases have expired; expected none, renewals within %v and %d puts", expiredCount, attemptTimeout, writerCount)
+	}
+}
+
+// The burst takes the node several times the queue delay of its admission, and has less than flow.LargeQueueBytes.
+func TestDeferredUnaryPutsSucceedOrAreRefusedWithinTheirTimeouts(t *testing.T) {
+	const burstCount, valueBytes, shortTimeout = 200, 16 << 10, 100 * time.Millisecond
+	reserveClusterSlot(t)
+	hardware := smallMachine
+	hardware.CPU.BytesPerSecond = 16 << 20
+	c := newSeededLimitedCluster(t, 1, 3, 2, hardware)
+	value, successCount := make([]byte, valueBytes), 0
+	sendPut := func(timeout time.Duration, done func(*cutlinev1.Result)) {
+		put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, formatKey(c.Initial.Cells[0], "key"))
+		put.Value = value
+		startUnrecorded(c.Nodes[0], put, timeout, done)
+	}
+	for _, member := range c.Nodes {
+		member.SetDiskStalled(true)
+	}
+	for range burstCount {
+		sendPut(10*time.Second, func(result *cutlinev1.Result) {
+			if result.Error != nil {
+				t.Fatalf("a put of the burst has failed: %v", result.Error)
+			}
+			successCount++
+		})
+	}
+	c.Scheduler.RunFor(shortTimeout)
+	sentAt := c.Scheduler.GetTime()
+	result := Await(c, func(done func(*cutlinev1.Result)) { sendPut(shortTimeout, done) })
+	duration := c.Scheduler.GetTime() - sentAt
+	if result.Error.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || duration > shortTimeout {
+		t.Fatalf("the put with a timeout of %v returned {%v} after %v; expected OVERLOADED", shortTimeout, result, duration)
+	}
+	for _, member := range c.Nodes {
+		member.SetDiskStalled(false)
+	}
+	c.WaitUntil(10*time.Second, "the burst has succeeded, and the node holds no request", func() bool {
+		return successCount == burstCount && c.Nodes[0].GetRunning().Gateway.GetRequestBytes() == 0
+	})
+}
+
+func TestOverloadByUnaryPutsExpiresNoRenewedLease(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= cmp.Or(*scenarioSeedCount, 3); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			reserveClusterSlot(t)
+			requireRenewalsUnderLoad(t, seed, 1000)
+		})
+	}
+}
