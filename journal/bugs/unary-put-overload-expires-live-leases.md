@@ -1,4 +1,4 @@
-# An overload by unary puts expires the leases of connected holders (open)
+# An overload by unary puts expires the leases of connected holders (partly fixed)
 
 **Found by** independent testing of the etcd API at c5dc526. a30d092 has it too.
 
@@ -17,7 +17,21 @@ That reaches the timeouts of a proposal (1.5 s), of a forwarded attempt (2 s) an
 | Real processes, TTL of 10 s | 20, 6 | 12, 15 |
 | Simulation, mean of 12 seeds | 14 | 13 |
 
-**Not tried.** Renewals would need priority in the links, the loops and the WAL. Alternatively, the leader could exclude an overload from all TTLs, but it does not see the renewals that wait on other nodes, and
-sessions would still end in their clients. A lower floor than 12 MiB would fail the bursts of clients that do not retry.
+**Fix.** The 12 MiB now wait before the admission, in a queue for each cell and principal, and the write path holds only 300 ms of them. Renewals pass that queue, and need no priority in the links, the loops or the WAL.
+A burst below 12 MiB is still not refused for its size.
 
-**Test.** `simulation.TestKnownBugOverloadByUnaryPutsExpiresRenewedLeases`. Eight of twelve seeds show the bug, and the test tries up to twenty.
+| Figure | Without deferral | With it |
+| --- | --- | --- |
+| Simulation, 6 seeds: expired leases of 40 | 0, 0, 0, 4, 12, 26 | 0 in each |
+| Longest attempt of a renewal, s | 2.9 to 3.0, its timeout | 0.34 to 0.68 |
+| Puts that succeeded | 452 to 1,637 | 3,890 to 4,215 |
+| Three real nodes on one CPU, 30,000 unary writers: expired leases of 40 | 13 | 3 |
+| Puts that succeeded in 15 s | 7,424 | 96,597 |
+| The same with the holders inside the generator: expired leases | 14, 11 | 26, 26 |
+| Longest renewal, s | 19, 15 | 5.8, 7.6 |
+
+The real runs shared a busy machine. Those of the last two rows did not await the last renewals, and so may count too few expiries. One more run with deferral, on a saturated machine, lost 27 leases.
+
+**Still open.** On those real nodes, most failed renewals were refused as `errLinkBacklogged`. Writes from other regions, and streams on nodes of 8 or more cores, still enter the write path up to 12 MiB.
+
+**Tests.** `simulation.TestOverloadByUnaryPutsExpiresNoRenewedLease` and `TestDeferredUnaryPutsSucceedOrAreRefusedWithinTheirTimeouts`.
