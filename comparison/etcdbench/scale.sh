@@ -58,7 +58,7 @@ large)
 		-warmup 0s -duration 0s
 	"$cutline" namespace list
 	# etcd clients do not repeat a write that loses its connection, so they use the other two nodes.
-	run_benchmark -endpoints "${CUTLINE_ENDPOINTS#*,}" -namespace large -cases put -callers 500 -rate 10000 -duration 100s &
+	run_benchmark -endpoints "${CUTLINE_ENDPOINTS#*,}" -namespace large -cases put -callers 500 -rate 10000 -duration 400s &
 	writer_pid=$!
 	sleep 3
 	time_step "The restart" restart_first_node
