@@ -348,3 +348,13 @@ func TestRecoveredRootLearnsLostMerge(t *testing.T) {
 		s.waitForValues(writes, survivors...)
 	})
 }
+
+func TestSpanningCellsMerge(t *testing.T) {
+	runForReplicaCounts(t, newSpanningOptions(), func(s *scenario, replicaCount int) {
+		s.spanFirstCell(replicaCount)
+		boundary, writes := s.splitWithWrites()
+		s.mergeAt(boundary, s.Nodes...)
+		s.require(s.countLogLines("aborted a merge") == 0, "a merge was aborted without a fault")
+		s.waitForValues(writes, s.Nodes...)
+	})
+}
