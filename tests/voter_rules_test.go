@@ -76,7 +76,8 @@ func TestRuleChangesReplicaCount(t *testing.T) {
 		"--voters=r00,r00,r01": "no region may have a majority",
 		"--voters=r00,r01,r02": "which has nodes in 0 zones",
 	} {
-		if result := c.runCommand("rule", "set", "a/", flag).requireExitCode(t, 2); !strings.Contains(result.stderr, expected) {
+		result := c.runCommand("rule", "set", "a/", flag).requireExitCode(t, 2)
+		if !strings.Contains(result.stderr, expected) {
 			t.Errorf("the refusal of %s lacks %q: %v", flag, expected, result)
 		}
 	}

@@ -48,7 +48,8 @@ majority of those regions. Three regions and five replicas give 2+2+1 voters.
 	var quotaBytes int64
 	flags.Var((*byteSize)(&quotaBytes), "quota", "limit of the live data of the prefix; 0 removes it")
 	isWaiting := flags.Bool("wait", false, "return only once the keys have their voters and mirrors")
-	command.MarkFlagsOneRequired("region", "voters", "replicas", "mirror", "retention", "group-depth", "cross-cell", "quota")
+	command.MarkFlagsOneRequired(
+		"region", "voters", "replicas", "mirror", "retention", "group-depth", "cross-cell", "quota")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if flags.Changed("cross-cell") && !*isCrossCell {
 			return newUsageError("--cross-cell cannot be withdrawn")

@@ -12,8 +12,8 @@ import (
 )
 
 // listDisplacedLeaseRegions returns the regions that have their own leases only by inheritance, and would lose them
-// through update. An update within the prefix of leases is meant to move them, and one that gives them voters in several
-// regions is meant to protect them.
+// through update. An update within the prefix of leases is meant to move them, and one that gives them voters in
+// several regions is meant to protect them.
 func listDisplacedLeaseRegions(current *directory.Directory, update policy.RuleUpdate) []directory.LeaseRegion {
 	if len(update.Prefix) >= len(lease.KeyPrefix) || !bytes.HasPrefix(lease.Keys.Start, update.Prefix) {
 		return nil

@@ -141,7 +141,7 @@ func (l *leadership) selectSuccessor(
 	return cmp.Or(congested, avoided)
 }
 
-// returnsToFirstRegion reports whether voter is in the region of the preferred leader of a cell, and this replica is not.
+// returnsToFirstRegion reports whether voter, unlike this replica, is in the region of a cell's preferred leader.
 func (l *leadership) returnsToFirstRegion(membership *directory.Membership, voter directory.ReplicaID) bool {
 	g, preferred := l.group, membership.Voters[0]
 	if !g.SpansRegions() || g.options.SpansRegions {

@@ -70,7 +70,8 @@ func (s *Service) listConfirmingNodes(cluster *directory.Directory, drained []di
 
 // mayMoveTo reports whether a balancer may give one of nodes a replica of cell.
 func mayMoveTo(cluster *directory.Directory, cell *directory.Cell, nodes []directory.NodeID) bool {
-	regions := append(policy.ListRuleRegions(cluster.Rules, cell.Range.Start), cluster.ListRegions(cell.Membership.Voters)...)
+	regions := policy.ListRuleRegions(cluster.Rules, cell.Range.Start)
+	regions = append(regions, cluster.ListRegions(cell.Membership.Voters)...)
 	return slices.ContainsFunc(nodes, func(node directory.NodeID) bool { return slices.Contains(regions, cluster.GetNode(node).Region) })
 }
 
