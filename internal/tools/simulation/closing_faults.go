@@ -28,9 +28,14 @@ func (i *injector) splitUnderBusyWatches(target faultTarget) {
 	i.Scheduler.RunFor(100 * time.Millisecond)
 	writer := i.NewClient("correlated", target.leader)
 	stopAt := i.Scheduler.GetTime() + maxPutDuration
+	keyCount := 8
+	if i.GetDirectory().SpansRegions(i.GetMembership(target.cell).Voters) {
+		// Nearly all puts then overlap, and the search for the order of a key is exponential in their number.
+		keyCount = 128
+	}
 	var sendPut func(index int)
 	sendPut = func(index int) {
-		key, value := fmt.Appendf(nil, "%s%c%d", prefix, "aaz"[index%3], index%8), fmt.Append(nil, index)
+		key, value := fmt.Appendf(nil, "%s%c%d", prefix, "aaz"[index%3], index%keyCount), fmt.Append(nil, index)
 		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: value}
 		writer.Execute(put, func(*checker.Operation) {})
 		if i.Scheduler.GetTime() < stopAt {
