@@ -23,10 +23,11 @@ const maxWrittenRangeCount = 512
 type ownWrites struct {
 	start      sync.Once
 	isTracking atomic.Bool
+	hasWritten atomic.Bool
+	// floor covers the writes before start, to any keys. It does not change afterwards.
+	floor int64
 
 	mutex sync.RWMutex
-	// floor applies to all keys.
-	floor int64
 	// ranges are disjoint, and in key order.
 	ranges []writtenRange
 }
@@ -34,15 +35,28 @@ type ownWrites struct {
 type writtenRange struct {
 	keys     keyspace.Range
 	revision int64
+	// hasLease is set if the Client may have attached one of keys to a lease.
+	hasLease bool
 }
 
-// trackOwnWrites starts the tracking. Each write raises Client.highestRevision before it checks isTracking, so one of
-// the two covers it.
+// trackOwnWrites starts the tracking. Each write raises Client.highestRevision and sets hasWritten before it checks
+// isTracking, so floor or ranges covers it.
 func (c *Client) trackOwnWrites() {
-	c.ownWrites.start.Do(func() {
-		c.ownWrites.isTracking.Store(true)
-		c.ownWrites.recordAllKeys(c.GetHighestRevision())
+	w := &c.ownWrites
+	w.start.Do(func() {
+		w.isTracking.Store(true)
+		if w.hasWritten.Load() {
+			w.floor = c.GetHighestRevision()
+		}
 	})
+}
+
+// noteWrite reports whether the caller must record the keys of its write.
+func (w *ownWrites) noteWrite() bool {
+	if !w.hasWritten.Load() {
+		w.hasWritten.Store(true)
+	}
+	return w.isTracking.Load()
 }
 
 // findOwnRevision returns a revision that covers the acknowledged writes of c to the keys of read, a get or a list.
@@ -68,16 +82,21 @@ func (w *ownWrites) findFirstIndex(key []byte) int {
 	return sort.Search(len(w.ranges), func(index int) bool { return w.ranges[index].keys.EndsAfter(key) })
 }
 
-func (w *ownWrites) recordAllKeys(revision int64) {
+// recordRevocation takes the revision of the end of a lease.
+func (w *ownWrites) recordRevocation(revision int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.floor = max(w.floor, revision)
+	for index := range w.ranges {
+		if written := &w.ranges[index]; written.hasLease {
+			written.revision = max(written.revision, revision)
+		}
+	}
 }
 
 // recordOperation takes a write that a cell has evaluated at revision. One whose condition has failed counts too, so
 // that the next read shows why.
 func (w *ownWrites) recordOperation(write *cutlinev1.PreparedOperation, revision int64) {
-	if !w.isTracking.Load() {
+	if !w.noteWrite() {
 		return
 	}
 	switch write.Type {
@@ -94,22 +113,21 @@ func (w *ownWrites) recordOperation(write *cutlinev1.PreparedOperation, revision
 	}
 }
 
+// recordTxn does not wait for the start of the tracking, because a lease may be revoked after that.
 func (w *ownWrites) recordTxn(request *cutlinev1.TxnRequest, revision int64) {
-	if !w.isTracking.Load() {
-		return
-	}
+	hasLease := request.UsesLeases()
 	for _, access := range request.ListAccesses() {
+		keys := keyspace.Range{Start: access.Key, End: access.End}
 		if len(access.End) == 0 {
-			w.recordRange(keyspace.NewKeyRange(access.Key), revision)
-		} else {
-			w.recordRange(keyspace.Range{Start: access.Key, End: access.End}, revision)
+			keys = keyspace.NewKeyRange(access.Key)
 		}
+		w.addRange(writtenRange{keys: keys, revision: revision, hasLease: hasLease})
 	}
 }
 
 // recordRows takes an encoded RowBatch.
 func (w *ownWrites) recordRows(batch []byte, revision int64) {
-	if !w.isTracking.Load() {
+	if !w.noteWrite() {
 		return
 	}
 	var firstKey, lastKey []byte
@@ -124,26 +142,34 @@ func (w *ownWrites) recordRows(batch []byte, revision int64) {
 	w.recordRange(keyspace.Range{Start: firstKey, End: keyspace.GetSuccessor(lastKey)}, revision)
 }
 
-// recordRange joins keys with the ranges that it overlaps. It does not retain keys.
 func (w *ownWrites) recordRange(keys keyspace.Range, revision int64) {
-	if revision == 0 || keys.IsEmpty() {
+	w.addRange(writtenRange{keys: keys, revision: revision})
+}
+
+func (r *writtenRange) includeRange(other writtenRange) {
+	r.keys = r.keys.Extend(other.keys)
+	r.revision = max(r.revision, other.revision)
+	r.hasLease = r.hasLease || other.hasLease
+}
+
+// addRange joins added with the ranges that it overlaps. It does not retain the keys of added.
+func (w *ownWrites) addRange(added writtenRange) {
+	if added.revision == 0 || added.keys.IsEmpty() {
 		return
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	firstIndex := w.findFirstIndex(keys.Start)
+	firstIndex := w.findFirstIndex(added.keys.Start)
 	endIndex := firstIndex
-	for ; endIndex < len(w.ranges) && keys.EndsAfter(w.ranges[endIndex].keys.Start); endIndex++ {
-		overlapping := &w.ranges[endIndex]
-		revision = max(revision, overlapping.revision)
-		if overlapping.keys.Includes(keys) {
-			overlapping.revision = revision
+	for ; endIndex < len(w.ranges) && added.keys.EndsAfter(w.ranges[endIndex].keys.Start); endIndex++ {
+		if overlapping := &w.ranges[endIndex]; overlapping.keys.Includes(added.keys) {
+			overlapping.includeRange(added)
 			return
 		}
-		keys = keys.Extend(overlapping.keys)
+		added.includeRange(w.ranges[endIndex])
 	}
-	keys = keyspace.Range{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
-	w.ranges = slices.Replace(w.ranges, firstIndex, endIndex, writtenRange{keys: keys, revision: revision})
+	added.keys = keyspace.Range{Start: bytes.Clone(added.keys.Start), End: bytes.Clone(added.keys.End)}
+	w.ranges = slices.Replace(w.ranges, firstIndex, endIndex, added)
 	if len(w.ranges) > maxWrittenRangeCount {
 		w.joinNearestRanges()
 	}
@@ -166,9 +192,8 @@ func (w *ownWrites) joinNearestRanges() {
 	}
 	joined := w.ranges[:1]
 	for index, next := range w.ranges[1:] {
-		if last := &joined[len(joined)-1]; isClosed[index] {
-			last.keys.End = next.keys.End
-			last.revision = max(last.revision, next.revision)
+		if isClosed[index] {
+			joined[len(joined)-1].includeRange(next)
 		} else {
 			joined = append(joined, next)
 		}

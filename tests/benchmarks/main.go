@@ -86,6 +86,7 @@ var scenarios = map[string]scenario{
 	"stalled-cell": measureStalledCell,
 	"bulk":         measureBulk,
 	"load":         measureLoad,
+	"local-reads":  measureLocalReads,
 	"cut-gets":     measureSnapshotGets,
 	"cut-scaling":  measureCutScaling,
 	"old-cuts":     measureOldCuts,

@@ -42,5 +42,11 @@ func TestBoundedReadMutations(t *testing.T) {
 			original:    "max(now.Elapsed-i.Elapsed, ",
 			replacement: "max(0, ",
 		},
+		{
+			name: "date_proof_by_its_result", path: "internal/frontend/gateway/freshness_probes.go",
+			scenario:    "TestBoundedReadsOnSuspendedMirror",
+			original:    "StartedAt: p.startedAt,",
+			replacement: "StartedAt: p.gateway.getInstant(),",
+		},
 	}, func(string) string { return simulationPackage })
 }

@@ -61,7 +61,15 @@ func TestBoundedReadsAreLocalUntilTheirBoundInPartition(t *testing.T) {
 }
 
 func TestBoundedReadsOnSuspendedMirror(t *testing.T) {
-	runScenario(t, boundedOptions, func(s *scenario) { s.newStaleMirror().readAfterSuspend() })
+	runScenario(t, boundedOptions, func(s *scenario) {
+		// Without other writes, the mirror has the revision of the probe that is in flight.
+		s.StopLoad()
+		stale := s.newStaleMirror()
+		for range 3 {
+			stale.readAfterSuspend()
+			s.waitForHealth()
+		}
+	})
 }
 
 func TestBoundedReadsOnStalledMirror(t *testing.T) {

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/freshness"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+func findKeyRevision(c *Client, key string) int64 {
+	return c.findOwnRevision(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+}
+
+func findRangeRevision(c *Client, keys Range) int64 {
+	return c.findOwnRevision(&cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(keys.Start), End: []byte(keys.End),
+	})
+}
+
+func TestOwnWritesCoverEachKeyAndNoOtherPrefix(t *testing.T) {
+	c, random := new(Client), rand.New(rand.NewPCG(1, 1))
+	c.trackOwnWrites()
+	revisionByKey := map[string]int64{}
+	for range 20_000 {
+		prefix, index, revision := []string{"dns/", "vm/"}[random.IntN(2)], random.IntN(50_000), 1+random.Int64N(1e9)
+		formatKey := func(offset int) []byte { return fmt.Appendf(nil, "%s%06d", prefix, index+offset) }
+		write := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: formatKey(0)}
+		keyCount := 1
+		if random.IntN(10) == 0 {
+			keyCount = 20
+			write.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE
+			write.End = formatKey(keyCount)
+		}
+		var prepared cutlinev1.PreparedOperation
+		prepared.Prepare(write, 0)
+		c.ownWrites.recordOperation(&prepared, revision)
+		for offset := range keyCount {
+			key := string(formatKey(offset))
+			revisionByKey[key] = max(revisionByKey[key], revision)
+			if found := findKeyRevision(c, key); found < revisionByKey[key] {
+				t.Fatalf("key %q has revision %d after its write; expected at least %d", key, found, revisionByKey[key])
+			}
+		}
+	}
+	for key, expected := range revisionByKey {
+		if found := min(findKeyRevision(c, key), findRangeRevision(c, Prefix(key[:len(key)-3]))); found < expected {
+			t.Fatalf("key %q has revision %d; expected at least %d", key, found, expected)
+		}
+	}
+	if found := findRangeRevision(c, Prefix("policy/")); found != 0 || len(c.ownWrites.ranges) > maxWrittenRangeCount {
+		t.Fatalf("an unwritten prefix has revision %d, with %d ranges", found, len(c.ownWrites.ranges))
+	}
+}
+
+func TestRevocationRaisesOnlyLeasedKeys(t *testing.T) {
+	c := new(Client)
+	c.ownWrites.recordTxn((&cutlinev1.PutRequest{Key: []byte("lock"), Lease: 1}).BuildTxn(), 10)
+	c.ownWrites.recordRange(keyspace.NewKeyRange([]byte("policy")), 11)
+	c.ownWrites.recordRevocation(20)
+	if leased, other := findKeyRevision(c, "lock"), findKeyRevision(c, "policy"); leased != 20 || other != 11 {
+		t.Fatalf("the leased key has revision %d, and the other one %d; expected 20 and 11", leased, other)
+	}
+}
+
+// The node ignores the bounds, as one of 14cca3b does.
+func TestClientEnforcesMinRevisionOnEarlierRelease(t *testing.T) {
+	var revision atomic.Int64
+	c := connectClient(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		if operation.Type.IsWrite() {
+			revision.Store(operation.AfterRevision + 1)
+		}
+		result := &cutlinev1.Result{Revision: revision.Load()}
+		if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
+			result.Counter = 1
+		}
+		return result
+	}})
+	var reported int64
+	_, err := c.Get(t.Context(), "key", MinRevision(100), ReportRevision(&reported))
+	checkError(t, err, ErrNotFound)
+	if reported != 100 {
+		t.Errorf("the reported revision is %d; expected 100", reported)
+	}
+	err = nil
+	for _, listErr := range c.List(t.Context(), Prefix(""), 0, MinRevision(100)) {
+		err = listErr
+	}
+	checkError(t, err, ErrRefused)
+}
+
+func TestCacheProbeWithPrepareNeedsLaterRevision(t *testing.T) {
+	var updater cacheUpdater
+	for _, step := range []struct {
+		startedAt               time.Duration
+		revision, oldestPrepare int64
+		// expectedStart is that of the newest proof for a cache at revision, or 0 if there is none.
+		expectedStart time.Duration
+	}{
+		{1, 10, 10, 0},
+		{2, 20, 10, 0},
+		{3, 30, 15, 1},
+		{4, 40, 30, 1},
+		{5, 50, math.MaxInt64, 5},
+	} {
+		updater.addProbe(cacheProbe{
+			startedAt: freshness.Instant{Elapsed: step.startedAt}, revision: step.revision, oldestPrepare: step.oldestPrepare,
+		}, 0)
+		var start time.Duration
+		if proof := updater.proofs.FindNewestApplied(step.revision); proof != nil {
+			start = proof.StartedAt.Elapsed
+		}
+		if start != step.expectedStart {
+			t.Fatalf("the cache is current at %d after the probe %+v", start, step)
+		}
+	}
+	if proof := updater.proofs.FindNewestApplied(29); proof != nil {
+		t.Fatalf("a cache that may lack the transaction has the proof %+v", proof)
+	}
+}
