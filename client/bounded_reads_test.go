@@ -71,7 +71,7 @@ func TestRevocationRaisesOnlyLeasedKeys(t *testing.T) {
 // The node ignores the bounds, as one of 14cca3b does.
 func TestClientEnforcesMinRevisionOnEarlierRelease(t *testing.T) {
 	var revision atomic.Int64
-	c := connectClient(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
 		if operation.Type.IsWrite() {
 			revision.Store(operation.AfterRevision + 1)
 		}
@@ -81,6 +81,7 @@ func TestClientEnforcesMinRevisionOnEarlierRelease(t *testing.T) {
 		}
 		return result
 	}})
+	c := connectClient(t, node)
 	var reported int64
 	_, err := c.Get(t.Context(), "key", MinRevision(100), ReportRevision(&reported))
 	checkError(t, err, ErrNotFound)
