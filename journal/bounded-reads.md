@@ -13,7 +13,7 @@ row, and no way to prove how old it was.
 | **Probe: note the local time, read the revision linearizably, and serve once it is applied** | The rate of one clock | Chosen. |
 
 The probe is the existing `DESCRIBE_CELL`, so it needs no peer message, log entry or change of Raft, and a node of 14cca3b
-answers it. Its result is a revision and not a log index, so elections, splits, moves and epochs need no special case.
+answers it. Its result is a revision and not a log index, so elections, splits, merges, moves and epochs need no special case.
 
 A probe that only reads start would make the first read of a mirror remote, and would leave a mirror without recent readers
 useless in a partition. Each node therefore probes its mirrors once a second. Cells of the node's own region get no probe
@@ -44,6 +44,9 @@ the region if another node has the mirror. A linearizable get always needs the s
 The last three rows are from the region that is 190 ms from the voters. There, a get right after an own put took 0.3 ms in the median,
 and a whole round trip at worst, when the acknowledgement overtook the mirror. A cache of 10,000 rows loaded in 0.2 s and answered in
 1 µs. Its age reached 0.56 s with 200 writes/s, and 1.46 s without writes.
+
+A second run had the same p50 of gets, 2.5 to 5.0 µs against 2.9 to 5.5 µs, and one read that needed the voters. Its lists and commands took up to
+40% longer with a bound, and up to 2.3 times as long without.
 
 A get at `LatestCut()` took 83 to 194 ms. It confirms the cut with the root, so that it omits no published one. Making it local would withdraw that promise.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -117,7 +118,29 @@ func TestBoundedReadsOnMirrorThatMissedSplit(t *testing.T) {
 	})
 }
 
-func TestBoundedReadsFollowSplitAndMove(t *testing.T) {
+func TestBoundedReadsOnMirrorThatMissedMerge(t *testing.T) {
+	runScenario(t, boundedOptions, func(s *scenario) {
+		stale := s.newStaleMirror()
+		s.splitAt(stale.target.key, stale.target.leader)
+		s.waitForHealth()
+		stale.renewProof()
+		process := stale.reader.GetProcess()
+		isStalled := false
+		s.ObserveMerges(func(_ *Node, _ cell.MergeEntry, isCommitted bool) {
+			if isCommitted && !isStalled {
+				isStalled = true
+				process.SetExecutorStalled("raft", true)
+			}
+		})
+		s.mergeAt(stale.target.key, stale.target.leader)
+		s.require(isStalled, "the merge has not stalled the mirror")
+		stale.writePastBound()
+		stale.sendReads()
+		process.SetExecutorStalled("raft", false)
+	})
+}
+
+func TestBoundedReadsFollowSplitMergeAndMove(t *testing.T) {
 	runScenario(t, boundedOptions, func(s *scenario) {
 		s.StartBoundedLoad()
 		s.MirrorPrefix("r02", "r01")
@@ -130,6 +153,8 @@ func TestBoundedReadsFollowSplitAndMove(t *testing.T) {
 			}
 		}
 		s.splitAt(key, s.ListRegionNodes(2)...)
+		requireLocalReads()
+		s.mergeAt(key, s.ListRegionNodes(2)...)
 		requireLocalReads()
 		operator := s.NewClient("operator", s.Nodes...)
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r02", "r00", done) }))
