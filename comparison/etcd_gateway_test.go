@@ -103,9 +103,10 @@ func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 			t.Errorf("%s %s returned %v; expected %v", step.path, step.body, actual, expected)
 		}
 	}
-	for path, body := range map[string]string{
-		"/v3/watch":  `{"create_request": {"key": 5}}`,
-		"/v3/kv/put": strings.Repeat(" ", 4<<20+1),
+	for body, path := range map[string]string{
+		``:                               "/v3/watch",
+		`{"create_request": {"key": 5}}`: "/v3/watch",
+		strings.Repeat(" ", 4<<20+1):     "/v3/kv/put",
 	} {
 		if messages := readMessages(t, c.ListEndpoints()[0], path, body, 1); messages[0] != http.StatusBadRequest {
 			t.Errorf("%s with an invalid body returned %v", path, messages)

@@ -6,12 +6,12 @@ All runs had three nodes with 4 cores each. The rates are from a machine with a 
 
 An event waited for a round of the feed, which announced the change of the state row, and then for a read that a majority confirmed. Now the apply wakes the reader of the namespace, which reads
 the local replica without a majority, because an applied event is committed and never changes. The feed remains for nodes whose replica is absent, behind or isolated.
-The gain was within the noise: in one pair of runs, a put took 2.50 ms until its event, against 2.62 ms before, while a put alone took 2.22 and 2.43 ms.
+In two pairs of runs, a put took 2.5 and 2.3 ms until its event, against 2.6 and 3.4 ms before. etcd took 2.4 and 2.1 ms. The rate with 500 callers did not change beyond the noise.
 
 ## Counts
 
 Each page read the metadata of all later keys of its range: 232 ms for a million. It now adds the sizes of the leaves of the ordered index, and reverses the events after its revision. A range with
-limit 1 on a million keys took 4.6 ms (3.1 to 11.4), through HTTP. Pages of 500 of 10,000 keys rose from 2,600/s to 3,800/s.
+limit 1 on a million keys took 4.6 ms (3.1 to 11.4), through HTTP. Pages of 500 of 10,000 keys rose from 2,600 and 2,300/s to 3,800 and 4,800/s.
 
 Counts in the inner nodes would be logarithmic, but would cost every native insert, and were not built. Beyond 16,384 later events the rows are still read. During the deletion of a million
 keys, a range with limit 1 on them therefore took over 5 s. Writes do not use the count, because their stored results must not depend on the release.

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -111,6 +112,12 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Origin") != "" {
 		// Any web page could otherwise write to a node without TLS that the browser reaches.
 		http.Error(writer, "cutline: the etcd gateway refuses requests with the header Origin", http.StatusForbidden)
+		return
+	}
+	if request.ContentLength == 0 && request.URL.Path == "/v3/watch" {
+		// The stream would never have a response.
+		err := status.Error(codes.InvalidArgument, "cutline: the body is empty; expected a create_request")
+		writeError(request.Context(), h.routes, newMarshaler(), writer, request, err)
 		return
 	}
 	controller := http.NewResponseController(writer)
