@@ -330,7 +330,7 @@ func (r *replica) Flush() {
 	if r.awaitsEarlierEntries() {
 		return
 	}
-	if r.group.CountUncommittedEntries() < maxUncommittedEntries || r.admitPacedEntry() {
+	if r.group.CountUncommittedEntries() < r.writes.getEntryWindow() || r.admitPacedEntry() {
 		r.proposeWrites()
 	} else {
 		r.group.RequestFlushAfterCommit()

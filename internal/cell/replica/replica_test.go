@@ -282,3 +282,14 @@ func TestWritesShareAnEntryWhileTheWindowIsFull(t *testing.T) {
 		})
 	}
 }
+
+func TestFullEntryHasALargerWindow(t *testing.T) {
+	for uncommittedCount, expectedEntryCount := range map[int]int{maxUncommittedEntries: 1, maxUncommittedFullEntries: 0} {
+		f := newFixture(t)
+		f.uncommittedCount = uncommittedCount
+		for range fullEntryWrites {
+			f.submitOperations(f.newPut("key", "value"))
+		}
+		f.checkWriteUsage(expectedEntryCount, fullEntryWrites)
+	}
+}

@@ -18,8 +18,12 @@ const (
 	// A cell with maxUncommittedEntries collects further writes until one of them commits. Entries thus grow
 	// with the load and with the commit latency, and a light load waits for nothing (journal/write-batching.md).
 	maxUncommittedEntries = 2
-	proposalTimeout       = 1500 * time.Millisecond
-	timeoutCause          = "it was not applied in time"
+	// Waiting for more than fullEntryWrites saves little CPU, so such an entry has a larger window.
+	fullEntryWrites           = 16
+	maxUncommittedFullEntries = 8
+
+	proposalTimeout = 1500 * time.Millisecond
+	timeoutCause    = "it was not applied in time"
 	// advanceInterval is the longest time for which a leader proposes nothing.
 	advanceInterval = time.Second
 
@@ -139,6 +143,14 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 
 func (r *replica) isAdvanceDue() bool {
 	return r.group.IsLeader() && r.config.Clock.GetElapsed() >= r.writes.advanceAt
+}
+
+// getEntryWindow returns the number of uncommitted entries at which the unproposed writes wait for a commit.
+func (q *writeQueue) getEntryWindow() int {
+	if len(q.unproposed) >= fullEntryWrites {
+		return maxUncommittedFullEntries
+	}
+	return maxUncommittedEntries
 }
 
 // proposeWrites proposes the writes that have arrived, or else an advance entry if
