@@ -20,6 +20,7 @@ type transaction struct {
 	// recordsRestoredBy is that field of the command.
 	recordsRestoredBy bool
 	cell              *Cell
+	memory            *txnMemory
 	principal         uint32
 	// revision is that of the new versions.
 	revision int64
@@ -44,10 +45,12 @@ var errLocked = new(cutlinev1.Error)
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
+	memory := acquireTxnMemory()
+	defer memory.releaseMemory()
 	pending := transaction{
 		cell: c, principal: write.principal, revision: c.revision, costLimit: write.costLimit,
-		recordsRestoredBy: write.recordsRestoredBy,
-		hasLeaseFields:    write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
+		memory: memory, recordsRestoredBy: write.recordsRestoredBy,
+		hasLeaseFields: write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
@@ -102,7 +105,9 @@ func (t *transaction) finishCommand(
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	pending := c.newPartTransaction(0, c.revision, NoCostLimit)
+	memory := acquireTxnMemory()
+	defer memory.releaseMemory()
+	pending := c.newPartTransaction(memory, 0, c.revision, NoCostLimit)
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
 	if failure == errLocked {
@@ -174,9 +179,9 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 
 // evaluateOperation returns the response of the transaction in operation.
 func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
-	request, failure := operation.DecodeCommittedTxn(t.hasLeaseFields)
+	request, accesses, failure := operation.DecodeCommittedTxn(t.hasLeaseFields)
 	if failure == nil {
-		failure = t.checkAccesses(operation.Key, request.ListAccesses())
+		failure = t.checkAccesses(operation.Key, accesses)
 	}
 	if failure == nil {
 		failure = t.acceptLeaseChecks(request)
@@ -257,8 +262,8 @@ func (t *transaction) evaluateConditions(request *cutlinev1.TxnRequest) (areMet 
 func (t *transaction) executeOperations(
 	operations []*cutlinev1.TxnOperation,
 ) (results []*cutlinev1.TxnResult, failure *cutlinev1.Error) {
-	block := make([]cutlinev1.TxnResult, len(operations))
-	results = make([]*cutlinev1.TxnResult, 0, len(operations))
+	block := t.memory.results.allocateSlice(len(operations))
+	results = t.memory.resultPointers.allocateSlice(len(operations))[:0]
 	for index, operation := range operations {
 		result := &block[index]
 		switch kind := operation.Kind.(type) {
@@ -407,6 +412,9 @@ func (t *transaction) addVersion(current *record.Record, version record.Record) 
 	version.CreateRevision = cmp.Or(current.CreateRevision, version.Revision)
 	version.Version = current.Version + 1
 	version.Principal = t.principal
+	if t.writes.versions == nil {
+		t.writes.versions = t.memory.versions.allocateSlice(initialWriteCount)[:0]
+	}
 	t.writes.setVersion(&version)
 }
 
@@ -474,7 +482,7 @@ func (t *transaction) executeIncrement(increment *cutlinev1.TxnIncrement, result
 		return Outcome{code: code, detail: counter}.buildError(operation)
 	}
 	result.Counter = counter
-	value := strconv.AppendInt(nil, counter, 10)
+	value := strconv.AppendInt(t.memory.counters.allocateSlice(1)[0][:0], counter, 10)
 	t.addVersion(&current, record.Record{Key: increment.Key, Value: value, Expiry: current.Expiry})
 	return nil
 }

@@ -21,15 +21,17 @@ func (c *Cell) applyCommitStep(write *command, entryTime int64, observer Observe
 	if !c.keys.Contains(write.key) {
 		return Outcome{revision: c.revision, code: codeNotOwned}
 	}
+	memory := acquireTxnMemory()
+	defer memory.releaseMemory()
 	var outcome Outcome
 	var err error
 	switch write.operationType {
 	case cutlinev1.OperationPrepare:
-		outcome, err = c.applyPrepare(write, entryTime)
+		outcome, err = c.applyPrepare(memory, write, entryTime)
 	case cutlinev1.OperationDecide:
-		outcome, err = c.applyDecide(write, entryTime, observer)
+		outcome, err = c.applyDecide(memory, write, entryTime, observer)
 	case cutlinev1.OperationResolve:
-		outcome, err = c.applyResolve(write, observer)
+		outcome, err = c.applyResolve(memory, write, observer)
 	case cutlinev1.OperationSettle:
 		outcome, err = c.applySettle(write)
 	default:
@@ -42,7 +44,7 @@ func (c *Cell) applyCommitStep(write *command, entryTime int64, observer Observe
 }
 
 // applyPrepare stores the intent of write, unless an earlier copy has, and votes.
-func (c *Cell) applyPrepare(write *command, entryTime int64) (Outcome, error) {
+func (c *Cell) applyPrepare(memory *txnMemory, write *command, entryTime int64) (Outcome, error) {
 	intent := c.commits.FindIntent(write.request.ID, write.key)
 	isNew := intent == nil
 	if isNew {
@@ -66,7 +68,7 @@ func (c *Cell) applyPrepare(write *command, entryTime int64) (Outcome, error) {
 			return c.reportLock(lock), nil
 		}
 	}
-	vote, excess := c.computeVote(intent, write.costLimit, entryTime)
+	vote, excess := c.computeVote(memory, intent, write.costLimit, entryTime)
 	if excess.IsOverCostLimit() {
 		return excess, nil
 	}
@@ -78,17 +80,17 @@ func (c *Cell) applyPrepare(write *command, entryTime int64) (Outcome, error) {
 }
 
 // newPartTransaction returns the evaluation of a part whose writes get revision.
-func (c *Cell) newPartTransaction(principal uint32, revision, costLimit int64) transaction {
+func (c *Cell) newPartTransaction(memory *txnMemory, principal uint32, revision, costLimit int64) transaction {
 	return transaction{
-		cell: c, principal: principal, revision: revision, costLimit: costLimit,
+		cell: c, memory: memory, principal: principal, revision: revision, costLimit: costLimit,
 		hasLeaseFields: true, seesReservedRows: true, showsMovedDeadlines: true,
 	}
 }
 
 // computeVote returns the encoded vote of intent, or an outcome that is over costLimit.
-func (c *Cell) computeVote(intent *twophase.Intent, costLimit, entryTime int64) ([]byte, Outcome) {
+func (c *Cell) computeVote(memory *txnMemory, intent *twophase.Intent, costLimit, entryTime int64) ([]byte, Outcome) {
 	vote := twophase.Vote{Key: intent.Key, Revision: intent.Revision}
-	conditions := c.newPartTransaction(intent.Principal, intent.Revision, costLimit)
+	conditions := c.newPartTransaction(memory, intent.Principal, intent.Revision, costLimit)
 	var conditionFailure *cutlinev1.Error
 	vote.AreConditionsMet, conditionFailure = conditions.evaluateConditions(intent.Part)
 	for branch := range twophase.BranchCount {
@@ -117,7 +119,7 @@ func (c *Cell) computeVote(intent *twophase.Intent, costLimit, entryTime int64) 
 }
 
 // applyDecide executes the attempt of write, unless the request has a result or the attempt is aborted.
-func (c *Cell) applyDecide(write *command, entryTime int64, observer Observer) (Outcome, error) {
+func (c *Cell) applyDecide(memory *txnMemory, write *command, entryTime int64, observer Observer) (Outcome, error) {
 	decide, err := twophase.DecodeDecide(write.value)
 	if err != nil {
 		return Outcome{}, err
@@ -132,13 +134,13 @@ func (c *Cell) applyDecide(write *command, entryTime int64, observer Observer) (
 	if _, isAborted := c.results.findOutcome(&marker); isAborted {
 		return c.reportAbort(write.key), nil
 	}
-	home, err := decodeHomePart(&decide)
+	home, err := decodeHomePart(memory, decide)
 	if err != nil {
 		return Outcome{}, err
 	}
-	outcome, mayExecute := c.checkHomeKeys(write, home)
+	outcome, mayExecute := c.checkHomeKeys(write, &home)
 	if mayExecute {
-		outcome = c.executeHomePart(write, home, &request, entryTime, observer)
+		outcome = c.executeHomePart(memory, write, &home, &request, entryTime, observer)
 	}
 	if outcome.code == codeAborted || outcome.code == codeLeaseRejection {
 		c.results.addOutcome(&marker, Outcome{revision: c.revision})
@@ -155,26 +157,27 @@ func newAbortMarker(attempt twophase.AttemptID, deadline int64) RequestKey {
 
 // homePart is a decoded twophase.Decide.
 type homePart struct {
-	*twophase.Decide
-	request *cutlinev1.TxnRequest
-	votes   []twophase.Vote
+	twophase.Decide
+	request  *cutlinev1.TxnRequest
+	accesses []cutlinev1.TxnAccess
+	votes    []twophase.Vote
 }
 
-func decodeHomePart(decide *twophase.Decide) (home homePart, err error) {
-	home = homePart{Decide: decide, votes: make([]twophase.Vote, len(decide.Votes))}
+func decodeHomePart(memory *txnMemory, decide twophase.Decide) (home homePart, err error) {
+	home = homePart{Decide: decide, votes: memory.votes.allocateSlice(len(decide.Votes))}
 	for index, encoded := range decide.Votes {
 		home.votes[index], err = twophase.DecodeVote(encoded)
 		if err != nil {
 			return home, err
 		}
 	}
-	home.request, err = twophase.DecodePart(decide.Part)
+	home.request, home.accesses, err = twophase.DecodePart(decide.Part)
 	return home, err
 }
 
 // checkHomeKeys returns the outcome of a Decide whose keys are locked or in another cell, or with a stale vote.
-func (c *Cell) checkHomeKeys(write *command, home homePart) (outcome Outcome, mayExecute bool) {
-	accesses := home.request.ListAccesses()
+func (c *Cell) checkHomeKeys(write *command, home *homePart) (outcome Outcome, mayExecute bool) {
+	accesses := home.accesses
 	if !twophase.IncludesAccesses(c.keys, accesses) || slices.ContainsFunc(home.votes, c.isVoteStale) {
 		return c.reportAbort(write.key), false
 	}
@@ -198,9 +201,9 @@ func (c *Cell) isVoteStale(vote twophase.Vote) bool {
 
 // executeHomePart selects the branch, applies the writes of the home, and stores the response and the decision.
 func (c *Cell) executeHomePart(
-	write *command, home homePart, request *RequestKey, entryTime int64, observer Observer,
+	memory *txnMemory, write *command, home *homePart, request *RequestKey, entryTime int64, observer Observer,
 ) Outcome {
-	pending := c.newPartTransaction(write.principal, c.revision, write.costLimit)
+	pending := c.newPartTransaction(memory, write.principal, c.revision, write.costLimit)
 	response, failure := pending.evaluateHomePart(home)
 	if home.IsReadOnly {
 		request = nil
@@ -234,7 +237,7 @@ func selectBranch(areConditionsMet bool) twophase.Branch {
 }
 
 // evaluateHomePart returns the response of the whole transaction, or the error of its first operation that fails.
-func (t *transaction) evaluateHomePart(home homePart) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
+func (t *transaction) evaluateHomePart(home *homePart) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
 	if failure := t.acceptLeaseChecks(home.request); failure != nil {
 		return nil, failure
 	}
@@ -246,7 +249,7 @@ func (t *transaction) evaluateHomePart(home homePart) (*cutlinev1.TxnResponse, *
 		areConditionsMet = areConditionsMet && vote.AreConditionsMet
 	}
 	branch := selectBranch(areConditionsMet)
-	parts := make([]partResults, 1, 1+len(home.votes))
+	parts := make([]partResults, 1, 2) // A constant capacity keeps two parts on the stack.
 	parts[0].results, parts[0].failure = t.executeOperations(branch.ListOperations(home.request))
 	if parts[0].failure == errCostLimit {
 		return nil, errCostLimit
@@ -255,7 +258,7 @@ func (t *transaction) evaluateHomePart(home homePart) (*cutlinev1.TxnResponse, *
 		parts = append(parts, decodePartResults(&home.votes[index], branch, t.revision))
 	}
 	response := &cutlinev1.TxnResponse{Succeeded: areConditionsMet}
-	response.Results, failure = mergePartResults(parts, home.PartIndexes[branch])
+	response.Results, failure = t.mergePartResults(parts, home.PartIndexes[branch])
 	if failure != nil {
 		return nil, failure
 	}
@@ -297,8 +300,10 @@ func decodePartResults(vote *twophase.Vote, branch twophase.Branch, revision int
 }
 
 // mergePartResults takes the next result of the part at each of partIndexes. It fails if any part has failed.
-func mergePartResults(parts []partResults, partIndexes []byte) ([]*cutlinev1.TxnResult, *cutlinev1.Error) {
-	merged := make([]*cutlinev1.TxnResult, 0, len(partIndexes))
+func (t *transaction) mergePartResults(
+	parts []partResults, partIndexes []byte,
+) ([]*cutlinev1.TxnResult, *cutlinev1.Error) {
+	merged := t.memory.resultPointers.allocateSlice(len(partIndexes))[:0]
 	for _, index := range partIndexes {
 		if int(index) >= len(parts) || len(parts[index].results) == 0 && parts[index].failure == nil {
 			return nil, newInvalidError("part %d has no result for operation %d", index, len(merged))
@@ -320,7 +325,7 @@ func mergePartResults(parts []partResults, partIndexes []byte) ([]*cutlinev1.Txn
 }
 
 // applyResolve removes an intent, and applies its branch if the attempt has committed.
-func (c *Cell) applyResolve(write *command, observer Observer) (Outcome, error) {
+func (c *Cell) applyResolve(memory *txnMemory, write *command, observer Observer) (Outcome, error) {
 	resolve, err := twophase.DecodeResolve(write.value)
 	if err != nil {
 		return Outcome{}, err
@@ -332,7 +337,7 @@ func (c *Cell) applyResolve(write *command, observer Observer) (Outcome, error) 
 	c.commits.RemoveIntent(intent)
 	c.resolvedCount++
 	if branch, isCommit := resolve.Verdict.GetBranch(); isCommit && intent.Revision < resolve.Revision {
-		pending := c.newPartTransaction(intent.Principal, resolve.Revision, NoCostLimit)
+		pending := c.newPartTransaction(memory, intent.Principal, resolve.Revision, NoCostLimit)
 		_, failure := pending.executeOperations(branch.ListOperations(intent.Part))
 		if failure == nil {
 			pending.commitWrites(observer)

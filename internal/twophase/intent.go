@@ -38,23 +38,24 @@ type Intent struct {
 
 // NewIntent returns the intent of the OperationPrepare operation at revision. It does not alias operation.
 func NewIntent(operation *cutlinev1.Operation, revision int64) (*Intent, error) {
-	encodedPrepare := bytes.Clone(operation.Value)
+	content := slices.Concat(operation.Key, operation.Value)
+	key, encodedPrepare := slices.Clip(content[:len(operation.Key)]), content[len(operation.Key):]
 	prepare, err := DecodePrepare(encodedPrepare)
 	if err != nil {
 		return nil, err
 	}
-	part, err := DecodePart(prepare.Part)
+	part, accesses, err := DecodePart(prepare.Part)
 	if err != nil {
 		return nil, err
 	}
 	intent := &Intent{
-		Key:            bytes.Clone(operation.Key),
+		Key:            key,
 		Revision:       revision,
 		Principal:      operation.Principal,
 		Priority:       Priority{Deadline: operation.Deadline, RequestID: prepare.RequestID},
 		HomeKey:        prepare.HomeKey,
 		Part:           part,
-		Locks:          part.ListAccesses(),
+		Locks:          accesses,
 		IsOnlyPrepare:  prepare.IsOnlyPrepare,
 		encodedPrepare: encodedPrepare,
 	}

@@ -108,14 +108,14 @@ func GetPart(step *cutlinev1.Operation) []byte {
 	return decide.Part
 }
 
-// DecodePart returns the valid transaction in encoded, which it aliases.
-func DecodePart(encoded []byte) (*cutlinev1.TxnRequest, error) {
+// DecodePart returns the valid transaction in encoded, and its accesses. Both alias encoded.
+func DecodePart(encoded []byte) (*cutlinev1.TxnRequest, []cutlinev1.TxnAccess, error) {
 	operation := cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Value: encoded}
-	request, failure := operation.DecodeCommittedTxn(true)
+	request, accesses, failure := operation.DecodeCommittedTxn(true)
 	if failure != nil {
-		return nil, failure
+		return nil, nil, failure
 	}
-	return request, nil
+	return request, accesses, nil
 }
 
 // Vote is the row value in the result of a Prepare.

@@ -148,22 +148,24 @@ func (o *Operation) DecodeTxn() (*TxnRequest, *Error) {
 	if err := validateTxnEncoding(o.Value); err != nil {
 		return nil, err
 	}
-	return o.unmarshalTxnValue(true)
+	request, _, err := o.unmarshalTxnValue(true)
+	return request, err
 }
 
 // DecodeCommittedTxn is DecodeTxn for the log of a cell. It ignores unknown fields, as the release
 // did that could commit them. Those of leases are among them unless hasLeaseFields is set.
-func (o *Operation) DecodeCommittedTxn(hasLeaseFields bool) (*TxnRequest, *Error) {
+// It also returns the result of ListAccesses.
+func (o *Operation) DecodeCommittedTxn(hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
 	if err := checkTxnEncoding(o.Value); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return o.unmarshalTxnValue(hasLeaseFields)
 }
 
-func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, *Error) {
+func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
 	request := new(TxnRequest)
 	if err := request.UnmarshalVTUnsafe(o.Value); err != nil {
-		return nil, newInvalid("value is not an encoded TxnRequest: %v", err)
+		return nil, nil, newInvalid("value is not an encoded TxnRequest: %v", err)
 	}
 	if !hasLeaseFields {
 		request.RemoveLeaseFields()
@@ -171,13 +173,13 @@ func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, *Error)
 	accesses, err := request.validateAccesses()
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case request.Options != nil:
-		return nil, newInvalid("the TxnRequest in an operation must have no options; set those of the operation")
+		return nil, nil, newInvalid("the TxnRequest in an operation must have no options; set those of the operation")
 	case o.Type != OperationType_OPERATION_TYPE_TXN && hasWrite(accesses):
-		return nil, newInvalid("a transaction with writes needs the operation type TXN, not %v", o.Type)
+		return nil, nil, newInvalid("a transaction with writes needs the operation type TXN, not %v", o.Type)
 	}
-	return request, nil
+	return request, accesses, nil
 }
 
 // ValidateTxn is Validate for a TXN or a READ_TXN, and also returns the result of DecodeTxn.
