@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,4 +188,22 @@ func TestFileDescriptorsAreBounded(t *testing.T) {
 	if fileCount := len(h.getManifest().Files); fileCount >= minMergeInputs {
 		t.Fatalf("%d small deltas remain after maintenance", fileCount)
 	}
+}
+
+func TestLargeDeltasMergeOnlyInALongChain(t *testing.T) {
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 2 * maxMergeBytes})
+	value := strings.Repeat("v", maxSmallMergeBytes/minMergeInputs)
+	for deltaCount := 1; deltaCount <= longChainDeltas; deltaCount++ {
+		h.writeKey(fmt.Sprint("key", deltaCount), value)
+		h.flushHistory()
+		h.runMaintenance(0)
+		expectedCount := deltaCount
+		if deltaCount == longChainDeltas {
+			expectedCount = 1
+		}
+		if fileCount := len(h.getManifest().Files); fileCount != expectedCount {
+			t.Fatalf("%d files remain after %d flushes, expected %d", fileCount, deltaCount, expectedCount)
+		}
+	}
+	requireSuccess(t, h.checkPosition(h.revision))
 }
