@@ -50,7 +50,8 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 	pending := transaction{
 		cell: c, principal: write.principal, revision: c.revision, costLimit: write.costLimit,
 		memory: memory, recordsRestoredBy: write.recordsRestoredBy,
-		hasLeaseFields: write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
+		hasLeaseFields: write.isBounded, seesReservedRows: write.seesReservedRows(),
+		showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
