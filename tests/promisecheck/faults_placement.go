@@ -67,13 +67,21 @@ func (i *Injector) decommissionNode(isInterrupted bool) {
 	}
 }
 
-// splitCells starts 2*splitCount concurrent splits, and does not wait for them.
+// splitCells starts 2*splitCount concurrent splits, and does not wait for them. A merge undoes about half of them
+// within 2 s, so that the faults which interrupt splits also interrupt merges.
 func (i *Injector) splitCells(splitCount int) {
 	for range 2 * splitCount {
 		key, store := i.chooseSplitKey(), chooseElement(i.random, i.nodes).store
+		isMerged := i.random.IntN(2) == 0
+		mergeDelay := time.Duration(i.random.IntN(2000)) * time.Millisecond
 		go func() {
 			_, err := store.SplitCell(context.Background(), key)
 			i.recorder.logEvent("  split at %s: error %v", key, err)
+			if isMerged && err == nil {
+				time.Sleep(mergeDelay)
+				_, err = store.MergeCell(context.Background(), key)
+				i.recorder.logEvent("  merge at %s: error %v", key, err)
+			}
 		}()
 	}
 }
