@@ -32,6 +32,9 @@ A burst below 12 MiB is still not refused for its size.
 
 The real runs shared a busy machine. Those of the last two rows did not await the last renewals, and so may count too few expiries. One more run with deferral, on a saturated machine, lost 27 leases.
 
+**Second failed attempt.** Beside the deferral, renewals of a saturated node got a reserve of 64 KiB on a link without credit. Real nodes lost 26, 0 and 0 leases, against 27 and 3 without it, but the longest renewal
+took 12 to 15 s instead of 6 to 9 s. The runs vary too much to show a gain, so it was not kept.
+
 **Still open.** On those real nodes, most failed renewals were refused as `errLinkBacklogged`. Writes from other regions, and streams on nodes of 8 or more cores, still enter the write path up to 12 MiB.
 
 **Tests.** `simulation.TestOverloadByUnaryPutsExpiresNoRenewedLease` and `TestDeferredUnaryPutsSucceedOrAreRefusedWithinTheirTimeouts`.
