@@ -24,6 +24,8 @@ const (
 	startBatchSize = 8
 	stopBatchSize  = 2
 	ratePeriod     = 500 * time.Millisecond
+	// A small scan costs a node as much as operationsPerScan operations, and is in no batch that routes could divide.
+	operationsPerScan = 30
 	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
 	routeLifetime       = 10 * time.Second
 	unusedRouteLifetime = time.Minute
@@ -124,6 +126,30 @@ func (p *call) releaseDirectNode() {
 	if p.directNode != nil {
 		p.directNode.runningCount--
 		p.directNode = nil
+	}
+}
+
+// routeFirstAttempt returns the connection that replaces usual for the next attempt of r. It requires the mutex.
+func (r *rpc) routeFirstAttempt(usual *connection) *connection {
+	if len(r.routingKey) == 0 {
+		return usual
+	}
+	d := &r.client.directRoutes
+	d.operationCount += operationsPerScan - 1
+	r.directNode = d.selectNode(r.routingKey, r.client.getElapsed())
+	r.routingKey = nil
+	if r.directNode == nil {
+		return usual
+	}
+	r.directNode.runningCount++
+	return r.directNode.endpoint.connection
+}
+
+// releaseDirectNode reverses routeFirstAttempt. It may be repeated.
+func (r *rpc) releaseDirectNode() {
+	if r.directNode != nil {
+		r.directNode.runningCount--
+		r.directNode = nil
 	}
 }
 

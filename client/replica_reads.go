@@ -103,7 +103,7 @@ func readUntilLarge[Response any](
 ) (hasRemainder bool, err error) {
 	isRelayed := false
 	err = readStream(ctx, c, streamHandler[Response]{
-		open: handler.open,
+		open: handler.open, routingKey: handler.routingKey,
 		handleHeader: func(header metadata.MD) error {
 			isRelayed = len(header.Get(cutlinev1.RelayHeader)) > 0
 			return nil

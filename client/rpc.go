@@ -25,6 +25,9 @@ type rpc struct {
 	isChange bool
 	// isStream is set if the time in which the process does not run is excluded from timeout.
 	isStream bool
+	// routingKey, unless it is empty, may send the first attempt to a node with a replica of that key, directNode.
+	routingKey []byte
+	directNode *directNode
 	// pausedTime is Client.pausedTime at the last excludePause.
 	pausedTime time.Duration
 
@@ -94,6 +97,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		c.mutex.Lock()
 		r.excludePause()
 		c.releaseConnection(carrier, r.isChange)
+		r.releaseDirectNode()
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
 			c.addFailedEndpoint(&r.failedEndpoints, avoided, c.getElapsed())
@@ -173,6 +177,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 			return nil, r.newFinalError(ctx)
 		}
 		if selected != nil {
+			selected = r.routeFirstAttempt(selected)
 			selected.rpcCount++
 			if r.isChange {
 				selected.changeCount++
@@ -294,6 +299,8 @@ type streamHandler[Response any] struct {
 	// hasHeartbeats is set if each response without progress, other than the first of an attempt, shows that the
 	// node is still working on the request.
 	hasHeartbeats bool
+	// routingKey is rpc.routingKey.
+	routingKey []byte
 }
 
 // maxHeartbeatAttemptCount is the number of attempts without progress whose heartbeats restart the timeout. Without a
@@ -302,7 +309,7 @@ const maxHeartbeatAttemptCount = 3
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
-	state := rpc{client: c, timeout: c.config.Timeout, isStream: true}
+	state := rpc{client: c, timeout: c.config.Timeout, isStream: true, routingKey: handler.routingKey}
 	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		return handler.runAttempt(ctx, &state, channel)
 	})

@@ -161,7 +161,9 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 		},
 	}
 	if settings.startsOnGateway(snapshot) {
-		hasRemainder, err := readUntilLarge(ctx, c, handler, func() bool { return reader.byteCount >= minLargeScanBytes })
+		routed := handler
+		routed.routingKey = []byte(keys.Start)
+		hasRemainder, err := readUntilLarge(ctx, c, routed, func() bool { return reader.byteCount >= minLargeScanBytes })
 		if !hasRemainder {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -163,7 +164,8 @@ func (l *snapshotLoad) startRegion(ctx context.Context) error {
 		return err
 	}
 	for index := range coreCount {
-		connected, err := client.New(client.Config{Endpoints: l.cluster.ListEndpoints()[index%l.regionNodeCount:][:1]})
+		endpoints, first := l.cluster.ListEndpoints(), index%l.regionNodeCount
+		connected, err := client.New(client.Config{Endpoints: slices.Concat(endpoints[first:], endpoints[:first])})
 		if err != nil {
 			return err
 		}
