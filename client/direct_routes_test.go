@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -194,5 +196,35 @@ func TestRequestIntervalLowersRateForRoutes(t *testing.T) {
 		if routes.isActive != step.isActive {
 			t.Errorf("isActive is %t after %+v", routes.isActive, step)
 		}
+	}
+}
+
+func TestScansOfFastClientUseRoutes(t *testing.T) {
+	var isRefusing atomic.Bool
+	nodes := startRoutedNodes(t, new(fakeNode))
+	for index, node := range nodes {
+		node.handleScan = func(_ *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+			if index == 2 && isRefusing.Load() {
+				return newUnavailable("the node has no cut")
+			}
+			return stream.Send(&cutlinev1.ScanResponse{Rows: []*cutlinev1.Row{{Key: []byte("d"), Revision: int64(index)}}})
+		}
+	}
+	c := connectClient(t, nodes...)
+	findScanningNode := func() (index int64) {
+		addFastPeriod(c)
+		err := c.ScanBorrowing(t.Context(), Prefix("d"), AtCut(1), func(row *cutlinev1.Row) bool {
+			index = row.Revision
+			return true
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return index
+	}
+	waitUntil(t, func() bool { return findScanningNode() == 2 })
+	isRefusing.Store(true)
+	if index := findScanningNode(); index != 0 {
+		t.Errorf("node %d has answered the retry, expected the primary node", index)
 	}
 }

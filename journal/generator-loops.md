@@ -107,3 +107,14 @@ The generator now uses pacers on up to two thirds of its cores. Three alternatin
 | --- | --- | --- | --- | --- |
 | One for three workers | 5.0, 5.0, 5.0 | 2.8, 2.4, 3.1 | 12.4, 9.4, 10.2 | 10.8, 8.3, 9.7 |
 | 13 | 6.1, 6.1, 6.1 | 0.9, 1.0, 0.8 | 8.8, 8.6, 6.9 | 5.6, 5.5, 4.2 |
+
+## Stolen cores
+
+A generator had 800,000 requests/s and eight CPUs, each shared with a busy process. No request failed in any run of 4 s. Neither variant was kept.
+
+| Variant | Send delay p50, ms | p99, ms |
+| --- | --- | --- |
+| Five pacers | 22, 16, 14 | 134, 110, 98 |
+| Eight pacers, and turns of up to 1 ms while reads are slow | 5.8, 3.8, 4.6 | 629, 400, 578 |
+| Five pacers, at a later commit | 90, 12, 156 | 325, 188, 464 |
+| That, with the longer turns | 171, 421 | 472, 702 |

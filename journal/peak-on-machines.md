@@ -44,7 +44,7 @@ We infer that both followers of those cells were slow; moving the leader cannot 
 
 **Run 3** began a minute after the killed server had returned, with 5-8 GB free on each disk. It refused about 2% of the requests from its start, which was not traced.
 After three minutes the disks of 24 GB filled, and half of all errors were `NO_SPACE`. Two root leaders gave up because a lookup of the next floor had taken 5 and 7 s.
-Whether late floors, the pins of `check` or late merges filled the disks is unknown.
+[The schedule of bases and one pin](bases-at-the-floor.md) suffice to fill them.
 
 **Run 4** had the generator's fix, but also twice the steal and some older processors. The servers refused about a tenth of the load throughout, and several generators were
 over 2 s late. It cannot separate the machines from the commits between it and run 1. `cutline verify` failed, because a node had no replica of a cell any more.

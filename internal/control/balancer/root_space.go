@@ -14,9 +14,65 @@ const spaceCheckRoundCount = 10
 type rootSpaceState struct {
 	roundsSinceSpaceCheck int
 	isCheckingSpace       bool
+	slowMoves             slowMoveBackoff
 }
 
-// checkRootSpace moves one replica of the root, which this node leads, off a disk that is low on space.
+const (
+	// maxSkippedCheckCount is an hour, and backoffResetCheckCount is 10 minutes.
+	maxSkippedCheckCount   = 360
+	backoffResetCheckCount = 60
+	// The copies of such moves average at most copiedBytesPerCheck, which is 10 MB/s.
+	copiedBytesPerCheck = 100 << 20
+)
+
+// slowMoveBackoff spaces the moves of root replicas off slow nodes. A replica may itself be what saturates its node,
+// and would then move without end.
+type slowMoveBackoff struct {
+	// remainingCount checks are skipped now, and nextCount after the next move.
+	remainingCount, nextCount int64
+	healthyCheckCount         int
+}
+
+// recordCheck reports whether a replica may leave a slow node in this check.
+func (b *slowMoveBackoff) recordCheck(hasSlowMember bool) bool {
+	b.healthyCheckCount++
+	if hasSlowMember {
+		b.healthyCheckCount = 0
+	} else if b.healthyCheckCount >= backoffResetCheckCount {
+		b.nextCount = 0
+	}
+	if b.remainingCount > 0 {
+		b.remainingCount--
+		return false
+	}
+	return hasSlowMember
+}
+
+func (b *slowMoveBackoff) recordMove(replicaBytes int64) {
+	b.remainingCount = b.nextCount + replicaBytes/copiedBytesPerCheck
+	b.nextCount = min(2*b.nextCount+1, maxSkippedCheckCount)
+}
+
+// selectRootSources returns the members that are low on space, and otherwise the slow ones whose move is due.
+func (s *Service) selectRootSources(members []directory.NodeID, reports reportTable) (_ []directory.NodeID, areSlow bool) {
+	var full, slow []directory.NodeID
+	for _, member := range members {
+		switch received := reports[member]; {
+		case received == nil:
+		case received.State.FreeDiskBytes < 0:
+			full = append(full, member)
+		case received.State.IsSlow:
+			slow = append(slow, member)
+		}
+	}
+	if s.slowMoves.recordCheck(len(slow) > 0) && len(full) == 0 {
+		return slow, true
+	}
+	return full, false
+}
+
+// checkRootSpace moves one replica of the root, which this node leads, off a disk that is low on space or a
+// slow node. Every cut waits for the leader and a majority, and the cuts of a region for its replica.
 func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Directory, current directory.Membership) {
 	s.roundsSinceSpaceCheck++
 	if s.isCheckingSpace || s.roundsSinceSpaceCheck < spaceCheckRoundCount {
@@ -26,12 +82,10 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 	s.isCheckingSpace = true
 	members := directory.ListNodes(current.ListReplicas())
 	s.collectReports(members, callTimeout, func(memberReports reportTable) {
-		var sources, candidates []directory.NodeID
-		for _, member := range members {
-			if received := memberReports[member]; received != nil && received.State.FreeDiskBytes < 0 {
-				sources = append(sources, member)
-				candidates = append(candidates, cluster.ListRegionNodes(cluster.GetNode(member).Region)...)
-			}
+		sources, areSlow := s.selectRootSources(members, memberReports)
+		var candidates []directory.NodeID
+		for _, source := range sources {
+			candidates = append(candidates, cluster.ListRegionNodes(cluster.GetNode(source).Region)...)
 		}
 		slices.Sort(candidates)
 		candidates = slices.DeleteFunc(slices.Compact(candidates), current.HasNode)
@@ -52,6 +106,9 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			for _, source := range sources {
 				voters, learners := placement.PlanRootSpaceMove(cluster, current, source, rootBytes, freeDiskBytes)
 				if voters != nil {
+					if areSlow {
+						s.slowMoves.recordMove(rootBytes)
+					}
 					s.moveRoot(group, current.Generation, voters, learners)
 					return
 				}

@@ -195,3 +195,19 @@ func TestSlowSourceDoesNotDelayTheCutsOfItsChildren(t *testing.T) {
 		follower.isStopped = true
 	})
 }
+
+func TestRootLeavesSlowNodes(t *testing.T) {
+	options := scenarioOptions{seedCount: 1, meanDelay: 200 * time.Millisecond}
+	options.Config = Config{RegionCount: 3, NodesPerRegion: 6, CellsPerRegion: 2}
+	runScenario(t, options, func(s *scenario) {
+		s.Scheduler.RunFor(2 * time.Second)
+		leader, followers := s.getRoles(rootID)
+		for _, slow := range []*Node{leader, followers[len(followers)-1]} {
+			stopPeriodically(slow, 60*time.Millisecond, 90*time.Millisecond)
+			s.WaitUntil(30*time.Second, "the root has left the slow node", func() bool {
+				membership := slow.GetRunning().GetDirectory().Root
+				return !membership.HasNode(slow.GetID())
+			})
+		}
+	})
+}

@@ -16,7 +16,9 @@ import (
 func (s *scenario) sendWrite(operation *cutlinev1.Operation, target *Node, done func(*cutlinev1.Result)) {
 	record := s.History.BeginOperation("scenario", operation, s.GetTimestamp())
 	Request(target, RecoveryTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
-		running.Gateway.Execute([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) { respond(result, nil) })
+		running.Gateway.Execute([]*cutlinev1.Operation{operation}, func(borrowed *cutlinev1.Result) {
+			respond(borrowed.CloneVT(), nil)
+		})
 	}, func(result *cutlinev1.Result, err error) {
 		s.requireSuccess(err)
 		record.Finish(result, s.GetTimestamp())
