@@ -28,8 +28,9 @@ func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cut
 		return nil, cutlinev1.Errorf(invalid, "the placement rules or quotas need the cell boundary at key %q", key)
 	case left.Membership.GetEpoch() != right.Membership.GetEpoch():
 		return nil, NewSeparateRecoveryError(left.ID, right.ID)
-	case left.Region != right.Region:
-		return nil, cutlinev1.Errorf(unavailable, "cells %d and %d are not yet in the same region", left.ID, right.ID)
+	case !slices.Equal(cluster.ListRegions(left.Membership.Voters), cluster.ListRegions(right.Membership.Voters)):
+		// The keys of the right cell would lose voters that a rule has already given them.
+		return nil, cutlinev1.Errorf(unavailable, "cells %d and %d are not yet in the same regions", left.ID, right.ID)
 	case cluster.FindOpenMerge(left.ID) != nil || cluster.FindOpenMerge(right.ID) != nil:
 		return nil, cutlinev1.Errorf(unavailable, "cell %d or %d is part of another merge", left.ID, right.ID)
 	case len(cluster.OpenMerges) >= maxOpenMergeCount:

@@ -98,3 +98,28 @@ func TestOtherVotersNeedBoundaries(t *testing.T) {
 		}
 	}
 }
+
+// The rule of both cells is the same, but the left one has not moved yet.
+func TestMergeWaitsForEqualVoterRegions(t *testing.T) {
+	cluster := &directory.Directory{
+		FeatureLevel: directory.SupportedFeatureLevel,
+		Rules:        []directory.Rule{{Region: "a", ReplicaCount: 3, VoterRegions: []string{"a", "b", "c"}}},
+	}
+	var replicas []directory.ReplicaID
+	for index, region := range []string{"a", "a", "a", "b", "c"} {
+		id := directory.NodeID(index + 1)
+		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: id, Region: region})
+		replicas = append(replicas, directory.NewReplicaID(id, 1))
+	}
+	regional, spanning := directory.Membership{Voters: replicas[:3]}, directory.Membership{Voters: replicas[2:]}
+	cluster.Cells = []directory.Cell{{ID: directory.FirstCellID, Region: "a", Membership: regional}}
+	key := []byte("k")
+	cluster.InsertCell(key, directory.FirstChildID, spanning)
+	if _, err := PlanMerge(cluster, key); err == nil {
+		t.Error("a cell that spans regions may merge into a cell of one region")
+	}
+	cluster.SetMembership(0, spanning)
+	if _, err := PlanMerge(cluster, key); err != nil {
+		t.Errorf("the merge of cells with equal voters returned %v", err)
+	}
+}
