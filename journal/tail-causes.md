@@ -35,10 +35,20 @@ Each sampled write was assigned to the first of these events that overlapped it,
 | Client loops share the apply from 32 KiB | 9.6 / 25; 8.4 / 20 | 5.1 / 20; 5.3 / 17 | 16 KiB was worse: 9.2 / 25. Saturated write-only: 45 / 92; 45 / 104. |
 | The client interval starts at a tenth of a loop in sockets | 8.4 / 20; 7.6 / 19 | 5.3 / 17; 4.7 / 14 | It rises from 0 to 1.2 ms. An earlier run without the previous row had no gain: 9.8 / 26; 10.5 / 24. |
 | Tick slices, and spinning before a loop blocks | 10.9 / 24; 9.8 / 26 | 5.3 / 18; 4.8 / 20 | Not timed apart. The median no longer depends on the phase of the tick, and the wait for the worker halved. |
-| Headroom for 60 s of allocations instead of 10 | | | The bound stays 1.25 GiB, so a node with 36M keys gains nothing. A busy small node uses more memory. |
 | One computing TLS handshake on four cores | 4.3 / 21; 4.1 / 15 | 1.8 / 14; 1.8 / 10 | 700,000 requests/s, and 192 handshakes per node in each second. A burst takes 0.3-0.5 s instead of 0.25. |
 
 The repeated bursts kept the threads released for much of that run, so it did not reproduce the 119-139 ms of a single burst.
+
+## All together
+
+Three alternating runs on a second machine, with 6M keys: 24 s of the main job, then 5 s at half the rate with one client per connection. These are whole runs, collections included, and no request failed.
+The second build also had the other changes of those days, and the larger headroom that was then reverted. **The medians fell by a fifth, the p99 did not, and the p99.9 rose.**
+
+| p50 / p99 / p99.9, ms | 45c1d588 | After |
+| --- | --- | --- |
+| Writes | 13.9 / 44 / 61, 13.1 / 58 / 89, 18.1 / 55 / 94 | 11.5 / 62 / 112, 9.8 / 37 / 70, 13.9 / 54 / 146 |
+| Reads | 8.2 / 35 / 54, 7.8 / 54 / 83, 9.0 / 44 / 90 | 7.3 / 52 / 106, 6.5 / 29 / 68, 9.2 / 48 / 145 |
+| Write p99, one client per connection | 51, 47, 54 | 46, 46, 66 |
 
 ## What failed
 
@@ -47,6 +57,7 @@ The repeated bursts kept the threads released for much of that run, so it did no
 | No yields, by incrementing the runtime's scheduler tick through an unsafe pointer | The median write changed by -0.9 to +0.2 ms in four runs. That does not justify a dependence on the runtime's layout. |
 | The WAL on an event loop | Its wake-up p99 fell from 0.6 to 0.3 ms. Writes: 7.6 / 19; 7.9 / 17. |
 | Nice 19, slices of 3 ms or `SCHED_BATCH` for background threads | The same median. They already yield every 100 µs; without that, the p99 of the WAL doubles. |
+| Headroom for 60 s of allocations instead of 10 | Half as many collections, but one took 106 ms, and requests up to 150 ms. A node with 36M keys is at the bound of 1.25 GiB anyway. Reverted. |
 | 12 or 14 Go processors | No gain. |
 | Raft entries compacted after 0.1 s instead of 1 s | Marking took as long. We had expected those entries to dominate it. |
 | Loops that keep their processor in `epoll_wait`; released threads | With a collection every 0.5 s on one node, the write p99 was 27-47 ms in all combinations, against 37. Released threads halve the duration of marking. |

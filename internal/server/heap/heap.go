@@ -21,7 +21,7 @@ const (
 	// reusing them (journal/bulk-writes.md).
 	minGarbageBytes    = 128 << 20
 	maxGarbageBytes    = 1280 << 20
-	collectionInterval = time.Minute
+	collectionInterval = 10 * time.Second
 	// The allocation rate may claim at most the memory of the machine divided by memoryDivisor.
 	memoryDivisor = 16
 	// Garbage may take at most the memory budget divided by budgetDivisor. The runtime takes a percentage of

@@ -12,7 +12,7 @@ func TestHeadroomFollowsDataAndAllocationRate(t *testing.T) {
 	}{
 		"idle":                  {heapUsage{machineBytes: 64 << 30}, 128},
 		"much data":             {heapUsage{machineBytes: 64 << 30, arenaBytes: 1900 * mebibyte}, 500},
-		"busy":                  {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 12 * mebibyte}, 720},
+		"busy":                  {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 70 * mebibyte}, 700},
 		"busy on small machine": {heapUsage{machineBytes: 4 << 30, allocatedBytesPerSecond: 70 * mebibyte}, 256},
 		"saturated":             {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 1 << 30, arenaBytes: 32 << 30}, 1280},
 	} {
