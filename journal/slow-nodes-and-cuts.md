@@ -33,12 +33,13 @@ time. Encoding cuts, and decoding them for its own window, take 5% and 6%.
 
 ## Small scans
 
-A fast client now sends a small scan straight to a replica. `make bench-cut-scaling`, one run of 3 s each, in thousands per second. Its clients now know all nodes, in both variants.
+A fast client now sends a small scan straight to a replica. `make bench-cut-scaling`, every run of 3 s, in thousands per second. Its clients now know all nodes, in both variants.
 
 | Nodes | Routes | At a cut | At the latest | At a time |
 | --- | --- | --- | --- | --- |
-| 3 | Unused | 22.3, 19.5 | 16.1, 16.6 | 20.6, 15.7 |
+| 3 | Unused | 22.3, 19.5, 19.6 | 16.1, 16.6, 14.3 | 20.6, 15.7, 16.7 |
 | 12 | No | 17.0 | 8.0 | 9.3 |
-| 12 | Yes | 18.5 | 11.8 | 16.1 |
+| 12 | Yes | 18.5, 14.6 | 11.8, 11.7 | 16.1, 18.3 |
 
-**They still do not grow with the nodes.** Blocking gets at a cut do: 174,000-192,000/s on three nodes, and 321,000-364,000/s on twelve.
+**They still do not grow with the nodes.** Blocking gets at a cut do: 174,000-192,000/s on three nodes, and 321,000-386,000/s on twelve.
+The limit is still the throttle, which protects the concurrent writes. A sampled node had waiting pages for 27-84% of each second, at 4-9 MB/s, and used 0.6-0.8 cores.
