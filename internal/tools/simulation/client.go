@@ -90,10 +90,14 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 // runAttempts is startAttempt, and calls onRetry before each later attempt.
 func (c *Client) runAttempts(operation *cutlinev1.Operation, attemptCount int, onRetry func(), done func(*cutlinev1.Result)) {
 	target := chooseElement(c.random, c.nodes)
+	// A paused node receives the request late, when c may have another token of that lease.
+	var token lease.Token
+	if leases.NeedsLeaseChecks(operation) {
+		request, _ := operation.DecodeTxn()
+		token = c.tokens[request.FenceLease]
+	}
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
-			request, _ := operation.DecodeTxn()
-			token := c.tokens[request.FenceLease]
 			running.Leases.ExecuteTxn(proto.CloneOf(operation), token, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
 		}
