@@ -52,6 +52,9 @@ without merges encodes what it did before.
 The first 100 seeds of `TestRandomFaults` passed, but had only 52 merges, because some replica is nearly always down. Each run now ends with a merge
 under watches, and `TestMergesUnderRandomFaults` leaves more time between faults.
 
+One disaster seed showed a fenced write of a former holder. The simulated client had looked up its token when a paused node received the
+request, and by then held a valid token of another lock. It now sends the token with the request.
+
 Reading the code found three more assumptions that cells only split. A watch cached that a cursor starts at a cell boundary, and could then divide a
 transaction of a group that was declared across it. The limit on the parts of a resume token followed the number of cells. The tables of reports never dropped a row.
 
