@@ -62,7 +62,12 @@ Runs alternated 45c1d588 with these changes, those of [tail-causes.md](tail-caus
 | --- | --- | --- |
 | Write-only, thousands of puts/s | 854, 807, 777 | 904, 866, 871 |
 | Its p99, ms | 69, 82, 90 | 87, 89, 98 |
+| Main job at 1.84M requests/s, 2M keys, 4 s: write p50, ms | 9.3, 10.4, 22.9 | 7.4, 11.3, 16.9 |
+| Its write p99, ms | 29, 35, 52 | 41, 62, 108 |
+| Its read p99, ms | 22, 27, 43 | 32, 54, 103 |
 | Transactions of two groups, thousands/s | 41.5, 36.1, 36.0 | 38.8, 42.7, 41.6 |
+
+**The p99 of these short runs of the main job is worse in each pair.** The cause was not traced. The third pair had 1.5 and 2.2 cores of steal.
 
 ## Wrong guesses
 
