@@ -42,6 +42,9 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		decision.recordUsage(sample)
 		// A larger node has busy peer loops among its other threads, and no gain has been measured for it.
 		if decision.isConfined() && spareCount == 1 {
+			if isCollectionNear() {
+				others.collectGarbage()
+			}
 			others.confineThreads(cpus[:spareCount])
 		} else {
 			others.releaseThreads()
