@@ -50,6 +50,17 @@ The second build also had the other changes of those days, and the larger headro
 | Reads | 8.2 / 35 / 54, 7.8 / 54 / 83, 9.0 / 44 / 90 | 7.3 / 52 / 106, 6.5 / 29 / 68, 9.2 / 48 / 145 |
 | Write p99, one client per connection | 51, 47, 54 | 46, 46, 66 |
 
+## Collections with released threads
+
+Longer confinement put more collections on the spare CPU. A confined node now starts each collection itself, at 85% of the headroom, and releases its threads until that ends.
+Three alternating runs of 30 s on the second machine differ only in this change. The second column is the final state.
+
+| p50 / p99 / p99.9, ms | Confined | Released |
+| --- | --- | --- |
+| Writes | 13.8 / 140 / 211, 13.0 / 43 / 97, 14.2 / 65 / 86 | 12.6 / 46 / 96, 11.5 / 44 / 69, 10.1 / 30 / 62 |
+| Reads | 9.5 / 116 / 186, 9.3 / 37 / 96, 9.3 / 49 / 75 | 8.8 / 36 / 87, 8.2 / 34 / 64, 6.9 / 26 / 60 |
+| Marking in the last collection of each node | 50-128 | 37-60 |
+
 ## What failed
 
 | Variant | Result |
