@@ -62,6 +62,9 @@ The servers are nearly saturated there, so these runs would not show a differenc
   cell has only prepared it, and commits above that cell's revision. A replica sees the lock, but a cache does not.
   `DESCRIBE_CELL` now names the oldest prepare, and such a probe counts only with the revision of a later one.
 - **A split can leave the revision unchanged.** It cannot, so a mutation that ignored the keys of a proof survived its
-  scenario. The check remains for the first entries of a recovery, and no test reaches it.
+  scenario.
+- **The keys of a proof protect the first entries of a recovery.** The source raises its revision before it repeats a missed split. A list with
+  only `min_revision` has no proof, and returned outdated rows of the child when a test preempted the source between those entries. Proofs
+  now name no keys. A recovered replica compares its range with the directory instead, under the lock of the evaluation.
 - **A revoked lease counts as a write to all keys.** Each released lock would then have made all reads remote for a second, and refused them in a partition.
 - A mutation that dated a proof by its result survived under load, because the suspended mirror lacked the revision of that probe anyway. It needs an idle cell.

@@ -87,6 +87,8 @@ func TestBoundedReadsRejectInvalidInput(t *testing.T) {
 	} {
 		c.runCommand(arguments...).requireExitCode(t, 2)
 	}
+	// A script that passes its last revision starts with 0, which is no bound.
+	c.runCommand("list", "k", "--min-revision", "0").requireExitCode(t, 0)
 	store := cutlinev1.NewStoreClient(c.dialAsAdministrator())
 	for _, request := range []*cutlinev1.GetRequest{
 		{Key: []byte("k"), MinRevision: -1},

@@ -36,7 +36,9 @@ func addBoundFlags(command *cobra.Command, excludedFlags ...string) *boundFlags 
 		if err != nil || minRevision < 0 {
 			return errors.New("it must be a decimal revision that is not negative")
 		}
-		bounds.options = append(bounds.options, client.MinRevision(minRevision))
+		if minRevision > 0 {
+			bounds.options = append(bounds.options, client.MinRevision(minRevision))
+		}
 		return nil
 	})
 	for _, excluded := range excludedFlags {

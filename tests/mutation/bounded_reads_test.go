@@ -48,5 +48,11 @@ func TestBoundedReadMutations(t *testing.T) {
 			original:    "StartedAt: p.startedAt,",
 			replacement: "StartedAt: p.gateway.getInstant(),",
 		},
+		{
+			name: "read_before_recovered_split", path: "internal/cell/replica/bounded_reads.go",
+			scenario:    "TestBoundedReadsBeforeRecoveryRepeatsSplit",
+			original:    "len(r.cell.ListLostIntervals()) == 0",
+			replacement: "r.id != 0",
+		},
 	}, func(string) string { return simulationPackage })
 }

@@ -35,9 +35,12 @@ func (r *Reader) waitForLock(read confirmedRead) bool {
 		target.cellMutex.RLock()
 		defer target.cellMutex.RUnlock()
 		var result *cutlinev1.Result
-		if target.isClosed.Load() {
+		switch {
+		case target.isClosed.Load():
 			result = &cutlinev1.Result{Error: target.newClosedError()}
-		} else {
+		case read.isBounded && target.mayLackRecoveredSplit():
+			result = &cutlinev1.Result{Error: target.newRecoveredSplitError()}
+		default:
 			result = target.cell.RepeatRead(operation, firstRevision, target.config.PageBytes, &r.results)
 		}
 		if waitTime := clock.GetElapsed() - startedAt; result.Error.IsKeyLocked() && waitTime < lockedReadTimeout {

@@ -158,6 +158,8 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 	switch {
 	case target.isClosed.Load():
 		return &cutlinev1.Result{Error: target.newClosedError()}
+	case read.isBounded && target.mayLackRecoveredSplit():
+		return &cutlinev1.Result{Error: target.newRecoveredSplitError()}
 	case queue.resultBytes >= maxResultBytes:
 		const format = "concurrent reads of cell %d return more than %d bytes"
 		return &cutlinev1.Result{Error: newOverloadedError(format, target.id, maxResultBytes)}

@@ -32,6 +32,8 @@ type Read struct {
 	IsReroutable bool
 	// AcceptsClaim lets a leader skip the quorum round, because the caller will check its claim.
 	AcceptsClaim bool
+	// isBounded is set by AddBoundedRead.
+	isBounded bool
 }
 
 // ReadHandler receives the result of a Read.
@@ -149,10 +151,10 @@ func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 		read.failRead(newUnavailableError("cell %d has no admitted replica on this node", cellID))
 		return
 	}
-	r.addToQueue(queue, cellID, read, true)
+	r.addToQueue(queue, cellID, read, false)
 }
 
-func (r *Reader) addToQueue(queue *readQueue, cellID directory.GroupID, read *Read, needsConfirmation bool) {
+func (r *Reader) addToQueue(queue *readQueue, cellID directory.GroupID, read *Read, isBounded bool) {
 	if usage := &queue.usage; usage.isFull() {
 		const format = "cell %d has %d waiting reads of %d bytes"
 		read.failRead(newOverloadedError(format, cellID, usage.attemptCount, usage.byteCount))
@@ -172,8 +174,9 @@ func (r *Reader) addToQueue(queue *readQueue, cellID directory.GroupID, read *Re
 	slot.Key = read.Key
 	slot.Done = read.Done
 	slot.AcceptsClaim = read.AcceptsClaim
+	slot.isBounded = isBounded
 	slot.queue = queue
-	if !needsConfirmation {
+	if isBounded {
 		r.handleConfirmation(slotIndex, nil)
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/freshness"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
@@ -81,17 +80,15 @@ func (f *FrontEnd) readWithinBounds(c *call) bool {
 		return false
 	}
 	minRevision := c.operation.MinRevision
-	var provenKeys keyspace.Range
 	if c.operation.MaxStalenessMs != 0 {
 		proof := f.findProof(c.route, time.Duration(c.operation.MaxStalenessMs)*time.Millisecond)
 		if proof == nil {
 			return false
 		}
 		minRevision = max(minRevision, proof.Revision)
-		provenKeys = proof.Keys
 	}
 	read := &replica.Read{Operation: c.operation, Key: c.key, Done: c}
-	return f.reader.AddBoundedRead(c.route.cellID, read, minRevision, provenKeys)
+	return f.reader.AddBoundedRead(c.route.cellID, read, minRevision)
 }
 
 // forwardBoundedRead reports whether it has passed c to another node of this region that has a replica. A node below

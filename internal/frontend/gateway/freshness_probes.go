@@ -1,17 +1,15 @@
 package gateway
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/freshness"
-	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// A probe is a DESCRIBE_CELL, which is routed and confirmed like any linearizable read. Its proof names keys and a
-// revision, and no replica or term, so it stays true across elections, splits, moves and recoveries (I3).
+// A probe is a DESCRIBE_CELL, which is routed and confirmed like any linearizable read. Its proof names a revision, and
+// no replica or term, so it stays true across elections, splits, moves and recoveries (I3).
 
 const (
 	// A read starts a probe if the last one is older than its bound divided by probesPerBound, within these limits.
@@ -108,11 +106,7 @@ func (p *freshnessProbe) FinishOperation(_ uint64, result *cutlinev1.Result) {
 	if result.Error != nil {
 		return
 	}
-	proof := freshness.Proof{
-		StartedAt: p.startedAt,
-		Keys:      keyspace.Range{Start: p.target.cell.Range.Start, End: bytes.Clone(result.NextKey)},
-		Revision:  result.Revision,
-	}
+	proof := freshness.Proof{StartedAt: p.startedAt, Revision: result.Revision}
 	state := &p.target.windows.freshness
 	state.proofs.Store(new(state.getProofs().AddProof(proof, p.gateway.config.Replicas.GetPosition(p.target.cellID))))
 }

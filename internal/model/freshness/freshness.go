@@ -9,8 +9,6 @@ package freshness
 import (
 	"slices"
 	"time"
-
-	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // maxProofCount bounds Proofs.
@@ -35,7 +33,6 @@ func (i Instant) GetMaxAge(now Instant) time.Duration {
 type Proof struct {
 	// StartedAt precedes the sending of the probe.
 	StartedAt Instant
-	Keys      keyspace.Range
 	Revision  int64
 }
 

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -115,6 +116,58 @@ func TestBoundedReadsOnMirrorThatMissedSplit(t *testing.T) {
 			s.Scheduler.RunFor(bound / 10)
 		}
 		stale.reader.GetProcess().SetExecutorStalled("raft", false)
+	})
+}
+
+// The source of a recovery raises its revision before it repeats a split that it has missed. Its consensus loop is
+// preempted between those two entries. The child has moved to another region, so its writes are not lost.
+func TestBoundedReadsBeforeRecoveryRepeatsSplit(t *testing.T) {
+	options := boundedOptions
+	options.HasRecoveries = true
+	runScenario(t, options, func(s *scenario) {
+		stale := s.newStaleMirror()
+		childKey, source := stale.target.key, stale.reader
+		survivors, lostNodes := s.ListRegionNodes(0), s.ListRegionNodes(2)
+		s.StopLoad()
+		parentWrite := s.waitForPut(failoverTimeout, formatKey(s.cell, "parent"), lostNodes...)
+		stale.renewProof()
+		s.blockLinks(lostNodes, []*Node{source})
+		s.splitAt(childKey, lostNodes...)
+		operator := s.NewClient("operator", survivors...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion(childKey, "r00", done) }))
+		s.WaitUntil(RecoveryTimeout, "the child has moved", func() bool {
+			voters := s.findNodes(s.GetMembership(s.FindCell([]byte(childKey)).ID).ListVoters())
+			return len(excludeNodes(voters, survivors...)) == 0
+		})
+		write := s.waitForPut(failoverTimeout, childKey, survivors...)
+		s.Scheduler.RunFor(time.Second)
+		cutPower(lostNodes)
+
+		reader := s.NewClient("bounded", source)
+		preemptionCount := 0
+		s.ObserveSplits(func(applier *Node, split directory.Split) {
+			if applier != source || split.Parent != s.cell.ID {
+				return
+			}
+			preemptionCount++
+			source.GetProcess().SetExecutorStalled("raft", true)
+			for _, maxStaleness := range []time.Duration{0, time.Hour} {
+				list := newBoundedGet(string(parentWrite.Key), maxStaleness, write.Revision)
+				list.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
+				list.End = []byte(childKey + "~")
+				reader.ReadWithinBounds(list, func(*checker.SnapshotRead) {})
+			}
+			s.Scheduler.RunFor(maxRegionalDuration)
+			source.GetProcess().SetExecutorStalled("raft", false)
+		})
+		s.RecoverGroups(newPrefixRecovery("r02"), source)
+		s.require(preemptionCount > 0, "node %s has repeated no split of cell %d", source.Identity.Name, s.cell.ID)
+		s.requireValue(write, survivors...)
+
+		// After the split, the recovered replica answers without its new voters.
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "a"), source)
+		s.partitionNodes(source)
+		s.requireLocalRow(source, newBoundedGet(string(parentWrite.Key), 0, write.Revision), parentWrite)
 	})
 }
 
