@@ -33,14 +33,17 @@ func (e electionService) Campaign(
 	response := new(electionpb.CampaignResponse)
 	runCampaign := func(ctx context.Context, session *concurrency.Session) error {
 		election := concurrency.NewElection(session, string(request.Name))
-		err := acquireOwnership(ctx, session, request.Name, func() error {
+		owner, err := acquireOwnership(ctx, session, request.Name, func() error {
 			return election.Campaign(ctx, string(request.Value))
 		})
+		if err != nil {
+			return err
+		}
 		response.Header = election.Header()
 		response.Leader = &electionpb.LeaderKey{
-			Name: request.Name, Key: []byte(election.Key()), Rev: election.Rev(), Lease: int64(session.Lease()),
+			Name: request.Name, Key: owner.Kvs[0].Key, Rev: owner.Kvs[0].CreateRevision, Lease: int64(session.Lease()),
 		}
-		return err
+		return nil
 	}
 	return response, e.service.runSession(ctx, writeLevel, request.Lease, runCampaign)
 }

@@ -20,9 +20,11 @@ func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*
 	response := new(v3lockpb.LockResponse)
 	acquireLock := func(ctx context.Context, session *concurrency.Session) error {
 		mutex := concurrency.NewMutex(session, string(request.Name))
-		err := acquireOwnership(ctx, session, request.Name, func() error { return mutex.Lock(ctx) })
-		response.Header = mutex.Header()
-		response.Key = []byte(mutex.Key())
+		owner, err := acquireOwnership(ctx, session, request.Name, func() error { return mutex.Lock(ctx) })
+		if err == nil {
+			response.Header = owner.Header
+			response.Key = owner.Kvs[0].Key
+		}
 		return err
 	}
 	return response, l.service.runSession(ctx, writeLevel, request.Lease, acquireLock)

@@ -68,31 +68,36 @@ func (s *Service) runSession(ctx context.Context, level cutlinev1.AccessLevel, l
 }
 
 // acquireOwnership runs acquire, which adds the key of session to the contenders for name and waits for the earlier
-// ones. It returns nil only if that key is then the owner: Election.Campaign also succeeds after its lease has ended.
-func acquireOwnership(ctx context.Context, session *concurrency.Session, name []byte, acquire func() error) error {
+// ones. It succeeds only if that key is then the owner: Election.Campaign also succeeds after its lease has ended.
+//
+// It returns the read of the owner. The revisions that acquire has seen can be outdated, because other attempts with
+// the same lease can delete the key during the wait, and create it again.
+func acquireOwnership(
+	ctx context.Context, session *concurrency.Session, name []byte, acquire func() error,
+) (owner *clientv3.GetResponse, _ error) {
 	prefix := string(name) + "/"
 	key := fmt.Sprintf("%s%x", prefix, session.Lease())
 	err := acquire()
 	if err == nil {
-		err = checkOwner(ctx, session.Client(), prefix, key)
+		owner, err = checkOwner(ctx, session.Client(), prefix, key)
 	}
 	if err == nil {
-		return nil
+		return owner, nil
 	}
 	isWithdrawn := withdrawWaiter(ctx, session.Client(), prefix, key)
 	isRefusal := errors.Is(err, rpctypes.ErrNoLeader) || errors.Is(err, rpctypes.ErrTooManyRequests)
 	if isRefusal && !isWithdrawn {
-		return rpctypes.ErrGRPCTimeout // A refusal would state that the call had no effect.
+		return nil, rpctypes.ErrGRPCTimeout // A refusal would state that the call had no effect.
 	}
-	return err
+	return nil, err
 }
 
-func checkOwner(ctx context.Context, store clientv3.KV, prefix, key string) error {
+func checkOwner(ctx context.Context, store clientv3.KV, prefix, key string) (*clientv3.GetResponse, error) {
 	owner, err := store.Get(ctx, prefix, append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...)
 	if err == nil && (len(owner.Kvs) == 0 || string(owner.Kvs[0].Key) != key) {
-		return status.Error(codes.Unknown, concurrency.ErrSessionExpired.Error())
+		return nil, status.Error(codes.Unknown, concurrency.ErrSessionExpired.Error())
 	}
-	return err
+	return owner, err
 }
 
 // withdrawWaiter deletes key unless it is the owner of prefix, and reports whether it is known to be absent. etcd

@@ -130,3 +130,32 @@ func TestLateCancellationKeepsKeyThatRetryOwns(t *testing.T) {
 		requireOnlyKey(t, service, "n/2")
 	})
 }
+
+// Other attempts with the lease of a waiter delete its key and create it again.
+func TestCampaignReturnsRevisionOfRecreatedKey(t *testing.T) {
+	service, _ := newFakeService(t)
+	elections := electionService{service: service}
+	var leader *v3electionpb.LeaderKey
+	runCampaign := func(ctx context.Context, _ *Service, lease int64) error {
+		response, err := elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("n"), Lease: lease})
+		leader = response.GetLeader()
+		return err
+	}
+	grantLease(t, service, 1)
+	grantLease(t, service, 2)
+	if err := runCampaign(t.Context(), service, 1); err != nil {
+		t.Fatal(err)
+	}
+	resume := make(chan struct{})
+	results := startWaiter(t.Context(), t, service, runCampaign, resume)
+	_, deleteErr := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("n/2")})
+	_, putErr := service.Put(t.Context(), &pb.PutRequest{Key: []byte("n/2"), Lease: 2})
+	revokeLease(t, service, 1)
+	close(resume)
+	if err := errors.Join(deleteErr, putErr, <-results); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := elections.Proclaim(t.Context(), &v3electionpb.ProclaimRequest{Leader: leader}); err != nil {
+		t.Errorf("Proclaim with the leader key {%v} ended with %v", leader, err)
+	}
+}
