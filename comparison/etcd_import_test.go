@@ -130,3 +130,13 @@ func TestEtcdImportResumesUnlessItWouldLoseWrite(t *testing.T) {
 	})
 	f.requireSourceRows("revoke")
 }
+
+// A repetition keeps the first quota, so it can never succeed.
+func TestEtcdImportAboveQuotaAsksForDeletion(t *testing.T) {
+	f := startImportFixture(t)
+	options := bulk.ConversionOptions{QuotaBytes: 1 << 20}
+	_, err := bulk.ImportEtcd(f.ctx, f.native, "small", f.source.ActiveConnection(), options)
+	if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "delete it before the next attempt") {
+		t.Errorf("the import ended with %v; expected an invalid request, with the advice to delete the namespace", err)
+	}
+}

@@ -128,7 +128,9 @@ func (r *namespaceRows) convertStatus(status namespace.Status) error {
 		// Another attempt has completed the load, with the same rows.
 		return nil
 	case namespace.StatusNoSpace:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the keys exceed the quota of %d bytes", r.target.QuotaBytes)
+		// NO_SPACE would ask for a repetition, but the quota of a namespace never changes.
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			"the keys exceed the quota of %d bytes", r.target.QuotaBytes)
 	case namespace.StatusDestroyed:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the namespace was deleted")
 	case namespace.StatusTruncated:
