@@ -232,7 +232,7 @@ var mutations = []mutation{
 	{
 		name: "read_keys_of_child_from_parent", path: "internal/cell/read.go",
 		original:    "if c.isFrozen || !c.keys.Contains(operation.Key) {",
-		replacement: "if false {",
+		replacement: "if c.isFrozen {",
 	},
 	{
 		name: "scan_keys_of_child_from_parent", path: "internal/cell/replica/pages.go",
