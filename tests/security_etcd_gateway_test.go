@@ -81,3 +81,27 @@ func TestEtcdGatewayNeedsGrants(t *testing.T) {
 		t.Errorf("after the revocation, the watch has the messages %s", text)
 	}
 }
+
+func TestEtcdGatewayChargesInvalidJSONToRateLimit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	service := c.newPrincipal("service", c.ListEndpoints(), "", "write")
+	c.changeAccess("limit", "set", "service", "1")
+	transport := &http.Transport{TLSClientConfig: loadClientConfig(t, service.files)}
+	defer transport.CloseIdleConnections()
+	httpClient := &http.Client{Transport: transport, Timeout: waitTimeout}
+	sendPut := func(body string) (statusCode int) {
+		response, err := httpClient.Post("https://"+c.ListEndpoints()[0]+"/v3/kv/put", "", strings.NewReader(body))
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	// Its 1,024 units outlast the test.
+	truncated := `{"key": "` + strings.Repeat("A", 1<<20)
+	requireEqual(t, "the status within the limit", sendPut(truncated), http.StatusBadRequest)
+	requireEqual(t, "the status of invalid JSON above the limit", sendPut("{"), http.StatusTooManyRequests)
+	requireEqual(t, "the status of a put above the limit", sendPut(`{"key": "YQ=="}`), http.StatusTooManyRequests)
+	if logs := c.FormatLogTails(); strings.Contains(logs, "Content-Type") {
+		t.Errorf("a node has logged the empty Content-Type of a request:\n%s", logs)
+	}
+}

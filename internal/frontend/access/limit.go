@@ -88,6 +88,19 @@ func (c *Caller) AdmitCall() *cutlinev1.Error {
 	return refusal
 }
 
+// ChargeInvalidCall charges a request of byteCount bytes that has ended before any other charge, or returns an error if
+// the caller exceeds its limit. c may be nil.
+func (c *Caller) ChargeInvalidCall(byteCount int) *cutlinev1.Error {
+	if c == nil {
+		return nil
+	}
+	refusal := c.AdmitCall()
+	if refusal == nil {
+		c.ChargeUnits(byteCount/UnitBytes - 1)
+	}
+	return refusal
+}
+
 // ChargeUnits adds to the usage, whether or not that exceeds the limit.
 func (c *Caller) ChargeUnits(unitCount int) {
 	if unitCount <= 0 {

@@ -13,8 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
-
-	"github.com/muralto/cutline/internal/frontend/access"
 )
 
 const (
@@ -28,7 +26,7 @@ const (
 // requestBody bounds the input of each message of a request. It belongs to one goroutine.
 type requestBody struct {
 	io.ReadCloser
-	input *access.InputShare
+	connection *Connection
 	// fail ends the call with a gRPC status.
 	fail context.CancelCauseFunc
 	// messageBytes is the input since the last message. It is reserved in input while isDecoding.
@@ -42,7 +40,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	switch {
 	case b.messageBytes > maxMessageBytes:
 		return 0, rpctypes.ErrGRPCRequestTooLarge
-	case b.isDecoding && !b.input.ResizeReservation(&b.reservedBytes, b.messageBytes):
+	case b.isDecoding && !b.connection.Input.ResizeReservation(&b.reservedBytes, b.messageBytes):
 		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return byteCount, err
@@ -54,13 +52,17 @@ func (b *requestBody) decodeMessage(decoder runtime.Decoder, message any) error 
 	b.isDecoding = true
 	err := decoder.Decode(message)
 	b.isDecoding = false
+	messageBytes := b.messageBytes
 	b.messageBytes = 0
-	b.input.ResizeReservation(&b.reservedBytes, 0)
+	b.connection.Input.ResizeReservation(&b.reservedBytes, 0)
 	if err == nil || errors.Is(err, io.EOF) {
 		return err
 	}
 	if _, isStatus := status.FromError(err); !isStatus {
 		err = status.Errorf(codes.InvalidArgument, "%.1000v", err)
+	}
+	if b.connection.Caller.ChargeInvalidCall(messageBytes) != nil {
+		err = rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	b.fail(inputError{err})
 	return err

@@ -1,5 +1,6 @@
 // Package etcdhttp serves etcd's HTTP/JSON gateway. It translates each request to a call on the gRPC connection of its
-// client, and so makes no decision on access, limits or namespaces.
+// client, and so makes no decision on access, limits or namespaces. Only invalid JSON, which becomes no call, is
+// charged to the rate limit here.
 package etcdhttp
 
 import (
@@ -30,6 +31,8 @@ const healthTimeout = 5 * time.Second
 type Connection struct {
 	// Channel reaches the gRPC server of the node with the identity of the HTTP client.
 	Channel grpc.ClientConnInterface
+	// Caller is nil without TLS.
+	Caller *access.Caller
 	// Input is charged for each message until it is decoded.
 	Input *access.InputShare
 }
@@ -130,7 +133,9 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), authorityKey{}, request.Host))
 	defer cancel(nil)
 	request = request.WithContext(ctx)
-	request.Body = &requestBody{ReadCloser: request.Body, input: getConnection(ctx).Input, fail: cancel}
+	request.Body = &requestBody{ReadCloser: request.Body, connection: getConnection(ctx), fail: cancel}
+	// Every body is JSON, and the routes would log a line for each request with an invalid type.
+	request.Header.Del("Content-Type")
 	h.routes.ServeHTTP(timedWriter{writer}, request)
 	_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // It covers the end of the response.
 }

@@ -96,12 +96,8 @@ func (s *Server) admitUnaryCall(method string, next grpc.MethodHandler) grpc.Met
 		if isUnmetered || call.isMetered.Load() {
 			return response, err
 		}
-		if caller := s.getCaller(ctx); caller != nil {
-			if refusal := caller.AdmitCall(); refusal == nil {
-				caller.ChargeUnits(call.getRequestBytes()/access.UnitBytes - 1)
-			} else if err != nil {
-				err = etcdapi.ConvertGuardError(method, refusal)
-			}
+		if refusal := s.getCaller(ctx).ChargeInvalidCall(call.getRequestBytes()); refusal != nil && err != nil {
+			err = etcdapi.ConvertGuardError(method, refusal)
 		}
 		return response, err
 	}
