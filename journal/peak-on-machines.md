@@ -19,6 +19,8 @@ A generator needed 2 cores at 480,000 requests/s, with a send delay p99 of 5 ms.
 Leaders moved 128 times for a slow link, towards nearly every peer, and the slowest server copied 52 cells again. Waking the loops of shared connections took 7% of the CPU time, which
 [e2aefcd0](frame-budget.md#wake-ups-of-the-peer-loops) addresses.
 
+At 78f1b917, on quieter hosts, the write p99 was 124 ms. [Packets, bytes and wake-ups](cost-of-packets.md) has the variants of that run and of one before it.
+
 ## Six regions
 
 **No run met the error target.** No answer was wrong.
@@ -29,6 +31,8 @@ Leaders moved 128 times for a slow link, towards nearly every peer, and the slow
 | 2, with faults, 150 s | The same cluster | 36 | | | Not merged | | |
 | 3 | The same cluster | 72 | 0.69 | 2.13; 19.2 | 6.9% | 111 | Over 10 s |
 | 4 | 23fd6cab, new machines | 60 | 1.43 | 2.56; 17.3 | 12.9% | 4 | 2,302 |
+| 5 | 91c948f2, new machines | 48 | 1.18 | 2.95; 19.8 | 0.88% | 3 | 1,032 |
+| 6, with faults, 45 s | The same cluster | 48 | | 2.84; 19.7 | 1.7% | 0 | 4,043 |
 
 **Run 1.** Six generators for each region were a wrong guess, made from their 2 cores in one region. Seven of them collapsed, and had 99% of the errors.
 [A stall sustained itself](generator-loops.md#a-stall-that-sustained-itself), which f2cdee18 fixes. Eighteen generators had 30 to 66 errors each in 191M requests, at a write p99 of 185-314 ms.
@@ -50,12 +54,29 @@ After three minutes the disks of 24 GB filled, and half of all errors were `NO_S
 **Run 4** had the generator's fix, but also twice the steal and some older processors. The servers refused about a tenth of the load throughout, and several generators were
 over 2 s late. It cannot separate the machines from the commits between it and run 1. `cutline verify` failed, because a node had no replica of a cell any more.
 
-The servers have little margin on these machines: at the peak they use 5 cores, and about 2 are idle. Next steps:
+**Run 5** had [spaced frames and direct routes](cost-of-packets.md). Its 61M errors of 6.9 billion requests had three causes.
 
-- Run two commits alternately on one region, since machines differ more than commits do.
-- Test whether the transfers for slow links gain anything there.
-- Lower the threshold of direct routes, which the clients of this job do not reach, and compare.
-- Record the steal of the generators, and the disk use over time.
+| Errors | Where | Cause |
+| --- | --- | --- |
+| 34M not sent, and most of 9M timeouts | 16 generators, mostly while they had 3 or more cores of steal | Eight generators for each region were again too few. With direct routes and scans, each used 3 cores on five pacers. |
+| 14M refused as overloaded | 12M in one region | One of its servers had 5-6 cores of steal for four minutes, and another 3-4 for half of the run. |
+| 4M without space | One region, in the last seconds | History grew from 8 to about 20 GB on each server, and filled two disks. |
+
+Three generators of a region without those causes had 0.002% errors, at a write p99 of 216-225 ms. `cutline verify` found 225M rows equal on all replicas. `cutline check` found no violation,
+but was inconclusive, because the cluster did not become healthy within two minutes. Leaders moved 165 times for a slow link, against 502 in run 4.
+
+**Run 6** began with those two disks full. The region was not cut off, because the run could no longer pass.
+
+| Fault | Result |
+| --- | --- |
+| A silent server for 15 s | Two sampled generators of its region failed up to 4% and 9% of their requests until it resumed, mostly as overloaded. Their errors began 7 s before the pause, so another server was probably slow too. This was not traced. |
+| The root leader killed | A new leader after 0.3 s |
+
+Next steps:
+
+- Use 12 generators for each region.
+- A client that bypasses a node loads the three others of its zone, and each of those requests is forwarded. Test routes to the replicas in the other zones.
+- Trace the silent server in one region, beside a slow one.
 
 ## One-core machines
 

@@ -45,7 +45,9 @@ type SpeedStatus struct {
 }
 
 // GetMedianAnswerDelay is flow.NodeReport.GetAnswerDelay for the region.
-func (s SpeedStatus) GetMedianAnswerDelay() time.Duration { return s.MedianRoundTrip + s.MedianLoopDelay }
+func (s SpeedStatus) GetMedianAnswerDelay() time.Duration {
+	return s.MedianRoundTrip + s.MedianLoopDelay
+}
 
 type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
