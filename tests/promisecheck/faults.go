@@ -51,6 +51,8 @@ var faultsByName = map[string]func(*Injector){
 	"starve-cpu-majority":      (*Injector).starveMajority,
 	"crash-loop":               (*Injector).repeatCrashes,
 	"interrupted-move":         (*Injector).interruptMove,
+	"interrupted-merges":       (*Injector).interruptMerges,
+	"old-disk-among-merges":    (*Injector).revertDiskAmongMerges,
 	"interrupted-decommission": func(i *Injector) { i.decommissionNode(true) },
 	"overload": func(i *Injector) {
 		defer i.startOverload()()
