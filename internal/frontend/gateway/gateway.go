@@ -119,6 +119,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodReadChanges, g.serveChanges)
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
+	config.Endpoint.Serve(peer.MethodFindMerge, g.serveFindMerge)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
 	config.Endpoint.Serve(peer.MethodSurveyClock, g.serveClockSurvey)
 	g.watchPairedNodes()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // The directory comes from the root, so it lags behind splits and moves, without bound if the
@@ -21,8 +22,6 @@ const (
 	// lookupInterval separates the look-ups for one route.
 	lookupInterval = 50 * time.Millisecond
 	lookupTimeout  = time.Second
-	// maxSharedMergeCount is the number of recent merges in the answer to a look-up.
-	maxSharedMergeCount = 16
 )
 
 // Hint states that the cell with ID starts at Start, and has had Membership.
@@ -40,7 +39,8 @@ func NewMergeHint(merged directory.MergedCell) Hint { return Hint{ID: merged.ID,
 // routeAnswer is the answer to a look-up.
 type routeAnswer struct {
 	Hint
-	RecentMerges []directory.MergedCell `json:"recent_merges,omitempty"`
+	// HasMerges implies directory.FeatureLevelCellMerges, which the directory of the caller may lack.
+	HasMerges bool `json:"has_merges,omitempty"`
 }
 
 // routeSources holds what the routing table is built from.
@@ -142,10 +142,30 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 		target = nodes[(int(g.self)+lookupCount/2)%len(nodes)]
 	}
 	g.config.Endpoint.Call(target, peer.MethodRoute, key, lookupTimeout, func(response []byte, err error) {
-		if err == nil {
-			g.addEncodedHint(response)
+		if err != nil {
+			return
+		}
+		if conflictingID := g.addRouteAnswer(key, response); conflictingID != 0 {
+			g.lookUpMerge(target, conflictingID)
 		}
 	})
+}
+
+// lookUpMerge removes the route of the cell with id, if target knows that another has absorbed it.
+func (g *Gateway) lookUpMerge(target directory.NodeID, id directory.GroupID) {
+	request := codec.AppendUint(nil, uint64(id))
+	g.config.Endpoint.Call(target, peer.MethodFindMerge, request, lookupTimeout, func(response []byte, err error) {
+		var merged *directory.MergedCell
+		if err == nil && json.Unmarshal(response, &merged) == nil && merged != nil {
+			g.AddHints([]Hint{NewMergeHint(*merged)})
+		}
+	})
+}
+
+// serveFindMerge returns the directory.MergedCell with the ID in request, or null.
+func (g *Gateway) serveFindMerge(_ directory.NodeID, request []byte, respond func([]byte, error)) {
+	id := directory.GroupID(codec.NewReader(request).ReadUint())
+	respond(json.Marshal(g.GetRoutedDirectory().FindMergedCell(id)))
 }
 
 // learnRoutes adds the children of splits among the groups in answers, and the newer memberships.
@@ -168,17 +188,18 @@ func (g *Gateway) learnRoutes(answers leaderAnswers) {
 	g.AddHints(hints)
 }
 
-// addEncodedHint drops a malformed hint like a lost one.
-func (g *Gateway) addEncodedHint(encoded []byte) {
+// addRouteAnswer adds the encoded routeAnswer for key, and drops a malformed one like a lost one. If the routes then
+// have another owner of key, which may have been absorbed, it returns the ID of that cell, and otherwise 0.
+func (g *Gateway) addRouteAnswer(key, encoded []byte) (conflictingID directory.GroupID) {
 	var answer routeAnswer
 	if json.Unmarshal(encoded, &answer) != nil {
-		return
+		return 0
 	}
-	hints := []Hint{answer.Hint}
-	for _, merged := range answer.RecentMerges {
-		hints = append(hints, NewMergeHint(merged))
+	g.AddHints([]Hint{answer.Hint})
+	if id := g.routes.Load().findRoute(key).cell.ID; answer.HasMerges && id != answer.ID {
+		return id
 	}
-	g.AddHints(hints)
+	return 0
 }
 
 // serveRoute returns the routeAnswer for the owner of key.
@@ -191,6 +212,5 @@ func (g *Gateway) serveRoute(_ directory.NodeID, key []byte, respond func([]byte
 	} else if tombstone := g.config.Host.GetTombstone(cell.ID); tombstone.Generation > hint.Membership.Generation {
 		hint.Membership = tombstone
 	}
-	merges := routes.directory.MergedCells
-	respond(json.Marshal(routeAnswer{Hint: hint, RecentMerges: merges[max(0, len(merges)-maxSharedMergeCount):]}))
+	respond(json.Marshal(routeAnswer{Hint: hint, HasMerges: len(routes.directory.MergedCells) > 0}))
 }

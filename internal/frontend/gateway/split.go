@@ -70,8 +70,8 @@ func (r *splitRequest) startAttempt() {
 func (r *splitRequest) finishAttempt(hint []byte, err error) {
 	g := r.gateway
 	if err == nil {
-		g.addEncodedHint(hint)
-		r.needsConfirmation = false
+		// The look-up of the next attempt removes the route of an absorbed cell.
+		r.needsConfirmation = g.addRouteAnswer(r.key, hint) != 0
 	} else if refusal := cutlinev1.FindError(err); refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID {
 		r.done(nil, refusal)
 		return

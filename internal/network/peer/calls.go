@@ -36,9 +36,10 @@ const (
 	MethodReportSizes
 	// MethodTree needs directory.FeatureLevelPushedCuts.
 	MethodTree
-	// MethodMerge and MethodMergeStep need directory.FeatureLevelCellMerges.
+	// MethodMerge, MethodMergeStep and MethodFindMerge need directory.FeatureLevelCellMerges.
 	MethodMerge
 	MethodMergeStep
+	MethodFindMerge
 	methodCount
 )
 
