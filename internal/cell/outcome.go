@@ -126,6 +126,9 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 	}
 }
 
+// IsNotOwned reports whether the cell was frozen, or did not have the key of the command.
+func (o Outcome) IsNotOwned() bool { return o.code == codeNotOwned }
+
 func newNotOwnedError(key []byte) *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell does not own key %q", key)
 }

@@ -15,6 +15,7 @@ import (
 type overdueWrite struct {
 	request      cell.RequestKey
 	requestBytes int
+	entryTime    int64
 	isReleased   bool
 	// retry is a later attempt that waits for the outcome. Its Done is nil if there is none.
 	retry waiter
@@ -37,7 +38,7 @@ func (q *writeQueue) keepCredit(expired *waiter) {
 	if overdue.byRequest == nil {
 		overdue.byRequest = make(map[cell.RequestKey]*overdueWrite)
 	}
-	added := &overdueWrite{request: expired.request, requestBytes: expired.requestBytes}
+	added := &overdueWrite{request: expired.request, requestBytes: expired.requestBytes, entryTime: expired.entryTime}
 	overdue.byRequest[added.request] = added
 	overdue.ordered = append(overdue.ordered, added)
 }
@@ -60,7 +61,7 @@ func (r *replica) attachRetry(attempt *Attempt) bool {
 // finishOverdueWrite does nothing unless request is overdue.
 func (r *replica) finishOverdueWrite(request *cell.RequestKey, outcome cell.Outcome) {
 	write := r.writes.overdue.byRequest[*request]
-	if write == nil {
+	if write == nil || r.isRefusalOfOtherEntry(outcome, write.entryTime) {
 		return
 	}
 	r.writes.releaseOverdueWrite(write)

@@ -205,6 +205,9 @@ func (r *replica) settleTxn(request *cell.RequestKey, outcome cell.Outcome) bool
 		return !outcome.IsOverCostLimit()
 	}
 	oldest := r.txns.proposed[0]
+	if r.isRefusalOfOtherEntry(outcome, oldest.entryTime) {
+		return true
+	}
 	if outcome.IsOverCostLimit() {
 		if outcome.GetCostExcess().EntryTime != oldest.entryTime {
 			return false

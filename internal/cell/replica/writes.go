@@ -55,6 +55,8 @@ type waiter struct {
 	Attempt
 	request   cell.RequestKey
 	timeoutAt time.Duration
+	// entryTime identifies the entry of the attempt.
+	entryTime int64
 }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
@@ -212,17 +214,17 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
 	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime)
-	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)
+	r.writes.addProposal(attempts[:proposedCount], entryTime, now+proposalTimeout)
 	return proposedCount, nil
 }
 
-func (q *writeQueue) addProposal(attempts []Attempt, timeoutAt time.Duration) {
+func (q *writeQueue) addProposal(attempts []Attempt, entryTime int64, timeoutAt time.Duration) {
 	if q.finishedCount >= len(q.waiters)/2 {
 		q.waiters, q.finishedCount = slices.Delete(q.waiters, 0, q.finishedCount), 0
 	}
 	for _, attempt := range attempts {
 		request := cell.GetRequestKey(attempt.Operation)
-		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: request, timeoutAt: timeoutAt})
+		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: request, timeoutAt: timeoutAt, entryTime: entryTime})
 	}
 }
 
@@ -236,7 +238,7 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 
 // HandleOutcome implements cell.Observer. The proposals of one term are applied in order,
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
-// attempt of request, whichever entry carried it.
+// attempt of request, whichever entry carried it, unless it is an excess or isRefusalOfOtherEntry holds.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
 	if r.writes.getOldestWaiter() != nil || len(r.writes.overdue.byRequest) > 0 {
 		r.acknowledgedRevision.Store(r.cell.GetRevision())
@@ -253,6 +255,9 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		if outcome.IsOverCostLimit() && (!isTxn || proposal.excess.Cost == 0) {
 			return
 		}
+		if r.isRefusalOfOtherEntry(outcome, oldest.entryTime) {
+			return
+		}
 		attempt := oldest.Attempt
 		r.writes.removeOldestWaiter()
 		r.writes.usage.releaseAttempt(&attempt)
@@ -262,6 +267,12 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		}
 		attempt.finishWithResult(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
 	}
+}
+
+// isRefusalOfOtherEntry reports whether outcome refuses a key as not owned, in an entry other than that with entryTime.
+// The cell may resume or absorb the key between the two entries, so the write may still take effect in the later one.
+func (r *replica) isRefusalOfOtherEntry(outcome cell.Outcome, entryTime int64) bool {
+	return outcome.IsNotOwned() && r.cell.GetLastEntryTime() != entryTime
 }
 
 func (q *writeQueue) removeOldestWaiter() {
