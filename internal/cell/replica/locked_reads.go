@@ -12,8 +12,12 @@ import (
 const (
 	// A read is repeated after minLockPollDelay, or after a quarter of its wait so far if that is longer.
 	minLockPollDelay = 250 * time.Microsecond
+	maxLockPollDelay = lockedReadTimeout / 4
 	// After lockedReadTimeout the gateway continues the wait, with longer delays.
 	lockedReadTimeout = 50 * time.Millisecond
+	// With voters across regions, every lock lasts longer than lockedReadTimeout. Each attempt of the gateway has a new
+	// first revision, so on a contended key it would wait for the next holder, until the deadline of the read.
+	spanningLockedReadTimeout = time.Second
 	// maxLockedReadCount bounds the reads of one Reader that wait for locks.
 	maxLockedReadCount = 4096
 )
@@ -30,6 +34,11 @@ func (r *Reader) waitForLock(read confirmedRead) bool {
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
 		operation = &cutlinev1.Operation{Type: operation.Type, Key: read.Key}
 	}
+	timeout := lockedReadTimeout
+	// A READ_TXN passes no newer lock. The gateway repeats it through the log.
+	if read.queue.group.SpansRegions() && operation.Type != cutlinev1.OperationType_OPERATION_TYPE_READ_TXN {
+		timeout = spanningLockedReadTimeout
+	}
 	var repeatRead func()
 	repeatRead = func() {
 		target.cellMutex.RLock()
@@ -43,8 +52,8 @@ func (r *Reader) waitForLock(read confirmedRead) bool {
 		default:
 			result = target.cell.RepeatRead(operation, firstRevision, target.config.PageBytes, &r.results)
 		}
-		if waitTime := clock.GetElapsed() - startedAt; result.Error.IsKeyLocked() && waitTime < lockedReadTimeout {
-			r.loop.PostAfter(max(minLockPollDelay, waitTime/4), repeatRead)
+		if waitTime := clock.GetElapsed() - startedAt; result.Error.IsKeyLocked() && waitTime < timeout {
+			r.loop.PostAfter(min(max(minLockPollDelay, waitTime/4), maxLockPollDelay), repeatRead)
 			return
 		}
 		r.txns.lockedCount--

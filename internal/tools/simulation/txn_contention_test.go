@@ -52,3 +52,47 @@ func TestKnownBugContendedTransactionsOfFourGroupsCollapse(t *testing.T) {
 		s.require(2*contendedCount < serialCount, "256 callers reach half the rate of one, so the known bug is fixed")
 	})
 }
+
+// The key has voters in three regions, and is nearly always locked. A get must wait only for the holder that it finds.
+func TestTransactionsStarveNoGetOfSpanningCell(t *testing.T) {
+	const callerCount, getCount, getTimeout = 4, 100, 2 * time.Second
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		s.StopLoad()
+		caller := s.NewClient("scenario", s.Nodes...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { caller.DeclareCrossCell("", done) }))
+		s.setVoters("r02", 3, "r02", "r00", "r01")
+		s.Scheduler.RunFor(time.Second)
+		const lockedKey = "r02/counter"
+		reader := s.ListRegionNodes(0)[0]
+		var commitCount, finishedCount, failedCount int
+		var sendTxn func(callerIndex int)
+		sendTxn = func(callerIndex int) {
+			writer := s.ListRegionNodes(callerIndex % 2)[0]
+			homeKey := fmt.Sprint(writer.Identity.Region, "/counter-", callerIndex)
+			startUnrecorded(writer, buildIncrements(homeKey, lockedKey), 5*getTimeout, func(result *cutlinev1.Result) {
+				if finishedCount == getCount {
+					return
+				}
+				s.require(result.Error == nil, "a transaction has failed: %v", result.Error)
+				commitCount++
+				sendTxn(callerIndex)
+			})
+		}
+		for callerIndex := range callerCount {
+			sendTxn(callerIndex)
+		}
+		for range getCount {
+			s.Scheduler.RunFor(37 * time.Millisecond)
+			get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(lockedKey)}
+			startUnrecorded(reader, get, getTimeout, func(result *cutlinev1.Result) {
+				finishedCount++
+				if result.Error != nil {
+					failedCount++
+				}
+			})
+		}
+		s.WaitUntil(2*getTimeout, "the gets have ended", func() bool { return finishedCount == getCount })
+		s.require(commitCount > callerCount, "only %d transactions have committed", commitCount)
+		s.require(failedCount == 0, "%d of %d gets with a timeout of %v have failed", failedCount, getCount, getTimeout)
+	})
+}
