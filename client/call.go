@@ -39,6 +39,8 @@ type call struct {
 	operation cutlinev1.PreparedOperation
 	callerID  uint64
 	done      func(*cutlinev1.Result)
+	// callbackState is memory that done reads. It may be empty.
+	callbackState cpucache.Range
 
 	// No attempt starts after sendBy, and the call fails at expiresAt.
 	sendBy, expiresAt time.Duration
@@ -81,9 +83,19 @@ func (p *call) isFinished() bool { return p.result != nil || p.failure != nil }
 func (p *call) isNearTimeout(now time.Duration) bool { return p.sendBy-now < (p.expiresAt-p.sendBy)/5 }
 
 var (
-	callPool          = sync.Pool{New: func() any { return new(call) }}
+	callPool          = sync.Pool{New: func() any { return newPooledCall() }}
 	failureResultPool = sync.Pool{New: func() any { return new(cutlinev1.Result) }}
 )
+
+// newPooledCall returns a call that shares its allocation, and so its page, with the buffer for a short key.
+func newPooledCall() *call {
+	allocated := new(struct {
+		call   call
+		buffer [120]byte
+	})
+	allocated.call.operation.SetBuffer(allocated.buffer[:])
+	return &allocated.call
+}
 
 // Submit starts operation without waiting, and without a goroutine or a timer of its
 // own. A timeout of 0 means Config.Timeout; the maximum is 55 s.
@@ -96,23 +108,25 @@ var (
 // Submit neither modifies nor retains operation, but the memory that its fields
 // reference must not change until done runs.
 func (c *Client) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, owningKind)
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, owningKind, cpucache.Range{})
 }
 
 // SubmitBorrowing is Submit without allocations: the result, and all memory that it
 // references other than its Error, is valid only until done returns. Results may share
 // an Error, so done must not modify it.
 func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, borrowingKind)
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, borrowingKind, cpucache.Range{})
 }
 
 // startCall implements Submit.
 func (c *Client) startCall(
 	operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), kind callKind,
+	callbackState cpucache.Range,
 ) {
 	pending := callPool.Get().(*call)
 	pending.done = done
 	pending.kind = kind
+	pending.callbackState = callbackState
 	pending.callerID = operation.GetId()
 	pending.failure = operation.Validate()
 	if pending.failure != nil {
@@ -327,6 +341,7 @@ func (c *Client) failCall(pending *call, failure *cutlinev1.Error) {
 
 func (c *Client) scheduleCallback(pending *call) {
 	cpucache.PrefetchClosure(pending.done)
+	pending.callbackState.PrefetchLines()
 	pending.releaseWindow()
 	if c.firstFinished == nil {
 		c.firstFinished = pending

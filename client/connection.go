@@ -48,7 +48,7 @@ type connection struct {
 	window    window
 	// The remaining fields of this group form the batches while the window is not used.
 	lastSendAt         time.Duration
-	intervalTimer      timer
+	startIntervalTimer func(delay time.Duration)
 	isIntervalTimerSet bool
 
 	// silence is the time since the last response, and pingAge the time since the

@@ -259,6 +259,6 @@ func (c *Client) buildRouteTable(routes []*cutlinev1.KeyRoute) routeTable {
 			startRange(route.End, nil)
 		}
 	}
-	table.rangeIndex = keyspace.NewRangeIndex(starts)
+	table.rangeIndex = sharedRangeIndexes.getIndex(starts)
 	return table
 }

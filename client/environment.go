@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/clientenv"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -30,6 +33,14 @@ func NewOnLoop(config Config, loop executor.Loop) (*Client, error) {
 	}
 	c.loop = loop
 	return c, nil
+}
+
+// SubmitPrefetching is SubmitBorrowing, and prefetches callbackState before done runs. It exists for Cutline's own
+// load generator, and other modules have no use for it.
+func (c *Client) SubmitPrefetching(
+	operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), callbackState cpucache.Range,
+) {
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, borrowingKind, callbackState)
 }
 
 // processRandom is safe for concurrent use, because a rand.Rand has no state other than its source.

@@ -5,10 +5,14 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // maxRetainedFrameBytes bounds the buffer that a connection keeps while it has nothing in flight.
 const maxRetainedFrameBytes = 2 * frames.SplitBytes
+
+// prefetchedCallCount calls fit into the first-level cache.
+const prefetchedCallCount = 32
 
 // requestSend makes unlockAndFlush start the transport of carrier if a request is due. Otherwise a
 // response or the interval timer calls it again.
@@ -56,18 +60,27 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 	return delay <= 0
 }
 
+// setIntervalTimer requires that isIntervalTimerSet is not set.
 func (c *Client) setIntervalTimer(carrier *connection, delay time.Duration) {
 	carrier.isIntervalTimerSet = true
-	if carrier.intervalTimer != nil {
-		carrier.intervalTimer.Reset(delay)
+	if carrier.startIntervalTimer != nil {
+		carrier.startIntervalTimer(delay)
 		return
 	}
-	carrier.intervalTimer = c.startTimer(delay, func() {
+	handleExpiry := func() {
 		c.mutex.Lock()
 		defer c.unlockAndFlush()
 		carrier.isIntervalTimerSet = false
 		c.requestSend(carrier, c.getElapsed())
-	})
+	}
+	// A timer of the runtime starts a goroutine for each batch, which wakes another core and competes with the
+	// loop for the mutex.
+	if shared, isShared := carrier.transport.(*loopTransport); isShared && c.simulation == nil {
+		carrier.startIntervalTimer = func(delay time.Duration) { shared.loop.PostAfter(delay, handleExpiry) }
+		carrier.startIntervalTimer(delay)
+	} else {
+		carrier.startIntervalTimer = c.startTimer(delay, handleExpiry).Reset
+	}
 }
 
 // takeFrame returns the next request of carrier, which is valid until the next call. If none is due, it returns
@@ -101,6 +114,9 @@ func (c *Client) takeFrame(carrier *connection) []byte {
 func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.Duration) []byte {
 	takenCount := 0
 	for takenCount < min(len(carrier.queue), cutlinev1.MaxBatchOperations) && len(frame) < frames.SplitBytes {
+		if takenCount%prefetchedCallCount == 0 {
+			prefetchCalls(carrier.queue[takenCount:min(takenCount+prefetchedCallCount, len(carrier.queue))])
+		}
 		pending := carrier.queue[takenCount]
 		takenCount++
 		if pending.isFinished() || now > pending.sendBy {
@@ -122,6 +138,17 @@ func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.D
 		carrier.lastSendAt = now
 	}
 	return frame
+}
+
+// prefetchCalls overlaps the cache misses of encoding calls, which may have waited for a whole interval.
+func prefetchCalls(calls []*call) {
+	for _, pending := range calls {
+		cpucache.PrefetchValueForWrite(pending)
+	}
+	for _, pending := range calls {
+		cpucache.PrefetchSlice(pending.operation.Key, cpucache.LineBytes)
+		cpucache.PrefetchSlice(pending.operation.Value, 4*cpucache.LineBytes)
+	}
 }
 
 // releaseLargeFrame runs on each tick.

@@ -29,8 +29,12 @@ const (
 // A generator of at least minHugeHeapRate requests/s maps the heap up to its first collection before the run. Misses
 // of the TLB cost it CPU time, and each page fault delays the requests of a loop (journal/generator-loops.md).
 const (
-	minHugeHeapRate    = 100_000
-	benchHugeHeapBytes = benchBallastBytes * benchGCPercent / 100
+	minHugeHeapRate      = 100_000
+	benchMappedHeapBytes = benchBallastBytes * benchGCPercent / 100
+	// A stall of the nodes adds requests to the heap, and their pools reuse them for the rest of the run. Huge pages
+	// therefore cover hugeHeapBytesPerRate for each request per second, up to maxBenchHugeHeapBytes.
+	hugeHeapBytesPerRate  = 4 << 10
+	maxBenchHugeHeapBytes = 2 << 30
 )
 
 // BenchRunner connects to a store and runs the generator on it.
@@ -79,8 +83,10 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 		if os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 			defer runtime.KeepAlive(make([]byte, benchBallastBytes))
-			if !runOptions.LoadOnly && runOptions.Workload.BaseRate >= minHugeHeapRate*float64(runOptions.ProcessCount) {
-				heap.MapHugeHeap(benchHugeHeapBytes)
+			rate := runOptions.Workload.BaseRate / float64(runOptions.ProcessCount)
+			if !runOptions.LoadOnly && rate >= minHugeHeapRate {
+				hugeBytes := min(max(rate*hugeHeapBytesPerRate, benchMappedHeapBytes), maxBenchHugeHeapBytes)
+				heap.MapHugeHeap(int64(hugeBytes), benchMappedHeapBytes)
 			}
 		}
 		var samples []byte

@@ -24,6 +24,9 @@ type PreparedOperation struct {
 // Reset empties p, and keeps its buffer for the next Prepare.
 func (p *PreparedOperation) Reset() { *p = PreparedOperation{fields: p.fields[:0]} }
 
+// SetBuffer empties p, and makes Prepare use buffer while its capacity suffices.
+func (p *PreparedOperation) SetBuffer(buffer []byte) { *p = PreparedOperation{fields: buffer[:0]} }
+
 // Prepare replaces p by source, without its id, timeout_ms, principal and unknown fields. A write gets an
 // after_revision of at least minRevision, and a read with bounds such a min_revision.
 func (p *PreparedOperation) Prepare(source *Operation, minRevision int64) {

@@ -37,8 +37,7 @@ func (b *Batch) addRange(start, size uintptr) {
 	if b.rangeCount == len(b.ranges) {
 		b.PrefetchRanges()
 	}
-	offset := start % LineBytes
-	b.ranges[b.rangeCount] = start - offset + (offset+min(size, maxRangeBytes)-1)/LineBytes
+	b.ranges[b.rangeCount] = encodeRange(start, size)
 	b.rangeCount++
 }
 
@@ -48,4 +47,24 @@ func (b *Batch) PrefetchRanges() {
 		prefetchRanges(&b.ranges[0], b.rangeCount)
 		b.rangeCount = 0
 	}
+}
+
+// Range is the cache lines of a value, for a later prefetch. It keeps no memory alive. The zero Range is empty.
+type Range struct{ encoded uintptr }
+
+// NewRange returns the cache lines of *value, whose size is above 0.
+func NewRange[T any](value *T) Range {
+	return Range{encodeRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))}
+}
+
+// PrefetchLines prefetches the cache lines of r.
+func (r Range) PrefetchLines() {
+	if r.encoded != 0 {
+		prefetchRanges(&r.encoded, 1)
+	}
+}
+
+func encodeRange(start, size uintptr) uintptr {
+	offset := start % LineBytes
+	return start - offset + (offset+min(size, maxRangeBytes)-1)/LineBytes
 }

@@ -62,9 +62,11 @@ func reserveHugeHeap(size int64) addressRange {
 	return reserved
 }
 
-// MapHugeHeap backs the next size bytes of the heap with huge pages, and takes their page faults now. It is for a
-// process that does not call StartTuning.
-func MapHugeHeap(size int64) { mapPages(reserveHugeHeap(size)) }
+// MapHugeHeap backs the next hugeBytes of the heap with huge pages, and takes the page faults of the first mappedBytes
+// of them now. It is for a process that does not call StartTuning.
+func MapHugeHeap(hugeBytes, mappedBytes int64) {
+	mapPages(addressRange{reserveHugeHeap(hugeBytes).start, uintptr(min(mappedBytes, hugeBytes))})
+}
 
 // heapUsage is what the tuning depends on.
 type heapUsage struct {

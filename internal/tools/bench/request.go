@@ -58,6 +58,8 @@ type request struct {
 	value     []byte
 	// done is handleResult, bound once for all uses of this memory.
 	done func(*cutlinev1.Result)
+	// keyBuffer is the memory of a short key, which is therefore prefetched with the request.
+	keyBuffer [64]byte
 }
 
 // maxRetainedValueBytes bounds the buffer that an unused request keeps.
@@ -71,6 +73,7 @@ func takeRequest() *request {
 	if !isReused {
 		r = new(request)
 		r.done = r.handleResult
+		r.key = r.keyBuffer[:0]
 	}
 	return r
 }
@@ -110,7 +113,7 @@ func (w *worker) drawRequest(class *classState, arrival time.Duration) *request 
 		r.delta = int8(workload.DrawDelta(w.random))
 	}
 	if r.kind.IsWrite() && g.run.isMeasured(arrival) {
-		r.outage = &g.run.outages[findCell(g.run.splitKeys, r.key)]
+		r.outage = &g.run.outages[g.run.cellIndex.FindRange(r.key)]
 		cpucache.PrefetchValueForWrite(r.outage)
 	}
 	return r
@@ -241,7 +244,7 @@ func (r *request) submitOperation(now time.Duration) {
 	if cutline, isCutline := r.connection.(cutlineConnection); isCutline {
 		var operation cutlinev1.Operation
 		r.buildOperation(&operation)
-		cutline.Submit(&operation, timeout, r.done)
+		cutline.SubmitPrefetching(&operation, timeout, r.done, cpucache.NewRange(r))
 		return
 	}
 	if r.operation == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
@@ -31,6 +32,8 @@ type run struct {
 	loops  executor.Goroutines
 	// cutReaders has one element per region, or none if the store has no snapshots.
 	cutReaders []*regionReader
+	// cellIndex is findCell with fewer cache misses.
+	cellIndex keyspace.RangeIndex
 	// outages has one element per cell.
 	outages   []outageTracker
 	revisions *revisionTable
@@ -98,6 +101,7 @@ func newRun(store Store, options Options) (*run, error) {
 		return nil, fmt.Errorf("encode workload: %w", err)
 	}
 	r := &run{options: options, dataset: dataset, store: store, splitKeys: store.ListSplitKeys(), revisions: new(revisionTable), end: spec.Warmup + spec.Duration}
+	r.cellIndex = keyspace.NewRangeIndex(append([][]byte{nil}, r.splitKeys...))
 	r.outages = make([]outageTracker, len(r.splitKeys)+1)
 	r.result = &Result{
 		FormatVersion: resultFormatVersion, WorkloadName: options.WorkloadName, Overrides: options.Overrides,

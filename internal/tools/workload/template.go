@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
@@ -49,10 +50,20 @@ func appendRegionName(buffer []byte, region int) []byte {
 }
 
 func appendHex(buffer []byte, value uint64, digitCount int) []byte {
-	for shift := 4 * (digitCount - 1); shift >= 0; shift -= 4 {
-		buffer = append(buffer, "0123456789abcdef"[value>>shift&0xf])
-	}
-	return buffer
+	var digits [16]byte
+	binary.BigEndian.PutUint64(digits[:], encodeHexDigits(uint32(value>>32)))
+	binary.BigEndian.PutUint64(digits[8:], encodeHexDigits(uint32(value)))
+	return append(buffer, digits[len(digits)-digitCount:]...)
+}
+
+// encodeHexDigits returns the eight lowercase hexadecimal digits of value, one in each byte.
+func encodeHexDigits(value uint32) uint64 {
+	const lowBits = 0x0101010101010101
+	nibbles := (uint64(value) | uint64(value)<<16) & 0x0000ffff0000ffff
+	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles<<4) & 0x0f0f0f0f0f0f0f0f
+	letterFlags := (nibbles + 6*lowBits) >> 4 & lowBits
+	return nibbles + '0'*lowBits + letterFlags*('a'-'0'-10)
 }
 
 // parseHex inverts appendHex. Other input gives an arbitrary result.
