@@ -17,6 +17,8 @@ const (
 	fillRateSampleCount = 600
 	// Replicas move off a disk that has less than lowDiskReserveFactor times its reserve free.
 	lowDiskReserveFactor = 2
+	// History is collected early below pressureReserveFactor times the reserve, which is cheaper than moving replicas.
+	pressureReserveFactor = 3
 	// Followers pause below 1/pauseReserveDivisor of the reserve. The rest is for their flushes and the root.
 	pauseReserveDivisor = 4
 	// shrinkingPauseReserveDivisor replaces pauseReserveDivisor for a follower whose backlog frees space.
@@ -49,6 +51,8 @@ type Usage struct {
 	SecondsUntilFull float64
 	// IsDiskLow is set below lowDiskReserveFactor times the reserve.
 	IsDiskLow bool
+	// DiskPressure rises from 0 at pressureReserveFactor times the reserve to 1 at the reserve.
+	DiskPressure float64
 }
 
 type budgetState struct {
@@ -74,6 +78,8 @@ func (n *Node) GetUsage() Usage {
 }
 
 func (n *Node) checkGrowth() *cutlinev1.Error { return n.growthError.Load() }
+
+func (n *Node) getDiskPressure() float64 { return n.GetUsage().DiskPressure }
 
 // checkQuorumGrowth refuses growth of a cell that this node leads if its quorum needs a full follower.
 // Otherwise the cell would fill that follower completely, and then serve neither reads nor the deletes
@@ -157,6 +163,8 @@ func (n *Node) checkBudgets() {
 		n.config.Logger.Warn("disk space is low; replicas move to nodes with space, and puts are refused at the reserve",
 			"disk_free_bytes", usage.DiskFreeBytes, "disk_reserve_bytes", budgets.DiskReserveBytes)
 	}
+	freeReserveCount := float64(usage.DiskFreeBytes) / float64(max(1, budgets.DiskReserveBytes))
+	usage.DiskPressure = min(1, max(0, (pressureReserveFactor-freeReserveCount)/(pressureReserveFactor-1)))
 	n.usage.Store(usage)
 	n.renewals.observeFreeSpace(usage.DiskFreeBytes, budgets.DiskReserveBytes, name)
 

@@ -259,6 +259,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
 		HasDiskSpace: n.hasDiskSpace, MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
+		GetDiskPressure: n.getDiskPressure,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())

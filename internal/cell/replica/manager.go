@@ -46,6 +46,8 @@ type Config struct {
 	// CheckGrowth runs on an event loop before puts and increments are proposed, and
 	// refuses them by returning an error. Merge workers call it too. It may be nil.
 	CheckGrowth func() *cutlinev1.Error
+	// GetDiskPressure is history.Config.GetDiskPressure.
+	GetDiskPressure func() float64
 	// AdmitRenewals, if set, accounts for count lease renewals, or returns why the node refuses them. It runs on any goroutine.
 	AdmitRenewals func(count int) *cutlinev1.Error
 	// CheckQuorumGrowth is CheckGrowth for the followers of one cell. It runs only while HasFullPeer,

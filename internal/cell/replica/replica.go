@@ -144,6 +144,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
 		ReadAhead:           &m.readAhead,
 		SkipsCompression:    m.config.UsesTLS,
+		GetDiskPressure:     m.config.GetDiskPressure,
 		IsSpaceLow:          func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
 	}, m.newRandom(group.GetID()).Uint64())
 	if err != nil {

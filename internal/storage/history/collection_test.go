@@ -87,13 +87,16 @@ func (s *windowScenario) checkReads() {
 }
 
 func TestWindowsAgainstModel(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &windowScenario{scenario: &scenario{random: rand.New(rand.NewPCG(seed, 1)), memory: memoryfs.NewCrashable()}}
 			config := Config{MinBaseIntervalBytes: 1 << (3 * s.random.IntN(6)), BlockBytes: 128 << s.random.IntN(4)}
 			if seed%5 == 0 {
 				config.Range = keyspace.Range{Start: []byte("ka"), End: []byte("kb\xff")}
+			}
+			if seed >= 30 {
+				config.GetDiskPressure = func() float64 { return 1 }
 			}
 			s.harness = newHarness(t, s.wrapDisk(), config)
 			s.current = &cut.Retention{Floor: cut.Positions{

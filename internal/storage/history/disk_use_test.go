@@ -43,12 +43,12 @@ func (c *plannedCell) writeBytes(size, revision int64) {
 	}
 }
 
-func (c *plannedCell) runJobs(retention *cut.Retention) {
+func (c *plannedCell) runJobs(config *Config, retention *cut.Retention) {
 	// The live table adds about 80 bytes to each of 375,000 rows.
 	const overheadBytes = 30e6
 	for {
 		p := &planner{
-			layout: &c.files, config: &Config{MinBaseIntervalBytes: 4 << 20}, keys: c.keys,
+			layout: &c.files, config: config, keys: c.keys,
 			spans: retention.ListSpans(c.keys), highestFloor: retention.GetFloor(c.keys), liveBytes: c.rowBytes + overheadBytes,
 		}
 		p.head, _ = c.files.findHeadChain()
@@ -70,51 +70,74 @@ func (c *plannedCell) runJobs(retention *cut.Retention) {
 	}
 }
 
+const (
+	loadSeconds  = 60
+	reserveBytes = 2 << 30
+)
+
 // planMainJob returns the size of the history in each second, and the bytes that merges write, for the 100 replicas of
-// one server at the peak of control-plane.json. The retention is 2 minutes, and no file is compressed.
-func planMainJob(pinned ...int64) (sizes []int64, mergedBytes int64) {
-	sizes = make([]int64, 900)
+// one server at the peak of control-plane.json. The retention is 2 minutes, no file is compressed, and no write is
+// refused.
+func planMainJob(diskBytes int64, pinned []int64) (sizes []int64, mergedBytes int64) {
 	random := rand.New(rand.NewPCG(1, 1))
+	var cells []*plannedCell
 	for _, class := range []struct{ cellCount, rowBytes, bytesPerSecond int64 }{
 		{25, 150e6, 930e3}, {40, 42e6, 57e3}, {25, 125e6, 27e3}, {10, 14e6, 130e3},
 	} {
 		for range class.cellCount {
-			cell := plannedCell{rowBytes: class.rowBytes, bytesPerSecond: class.bytesPerSecond, random: random}
+			cell := &plannedCell{rowBytes: class.rowBytes, bytesPerSecond: class.bytesPerSecond, random: random}
 			cell.keys.Start = fmt.Append(nil, random.Uint64())
 			for elapsed := range int64(loadSeconds) {
 				cell.writeBytes(cell.rowBytes/loadSeconds, (elapsed+1)*second)
 			}
-			for elapsed := range sizes {
-				now := int64(loadSeconds+elapsed+1) * second
-				cell.writeBytes(cell.bytesPerSecond, now)
-				cell.runJobs(newRetention(max(0, now-120*second), pinned...))
-				sizes[elapsed] += sumUncompressedSizes(cell.files.bases) + sumUncompressedSizes(cell.files.deltas)
-			}
-			mergedBytes += cell.mergedBytes
+			cells = append(cells, cell)
 		}
+	}
+	freeBytes := diskBytes
+	config := &Config{
+		MinBaseIntervalBytes: 4 << 20,
+		IsSpaceLow:           func() bool { return freeBytes < reserveBytes },
+		GetDiskPressure:      func() float64 { return min(1, max(0, (3-float64(freeBytes)/reserveBytes)/2)) },
+	}
+	sizes = make([]int64, 900)
+	for elapsed := range sizes {
+		now := int64(loadSeconds+elapsed+1) * second
+		for _, cell := range cells {
+			cell.writeBytes(cell.bytesPerSecond, now)
+			cell.runJobs(config, newRetention(max(0, now-120*second), pinned...))
+			sizes[elapsed] += sumUncompressedSizes(cell.files.bases) + sumUncompressedSizes(cell.files.deltas)
+		}
+		freeBytes = diskBytes - sizes[elapsed]
+	}
+	for _, cell := range cells {
+		mergedBytes += cell.mergedBytes
 	}
 	return sizes, mergedBytes
 }
 
-const loadSeconds = 60
-
 func TestDiskUseOfMainJob(t *testing.T) {
 	for _, test := range []struct {
-		name     string
-		pinned   []int64
-		maxBytes int64
+		pinSeconds          []int64
+		diskBytes, maxBytes int64
 	}{
-		{"without a pin", nil, 18e9},
-		{"with a pin after the first minute", []int64{(loadSeconds + 60) * second}, 24e9},
+		{nil, 100e9, 18e9},
+		{[]int64{60}, 100e9, 24e9},
+		{[]int64{60}, 24.3e9, 24.3e9 - reserveBytes},
+		{[]int64{88, 187}, 24.3e9, 24e9},
 	} {
-		sizes, mergedBytes := planMainJob(test.pinned...)
+		var pinned []int64
+		for _, seconds := range test.pinSeconds {
+			pinned = append(pinned, (loadSeconds+seconds)*second)
+		}
+		sizes, mergedBytes := planMainJob(test.diskBytes, pinned)
 		var gigabytes []string
 		for minute := range slices.Chunk(sizes, 60) {
 			gigabytes = append(gigabytes, fmt.Sprintf("%.1f", float64(slices.Max(minute))/1e9))
 		}
-		t.Logf("%s: the peaks by minute are %v GB, and merges write %.1f GB", test.name, gigabytes, float64(mergedBytes)/1e9)
+		name := fmt.Sprintf("pins at %v s on a disk of %.1f GB", test.pinSeconds, float64(test.diskBytes)/1e9)
+		t.Logf("%s: the peaks by minute are %v GB, and merges write %.1f GB", name, gigabytes, float64(mergedBytes)/1e9)
 		if peak := slices.Max(sizes); peak > test.maxBytes {
-			t.Errorf("%s: the peak is %d bytes, expected at most %d", test.name, peak, test.maxBytes)
+			t.Errorf("%s: the peak is %d bytes, expected at most %d", name, peak, test.maxBytes)
 		}
 	}
 }

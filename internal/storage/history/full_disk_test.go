@@ -65,6 +65,15 @@ func TestExpiredVersionsAreFreedWithoutFreeBlock(t *testing.T) {
 	h.requireSizeAndRestart(120_000)
 }
 
+func TestVersionsBeforePinAreFreedWithoutFreeBlock(t *testing.T) {
+	h := newFullDiskHarness(t, 5)
+	pinned := h.revision - 1
+	h.runRetries(h.revision, pinned)
+	// The pin needs a base and the last delta. The head gets its own base once there is space.
+	h.requireSizeAndRestart(320_000)
+	requireSuccess(t, h.checkPosition(pinned))
+}
+
 func TestDeletedRowsAreFreedWithoutSpaceForTombstones(t *testing.T) {
 	h := newFullDiskHarness(t, 1)
 	pinned := h.revision

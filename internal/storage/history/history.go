@@ -54,6 +54,9 @@ type Config struct {
 	// IsSpaceLow, if set, reports that writes are refused for lack of space. Superseded
 	// versions are then freed sooner, at the cost of more I/O. It runs on any goroutine.
 	IsSpaceLow func() bool
+	// GetDiskPressure, if set, returns 0 while the disk has ample space, and up to 1 as it fills. It runs on any
+	// goroutine.
+	GetDiskPressure func() float64
 	// BlockBytes is the uncompressed size of the data blocks of new files. 0 selects 16 KiB.
 	BlockBytes int
 	// SkipsCompression stores the blocks of new files as they are, so that no size depends on the content of values.
