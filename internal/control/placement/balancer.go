@@ -250,7 +250,7 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
 			continue
 		}
-		if isForSpace && !node.hasPeakRoom(cell, 1) {
+		if isForSpace && (!node.hasPeakRoom(cell, 1) || !node.canRelieve(cell.voters[index])) {
 			continue
 		}
 		if node.IsSlow {

@@ -14,6 +14,8 @@ const (
 	windowCount      = 8
 	// A region whose memory grows by more than bulkGrowthShare in one window is being loaded.
 	bulkGrowthShare = 0.0025
+	// A region is being filled if its memory grows in one window by more than minFillBytes and 1/windowCount.
+	minFillBytes = 64 << 20
 )
 
 // cellRates holds operations per second.
@@ -34,6 +36,8 @@ type cellHistory struct {
 	reportedSize, stableSize cellSize
 	// transientPeaks holds the maximum of TransientBytes in the incomplete window, and then in the earlier ones.
 	transientPeaks [windowCount + 1]int64
+	// isInitial is set if the history starts in the first window of the balancer.
+	isInitial bool
 }
 
 type cellSize struct {
@@ -85,6 +89,8 @@ type usageHistory struct {
 	roundCount int
 	// memoryBytes is the sum over all cells at the end of the last window.
 	memoryBytes int64
+	// isFilling is set if that sum grew in the last window as it does in a new region (minFillBytes).
+	isFilling bool
 }
 
 func (u *usageHistory) addRound(cells []CellState) {
@@ -96,6 +102,7 @@ func (u *usageHistory) addRound(cells []CellState) {
 			// A split changes the end of the range.
 			if history == nil || !bytes.Equal(history.end, cell.Range.End) {
 				history = &cellHistory{end: cell.Range.End, stableSize: cellSize{cell.MemoryBytes, cell.DiskBytes}}
+				history.isInitial = u.roundCount < windowRoundCount
 			}
 			history.addSample(cell)
 		}
@@ -104,20 +111,28 @@ func (u *usageHistory) addRound(cells []CellState) {
 		}
 	}
 	u.cells = histories
+	if u.roundCount == 0 {
+		u.memoryBytes = u.sumMemoryBytes()
+	}
 	u.roundCount++
 	if u.roundCount%windowRoundCount == 0 {
 		u.updateStableSizes()
 	}
 }
 
+func (u *usageHistory) sumMemoryBytes() (size int64) {
+	for _, history := range u.cells {
+		size += history.reportedSize.memoryBytes
+	}
+	return size
+}
+
 // updateStableSizes does nothing during a bulk load. That fills some cells before others, so moves
 // that evened out the sizes meanwhile would have to be reverted.
 func (u *usageHistory) updateStableSizes() {
 	previousBytes := u.memoryBytes
-	u.memoryBytes = 0
-	for _, history := range u.cells {
-		u.memoryBytes += history.reportedSize.memoryBytes
-	}
+	u.memoryBytes = u.sumMemoryBytes()
+	u.isFilling = u.memoryBytes-previousBytes > max(minFillBytes, previousBytes/windowCount)
 	if float64(u.memoryBytes) > float64(previousBytes)*(1+bulkGrowthShare) {
 		return
 	}
@@ -128,8 +143,14 @@ func (u *usageHistory) updateStableSizes() {
 
 // estimateCell returns zero usage for a cell that has never been reported.
 func (u *usageHistory) estimateCell(cell *CellState) cellEstimate {
-	if history := u.cells[cell.ID]; history != nil {
-		return history.getEstimate()
+	history := u.cells[cell.ID]
+	if history == nil {
+		return cellEstimate{}
 	}
-	return cellEstimate{}
+	estimate := history.getEstimate()
+	// A bulk load that starts with the cluster leaves no idle window, so the first cells that it fills would seem hot.
+	if u.isFilling && history.isInitial && len(history.windows) < windowCount {
+		estimate.sustained.write = 0
+	}
+	return estimate
 }

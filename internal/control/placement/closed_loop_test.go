@@ -166,6 +166,16 @@ func TestBulkLoadCopiesLittleData(t *testing.T) {
 	}
 }
 
+func TestBulkLoadOfNewRegionCausesNoMoves(t *testing.T) {
+	for _, writerCount := range []int{99, 132} {
+		r := newTestRegion(t, 12, 396)
+		r.startBulkLoad(writerCount, 80, 100<<20)
+		if moveCount := r.runRounds(150); moveCount > 0 {
+			t.Errorf("%d writers caused %d moves; expected none", writerCount, moveCount)
+		}
+	}
+}
+
 func TestUnevenSizesAreBalancedAfterBulkLoad(t *testing.T) {
 	r := newTestRegion(t, 6, 96)
 	var isLarge []bool

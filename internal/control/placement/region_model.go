@@ -34,6 +34,10 @@ const (
 	readCost         = 1
 )
 
+// A move for disk space needs a difference of spaceMarginReplicaCount times the largest replica of the source, or of
+// spaceMarginShare of all its replicas.
+const spaceMarginReplicaCount, spaceMarginShare = 4, 0.1
+
 func (u *usage) addScaled(other usage, factor float64) {
 	for dimension := range u {
 		u[dimension] += factor * other[dimension]
@@ -63,6 +67,8 @@ type modelNode struct {
 	mirrorCount int
 	// peakTransientBytes is the sum over the replicas of the node.
 	peakTransientBytes int64
+	// maxDiskBytes is the size of the largest replica of the node.
+	maxDiskBytes int64
 }
 
 type modelCell struct {
@@ -220,6 +226,7 @@ func (n *modelNode) countIncomingCopy(cell *modelCell) {
 func (c *modelCell) addToVoters(sign int) {
 	for index, voter := range c.voters {
 		voter.usage.addScaled(c.getUsage(index), float64(sign))
+		voter.maxDiskBytes = max(voter.maxDiskBytes, c.DiskBytes)
 		voter.peakTransientBytes += int64(sign) * c.peakTransientBytes
 		for _, peer := range c.voters {
 			if voter.sharedCellCounts[peer.ID] += sign; voter.sharedCellCounts[peer.ID] == 0 {
@@ -259,6 +266,13 @@ func (n *modelNode) hasPeakRoom(cell *modelCell, copyCount int64) bool {
 
 // lacksSpace reports whether n should give up replicas.
 func (n *modelNode) lacksSpace() bool { return n.FreeMemoryBytes < 0 || n.FreeDiskBytes < 0 }
+
+// canRelieve reports whether n has enough more disk space than source, which lacks space. If all disks fill at the
+// same rate, a copy only makes its target the next node to lack space.
+func (n *modelNode) canRelieve(source *modelNode) bool {
+	minDifference := min(spaceMarginReplicaCount*source.maxDiskBytes, int64(spaceMarginShare*source.usage[dimensionDisk]))
+	return source.IsFull || source.FreeMemoryBytes < 0 || n.FreeDiskBytes >= source.FreeDiskBytes+minDifference
+}
 
 // fitsAmong reports whether n can be in one cell with voters, apart from the one at index and nil elements.
 func (n *modelNode) fitsAmong(voters []*modelNode, index int) bool {

@@ -54,3 +54,26 @@ func TestBalanceDoesNotRevertMovesForSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasStayBetweenEquallyLowDisks(t *testing.T) {
+	const cellBytes = 400 << 20
+	for _, test := range []struct {
+		targetFreeBytes int64
+		isFull          bool
+		expectedCount   int
+	}{{2 * cellBytes, false, 0}, {5 * cellBytes, false, 1}, {2 * cellBytes, true, 1}} {
+		r := newTestRegion(t, 6, 96)
+		for id := range r.states {
+			r.states[id] = NodeState{IsLive: true, FreeMemoryBytes: 1 << 40, FreeDiskBytes: test.targetFreeBytes}
+		}
+		r.states[1] = NodeState{IsLive: true, FreeMemoryBytes: 1 << 40, FreeDiskBytes: -1, IsFull: test.isFull}
+		r.editView = func(view *View) {
+			for index := range view.Cells {
+				view.Cells[index].DiskBytes = cellBytes
+			}
+		}
+		if moveCount := r.runRounds(1); moveCount != test.expectedCount {
+			t.Errorf("%+v: %d moves", test, moveCount)
+		}
+	}
+}
