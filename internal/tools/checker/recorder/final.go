@@ -22,6 +22,7 @@ const FinalClient = "final"
 
 const (
 	finalRetryInterval = 250 * time.Millisecond
+	cleanupTimeout     = 30 * time.Second
 	// The final reads cover this many cells at a time, or a tenth of the cells if that is more.
 	finalConcurrency = 16
 )
@@ -70,15 +71,23 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 		}
 	}
 	w.readFinalLeaseRows(ctx)
-	for _, name := range slices.Clone(r.pins.undeletedNames) {
+	w.deletePinsAndRules(ctx)
+	return &r.history
+}
+
+// deletePinsAndRules ignores the end of ctx. A cluster that has not recovered in time may lack the space that the
+// pins keep.
+func (w *worker) deletePinsAndRules(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	for _, name := range slices.Clone(w.pins.undeletedNames) {
 		w.deletePin(ctx, name) // pinTTL removes it if this fails
 	}
-	for _, prefix := range slices.Clone(r.windows.undeletedPrefixes) {
+	for _, prefix := range slices.Clone(w.windows.undeletedPrefixes) {
 		w.deleteWindowRule(ctx, prefix) // A rule that remains keeps only keys of the run, and the cut log.
 	}
 	w.deleteRules(ctx)
 	w.deleteMoveRules(ctx)
-	return &r.history
 }
 
 // CheckRecovered returns an error unless the root and every cell have a leader, all
@@ -88,17 +97,19 @@ func CheckRecovered(status *cutlinev1.Status) error {
 	for _, node := range status.Nodes {
 		isLive[node.Name] = isLive[node.Name] || node.Live
 	}
+	downNodes := slices.DeleteFunc(slices.Sorted(maps.Keys(isLive)), func(name string) bool { return isLive[name] })
 	isHealthy := func(leader string, replicas []string) bool {
 		return isLive[leader] && !slices.ContainsFunc(replicas, func(name string) bool { return !isLive[name] })
 	}
 	for _, cell := range status.Cells {
 		if !isHealthy(cell.Leader, cell.Replicas) || cell.State != cutlinev1.CellState_CELL_STATE_HEALTHY {
-			return fmt.Errorf("cell %d has leader %q, replicas %v and learners %v; node liveness is %v",
-				cell.Id, cell.Leader, cell.Replicas, cell.Learners, isLive)
+			return fmt.Errorf("cell %d has state %v, leader %q, replicas %v and learners %v; the nodes %v are down",
+				cell.Id, cell.State, cell.Leader, cell.Replicas, cell.Learners, downNodes)
 		}
 	}
 	if root := status.Root; !isHealthy(root.GetLeader(), root.GetReplicas()) {
-		return fmt.Errorf("the root has leader %q and replicas %v; node liveness is %v", root.GetLeader(), root.GetReplicas(), isLive)
+		return fmt.Errorf("the root has leader %q and replicas %v; the nodes %v are down",
+			root.GetLeader(), root.GetReplicas(), downNodes)
 	}
 	return nil
 }

@@ -23,7 +23,8 @@ func (w *worker) runSplitStep(ctx context.Context) checker.Outcome {
 		key = cell.formatGroupPrefix(cell.group.number + w.random.IntN(2))
 	}
 	w.mutex.Unlock()
-	id, err := w.client.SplitCell(ctx, key)
+	nextSplitTime := w.startTime.Add(time.Duration(w.splitAttemptCount+2) * w.config.SplitInterval)
+	id, err := confirmSplit(ctx, nextSplitTime, func() (uint64, error) { return w.client.SplitCell(ctx, key) })
 	// A split with an unknown outcome counts, so that a run never adds more cells than configured.
 	if checker.ClassifyError(err) != checker.OutcomeRefused {
 		w.splitAttemptCount++
@@ -35,6 +36,19 @@ func (w *worker) runSplitStep(ctx context.Context) checker.Outcome {
 		}
 	}
 	return checker.ClassifyError(err)
+}
+
+// confirmSplit repeats a requestSplit with an unknown outcome until deadline, because a large cell prepares a split for
+// longer than requestTimeout. Unless a repetition succeeds, it returns the first error.
+func confirmSplit(ctx context.Context, deadline time.Time, requestSplit func() (uint64, error)) (uint64, error) {
+	id, err := requestSplit()
+	for checker.ClassifyError(err) == checker.OutcomeUnknown && ctx.Err() == nil && time.Now().Before(deadline) {
+		if id, err := requestSplit(); err == nil {
+			return id, nil
+		}
+		sleepWithContext(ctx, retryInterval)
+	}
+	return id, err
 }
 
 // GetSplitCount returns the number of confirmed splits.
