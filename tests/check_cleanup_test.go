@@ -14,7 +14,7 @@ import (
 func TestCheckDeletesPinsAfterRecoveryTimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})
-	config := recorder.Config{Endpoints: c.ListEndpoints(), RecoveryTimeout: time.Nanosecond}
+	config := recorder.Config{Endpoints: c.ListEndpoints(), RecoveryTimeout: 10 * time.Second}
 	run, err := recorder.Start(t.Context(), config)
 	requireNoError(t, err)
 	var name string
@@ -28,6 +28,7 @@ func TestCheckDeletesPinsAfterRecoveryTimeout(t *testing.T) {
 		}
 		return cmp.Or(err, errors.New("no pin has the tag of the run"))
 	})
+	c.killNodes(c.listNames()[1])
 	if history := run.Finish(t.Context()); len(history.Failures) == 0 {
 		t.Fatal("the history has no failure, expected that of the recovery timeout")
 	}
