@@ -164,6 +164,10 @@ func (c *recoveryChecker) buildFormerHistory() *History {
 		return cut.Return < c.Call || cut.Outcome == OutcomeOK && c.isFormerCut(cut.Number)
 	})
 	former.Feeds = convertEvents(c.history.Feeds, func(feed *Feed) bool {
+		if c.hasReadLostCutsAfterCall(feed) {
+			feed.Outcome = OutcomeRefused
+			return true
+		}
 		if feed.Return >= c.Call {
 			feed.Outcome = OutcomeRefused
 			feed.Batches = slices.DeleteFunc(slices.Clone(feed.Batches), func(batch FeedBatch) bool {
@@ -180,6 +184,15 @@ func (c *recoveryChecker) buildFormerHistory() *History {
 		}
 	}
 	return former
+}
+
+// hasReadLostCutsAfterCall reports whether feed has started after c.Call, and has delivered a part of a lost cut.
+func (c *recoveryChecker) hasReadLostCutsAfterCall(feed *Feed) bool {
+	isLost := func(change Change) bool { return c.Cuts.contains(int64(change.Cut)) }
+	return feed.Call >= c.Call && slices.ContainsFunc(feed.Batches, func(batch FeedBatch) bool {
+		completesLostCut := batch.CompletedCut > feed.FromCut && c.Cuts.contains(int64(batch.CompletedCut))
+		return completesLostCut || slices.ContainsFunc(batch.Changes, isLost)
+	})
 }
 
 // isFormerCut reports whether number is from before this and all later recoveries of the root.
@@ -269,7 +282,8 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 			feed.Error = ""
 		}
 		isAffected := len(c.listIntervalsAhead(c.Recovery, feed)) > 0
-		return !c.Cuts.contains(int64(feed.FromCut)) && (feed.Call >= c.Call || !isAffected)
+		isFormer := c.Cuts.contains(int64(feed.FromCut)) || c.hasReadLostCutsAfterCall(feed)
+		return !isFormer && (feed.Call >= c.Call || !isAffected)
 	})
 	if c.Cuts.Through != 0 {
 		lastKnownAt := c.findLastSurvivingSeal()

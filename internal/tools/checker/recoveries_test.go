@@ -225,6 +225,38 @@ func TestAwaitedCutIsCheckedInLostIntervalOfRoot(t *testing.T) {
 	}
 }
 
+// A node serves the cuts that it holds until the recovery takes effect, which can be long after its first request.
+func TestFeedOfLostCutsIsCheckedInFormerHistory(t *testing.T) {
+	for _, deliveredValue := range []ByteString{"value", "unwritten"} {
+		store := newReferenceStore()
+		store.putKey("b", "earlier")
+		keptCut := store.sealCut()
+		store.putKey("a", "value")
+		lostCut := store.sealCut()
+		row := store.scanCut(lostCut).Rows[0]
+		lost := LostInterval{After: int64(keptCut.Number), Through: int64(lostCut.Number)}
+		store.history.Recoveries = []*Recovery{{Call: store.advanceClock(), Cuts: lost}}
+		readChanges := func(cut *CutObservation, delivered Row) {
+			feed := &Feed{Kind: FeedChanges, FromCut: cut.Number - 1, Call: store.advanceClock()}
+			changes := []Change{{Row: delivered, Cut: cut.Number}}
+			feed.Batches = []FeedBatch{{Return: store.advanceClock(), Changes: changes, CompletedCut: cut.Number}}
+			store.history.FinishFeed(feed, nil, store.advanceClock())
+		}
+		// The first cut of the new epoch has the positions of keptCut, so the write reaches a cut again.
+		revision := store.revision
+		store.revision = keptCut.Watermark
+		store.sealCut()
+		store.revision = revision
+		readChanges(store.sealCut(), row)
+		row.Value = deliveredValue
+		readChanges(lostCut, row)
+		report, isValid := store.finishAndVerify(Options{}), deliveredValue == "value"
+		if report.IsPassed() != isValid || (report.Promises[PromiseFeedContent].ViolationCount == 0) != isValid {
+			t.Errorf("with the value %q in a lost cut:\n%v", deliveredValue, report)
+		}
+	}
+}
+
 func TestEachReportedIntervalOfRootIsRecordedOnce(t *testing.T) {
 	history := &History{Recoveries: []*Recovery{{Cuts: LostInterval{After: 1, Through: 10}}}}
 	history.RecordRecovery(&cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{{
