@@ -48,6 +48,8 @@ without merges encodes what it did before.
 | `recover` planned both cells of an undecided merge, but its polls listed only the one in the prefix. | `TestRecoveryDuringMerge` |
 | The refusal of a large cell was repeated for half a second after a split had made it small. | `TestKeyGroupIsDeclaredAcrossMergedBoundary` |
 | On a copied disk, a replica of an absorbed cell waited for voters that no longer existed, and was never deleted. | 3 of 120 seeds; now `TestAbsorbedCellIsDeletedFromCopiedDirectory` |
+| "Not owned" was final, so any entry could answer an attempt with it. A new leader refused a retry because of an entry before the resumption, and then applied that retry. | Review; `TestRefusalByFrozenCellAnswersNoLaterProposal` |
+| A look-up carried only the last 16 merges. Without the root, a node that had missed more kept the route of an absorbed cell, and `cell split` returned that cell. | Review; `TestReturningNodeRoutesAbsorbedKeysWithoutRoot` |
 
 The first 100 seeds of `TestRandomFaults` passed, but had only 52 merges, because some replica is nearly always down. Each run now ends with a merge
 under watches, and `TestMergesUnderRandomFaults` leaves more time between faults.

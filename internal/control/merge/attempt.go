@@ -165,6 +165,12 @@ func checkCellReplicas(id directory.GroupID, statuses replicaStatuses) *cutlinev
 
 // exportCell has a timeout, because scans or a stalled disk can occupy the workers while the cell is frozen.
 func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byte)) {
+	state := a.getCellState(a.ledID)
+	if state.isExporting {
+		fail(newUnavailableError("cell %d is still reading its history for an earlier attempt", a.merge.Right))
+		return
+	}
+	state.isExporting = true
 	maxBytes := maxExportBytes
 	if a.merge.IsAutomatic {
 		maxBytes = maxAutomaticExportBytes
@@ -182,7 +188,10 @@ func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byt
 		finish(nil, newUnavailableError("cell %d did not read its history in time", a.merge.Right))
 	})
 	a.config.Replicas.ExportCell(a.merge.Right, maxBytes, func(export []byte, err *cutlinev1.Error) {
-		a.config.Loop.Post(func() { finish(export, err) })
+		a.config.Loop.Post(func() {
+			state.isExporting = false
+			finish(export, err)
+		})
 	})
 }
 

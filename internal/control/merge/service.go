@@ -92,6 +92,8 @@ type Service struct {
 type cellState struct {
 	// isRunning is set while the service coordinates or settles a merge of the cell.
 	isRunning bool
+	// isExporting is set until an export has ended, even after its timeout. Each one retains memory and files.
+	isExporting bool
 	// failure ended the last requested attempt, which was for requestedKeys, at the elapsed time failedAt.
 	requestedKeys keyspace.Range
 	failure       *cutlinev1.Error
@@ -123,7 +125,7 @@ func (s *Service) getCellState(id directory.GroupID) *cellState {
 func (s *Service) checkCells() {
 	cluster, now := s.config.GetDirectory(), s.config.Clock.GetElapsed()
 	maps.DeleteFunc(s.cells, func(_ directory.GroupID, state *cellState) bool {
-		return !state.isRunning && now > max(state.dueAt, state.failedAt, state.openedAt)+maxBackoff
+		return !state.isRunning && !state.isExporting && now > max(state.dueAt, state.failedAt, state.openedAt)+maxBackoff
 	})
 	for led := range s.config.Replicas.ScanLedCells {
 		open := cmp.Or(led.Merge.Open, cluster.FindOpenMerge(led.ID))
