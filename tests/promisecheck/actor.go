@@ -57,9 +57,10 @@ func listSteps(space KeySpace, nodeIndex int) []func(*Actor) {
 	case transferSpace:
 		return []func(*Actor){
 			(*Actor).runTransfer, (*Actor).readAccounts, (*Actor).readPresentAccounts, (*Actor).readSnapshot, (*Actor).runWatch,
+			(*Actor).readWithinBounds,
 		}
 	case openLoopSpace:
-		return []func(*Actor){(*Actor).readSnapshot}
+		return []func(*Actor){(*Actor).readSnapshot, (*Actor).readWithinBounds}
 	}
 	steps := []func(*Actor){
 		(*Actor).useLease,
@@ -77,7 +78,7 @@ func listSteps(space KeySpace, nodeIndex int) []func(*Actor) {
 	if nodeIndex < 2 {
 		steps = append(steps, (*Actor).useBulkKeys)
 	}
-	return steps
+	return append(steps, (*Actor).readWithinBounds, (*Actor).readOwnWrite)
 }
 
 func (a *Actor) choosePrefix() string {

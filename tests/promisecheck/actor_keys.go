@@ -36,7 +36,7 @@ func (a *Actor) useKeys() {
 	case choice < 13:
 		a.listRows(a.chooseRange())
 	default:
-		a.getKey(key)
+		a.getKey(key, &Call{Kind: "get"})
 	}
 }
 
@@ -143,11 +143,14 @@ func (a *Actor) runTransaction(template Put) {
 	})
 }
 
-func (a *Actor) getKey(key string) {
-	a.runCall(&Call{Kind: "get"}, func(ctx context.Context, call *Call) error {
-		response, err := cutlinev1.NewStoreClient(a.node.connection).Get(ctx, &cutlinev1.GetRequest{Key: []byte(key)})
+// getKey records call as a get of key through gRPC, with the bounds of call.
+func (a *Actor) getKey(key string, call *Call) {
+	a.runCall(call, func(ctx context.Context, call *Call) error {
+		response, err := cutlinev1.NewStoreClient(a.node.connection).Get(ctx, &cutlinev1.GetRequest{
+			Key: []byte(key), MaxStalenessMs: uint32(call.Bounds.MaxStaleness / 1000), MinRevision: call.Bounds.MinRevision,
+		})
 		if err == nil {
-			call.Reads = []Read{{getKeyRange(key), response.Revision, nil, true}}
+			call.Reads = []Read{{getKeyRange(key), response.Revision, nil, !call.isBounded()}}
 			if response.Row != nil {
 				response.Row.Key = []byte(key)
 				call.Reads[0].Rows = convertAPIRows(response.Row)

@@ -89,7 +89,7 @@ func (a *Actor) readAccounts() {
 	case choice < 126:
 		a.listRows(a.chooseRange())
 	default:
-		a.getKey(a.chooseAccounts()[0])
+		a.getKey(a.chooseAccounts()[0], &Call{Kind: "get"})
 	}
 }
 

@@ -50,6 +50,7 @@ type Call struct {
 	Count      int64
 	Reads      []Read
 	ListedKeys client.Range
+	Bounds     ReadBounds
 	// Lease and TTL belong to a grant, a renewal, a revocation or a read of a lease.
 	Lease, TTL int64
 	Fence      client.FencingToken

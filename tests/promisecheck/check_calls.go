@@ -53,6 +53,7 @@ func (c *Checker) checkCalls(space KeySpace) {
 	e.checkPuts()
 	e.checkDeletes()
 	e.checkReads()
+	e.checkBounds()
 	e.checkLists()
 	e.checkLeases()
 	e.checkFences()

@@ -7,9 +7,11 @@ import (
 	"time"
 )
 
-// allowsMovedDeadlines reports whether read is a current read of the native API. By docs/leases.md,
+// allowsMovedDeadlines reports whether read is a current or bounded read of the native API. By docs/leases.md,
 // only those show the moved deadline. Snapshots, history and feeds show the deadline of the write.
-func allowsMovedDeadlines(call *Call, read Read) bool { return read.IsCurrent && !call.IsEtcd }
+func allowsMovedDeadlines(call *Call, read Read) bool {
+	return read.IsCurrent && !call.IsEtcd || call.isBounded()
+}
 
 // applyMovedDeadlines returns expected with the deadlines of read, where they are later and may have moved.
 func applyMovedDeadlines(call *Call, read Read, expected []Version) []Version {

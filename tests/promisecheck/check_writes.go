@@ -33,6 +33,7 @@ var checksByName = map[string]func(*Checker){
 	transferSpace.String(): func(c *Checker) { c.checkCalls(transferSpace) },
 	openLoopSpace.String(): func(c *Checker) { c.checkCalls(openLoopSpace) },
 	"cut-queries":          (*Checker).checkCutQueries,
+	"placements":           (*Checker).checkPlacements,
 	"writes":               (*Checker).checkWrites,
 	"linearizability":      (*Checker).checkLinearizability,
 	"cuts":                 (*Checker).checkCuts,

@@ -49,6 +49,8 @@ type Cluster struct {
 	awaitsHealth atomic.Bool
 	proxy        Proxy
 	store        *client.Client
+	// namespacePrefix is the native prefix of the etcd namespace "default".
+	namespacePrefix string
 }
 
 func createCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
@@ -262,12 +264,8 @@ func (c *Cluster) checkNodeHealth(node *Node) error {
 		}
 	}
 	for _, cell := range status.Cells {
-		zones := map[string]bool{}
-		for _, name := range cell.Replicas {
-			zones[c.findNode(name).region+c.findNode(name).zone] = true
-		}
-		if cell.State == cutlinev1.CellState_CELL_STATE_HEALTHY && len(zones) != c.settings.replicaCount {
-			c.recorder.addViolation("placement", "%s reports the healthy cell {%v} in %d zones", node.name, cell, len(zones))
+		if cell.State == cutlinev1.CellState_CELL_STATE_HEALTHY {
+			c.recordPlacement(cell)
 		}
 		// A move between regions is throttled under load, so the next fault does not wait for it.
 		isMoving := cell.State == cutlinev1.CellState_CELL_STATE_MOVING

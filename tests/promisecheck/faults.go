@@ -77,7 +77,9 @@ var faultsByName = map[string]func(*Injector){
 }
 
 // injectFaults runs shuffled rounds of faultNames until ctx ends or the cluster fails to recover.
+// Each fault interrupts a change of voters.
 func (i *Injector) injectFaults(ctx context.Context, faultNames []string) {
+	voterRandom := i.createRandom(2)
 	for {
 		for _, index := range i.random.Perm(len(faultNames)) {
 			if ctx.Err() != nil {
@@ -85,6 +87,8 @@ func (i *Injector) injectFaults(ctx context.Context, faultNames []string) {
 			}
 			episode := Episode{Fault: faultNames[index], StartTime: i.recorder.getElapsed()}
 			i.recorder.logEvent("fault %s", episode.Fault)
+			i.changeVoters(voterRandom)
+			time.Sleep(time.Duration(voterRandom.IntN(1500)) * time.Millisecond)
 			faultsByName[episode.Fault](i)
 			i.isolateNodes()
 			i.startNodes(i.nodes...)

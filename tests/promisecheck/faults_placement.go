@@ -136,7 +136,7 @@ func (i *Injector) movePrefix(prefix string, isMirrored bool) {
 			}
 		}
 		region := regionNames[regionIndex%len(regionNames)]
-		settings := client.RuleSettings{Region: &region}
+		settings := client.RuleSettings{Region: &region, ReplicaCount: new(uint32(i.settings.replicaCount))}
 		if isMirrored {
 			settings.Mirrors = &[]string{regionNames[(regionIndex+1)%len(regionNames)]}
 		}

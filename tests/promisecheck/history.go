@@ -163,6 +163,7 @@ type History struct {
 	LostIntervals         []LostInterval
 	Spaces                [keySpaceCount]CallHistory
 	Revocations           []Revocation
+	Placements            map[string]Placement
 	Operations            []Operation
 	CutStreams            [][]CutObservation
 	CutLookups            []CutLookup
@@ -186,7 +187,8 @@ type Recorder struct {
 
 func createRecorder() *Recorder {
 	now := time.Now()
-	return &Recorder{startTime: now, history: History{StartUnixMicroseconds: now.UnixMicro()}}
+	history := History{StartUnixMicroseconds: now.UnixMicro(), Placements: map[string]Placement{}}
+	return &Recorder{startTime: now, history: history}
 }
 
 func (r *Recorder) getElapsed() time.Duration { return time.Since(r.startTime) }

@@ -71,7 +71,10 @@ func (h *History) excludeLostCalls(calls *CallHistory) {
 			call.ReadsAllAccounts = false
 		}
 		call.Reads = slices.DeleteFunc(call.Reads, func(read Read) bool {
-			if !read.IsCurrent && h.followsRecovery(read.Keys, read.Revision, call.CallTime) {
+			// A bounded read may return a lost write within its staleness bound, and at any time without one.
+			permitsAnyAge := call.isBounded() && call.Bounds.MaxStaleness == 0
+			if !read.IsCurrent && !permitsAnyAge &&
+				h.followsRecovery(read.Keys, read.Revision, call.CallTime-call.Bounds.MaxStaleness) {
 				h.Violations = append(
 					h.Violations,
 					Violation{

@@ -100,6 +100,7 @@ func printCounts(checker *Checker) {
 		fmt.Printf("%-18s %v\n", kind, countsByKind[kind])
 	}
 	fmt.Printf("%-18s %v; %d of the unknown ones took effect\n", "all writes", writeCounts, appliedUnknownCount)
+	fmt.Printf("merges_in_cuts=%d\n", countMerges(checker.Cuts))
 	replicaScanCount, asOfScanCount, pinnedScanCount := 0, 0, 0
 	for _, snapshot := range checker.Snapshots {
 		if strings.HasPrefix(snapshot.Source, "replica ") {
@@ -129,6 +130,18 @@ func printCounts(checker *Checker) {
 		len(checker.KeyHistories),
 		len(checker.CutLookups),
 	)
+}
+
+// countMerges returns the number of range boundaries that a cut has and the next of cuts lacks.
+func countMerges(cuts []Cut) (mergeCount int) {
+	for index := 1; index < len(cuts); index++ {
+		for _, start := range cuts[index-1].Starts {
+			if !slices.Contains(cuts[index].Starts, start) {
+				mergeCount++
+			}
+		}
+	}
+	return mergeCount
 }
 
 // printViolations prints the first maxPrintedViolations violations of each check, and returns their counts by check.

@@ -21,6 +21,9 @@ func (c *Cluster) createRules() error {
 			return fmt.Errorf("set the rules of prefix %q: %w", shard.prefix, err)
 		}
 	}
+	if err := retryUntilSuccess(30*time.Second, c.loadNamespacePrefix); err != nil {
+		return fmt.Errorf("get the default namespace: %w", err)
+	}
 	if c.settings.useTLS {
 		// A principal sees only the routes of its keys. This grant keeps direct routes active while others are revoked.
 		const level = cutlinev1.AccessLevel_ACCESS_LEVEL_READ
@@ -36,6 +39,12 @@ func (c *Cluster) createRules() error {
 	}
 	time.Sleep(2 * time.Second)
 	return retryUntilSuccess(recoveryTimeout, c.checkHealth)
+}
+
+func (c *Cluster) loadNamespacePrefix() error {
+	namespace, err := c.store.GetNamespace(context.Background(), "default")
+	c.namespacePrefix = string(namespace.GetPrefix())
+	return err
 }
 
 // createShardRules places shard in each native key space.
