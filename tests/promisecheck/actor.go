@@ -57,7 +57,7 @@ func listSteps(space KeySpace, nodeIndex int) []func(*Actor) {
 	case transferSpace:
 		return []func(*Actor){
 			(*Actor).runTransfer, (*Actor).readAccounts, (*Actor).readPresentAccounts, (*Actor).readSnapshot, (*Actor).runWatch,
-			(*Actor).readWithinBounds,
+			(*Actor).readWithinBounds, (*Actor).readCache,
 		}
 	case openLoopSpace:
 		return []func(*Actor){(*Actor).readSnapshot, (*Actor).readWithinBounds}

@@ -99,3 +99,34 @@ func (a *Actor) readOwnWrite() {
 		return nil
 	})
 }
+
+// readCache lists all accounts from one client.Cache for 20 s. Its revision must never decrease.
+func (a *Actor) readCache() {
+	const maxStaleness = 3 * time.Second
+	keys := transferSpace.getKeys()
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	defer cancel()
+	cache, err := a.store.NewCache(ctx, keys.Start, client.CacheOptions{MaxStaleness: maxStaleness})
+	if err != nil {
+		return
+	}
+	defer cache.Close()
+	for index := 0; index < 200 && !a.isStopping.Load(); index++ {
+		bounds := ReadBounds{MaxStaleness: maxStaleness.Microseconds(), MinRevision: cache.GetRevision()}
+		time.Sleep(100 * time.Millisecond)
+		a.runCall(&Call{Kind: "cache-list", Bounds: bounds}, func(ctx context.Context, call *Call) error {
+			read := Read{Keys: keys, Revision: cache.GetRevision()}
+			for row, err := range cache.List(ctx, keys) {
+				if err != nil {
+					return err
+				}
+				read.Rows = append(read.Rows, convertClientRow(row))
+			}
+			if cache.GetRevision() == read.Revision { // Otherwise the revision of the rows is unknown.
+				call.Reads = []Read{read}
+				call.ReadsAllAccounts = true
+			}
+			return nil
+		})
+	}
+}

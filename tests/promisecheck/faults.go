@@ -77,7 +77,7 @@ var faultsByName = map[string]func(*Injector){
 }
 
 // injectFaults runs shuffled rounds of faultNames until ctx ends or the cluster fails to recover.
-// Each fault interrupts a change of voters.
+// Each fault starts within 1.5 s of a change of voters.
 func (i *Injector) injectFaults(ctx context.Context, faultNames []string) {
 	voterRandom := i.createRandom(2)
 	for {

@@ -52,6 +52,9 @@ var globalKeyMutations = []Mutation{
 	{"get without the own write", "leases", "without the own write", mutateCall(leaseSpace, "own-get", raiseOwnWrite)},
 	{"list without the own write", "leases", "without the own write", mutateCall(leaseSpace, "own-list", raiseOwnWrite)},
 	{"missing row in a bounded page", "transfers", "not exact", mutateCall(transferSpace, "bounded-list", removeReadRow)},
+	{"stale cache", "transfers", "beyond the staleness", mutateCall(transferSpace, "cache-list", func(call *Call) bool {
+		return len(call.Reads) > 0 && delayCall(call)
+	})},
 	{"missing voter", "placements", "replica count", mutatePlacement(func(p *Placement) { p.Regions = p.Regions[1:] })},
 	{"shared zone", "placements", "in one zone", mutatePlacement(func(p *Placement) { p.ZoneCount-- })},
 	{"majority in one region", "placements", "has a majority", mutatePlacement(func(p *Placement) {
