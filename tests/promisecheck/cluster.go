@@ -46,9 +46,10 @@ type Cluster struct {
 	recorder  *Recorder
 	nodes     []*Node
 	// awaitsHealth suspends the background faults of proxy.
-	awaitsHealth atomic.Bool
-	proxy        Proxy
-	store        *client.Client
+	awaitsHealth   atomic.Bool
+	hasEndedFaults atomic.Bool
+	proxy          Proxy
+	store          *client.Client
 	// namespacePrefix is the native prefix of the etcd namespace "default".
 	namespacePrefix string
 }

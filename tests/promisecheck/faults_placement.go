@@ -67,7 +67,7 @@ func (i *Injector) decommissionNode(isInterrupted bool) {
 	}
 }
 
-// splitCells starts 2*splitCount concurrent splits, and does not wait for them. A merge undoes about half of them
+// splitCells starts 2*splitCount concurrent splits, and does not wait for them. A merge follows about half of them
 // within 2 s, so that the faults which interrupt splits also interrupt merges.
 func (i *Injector) splitCells(splitCount int) {
 	for range 2 * splitCount {
@@ -79,10 +79,20 @@ func (i *Injector) splitCells(splitCount int) {
 			i.recorder.logEvent("  split at %s: error %v", key, err)
 			if isMerged && err == nil {
 				time.Sleep(mergeDelay)
-				_, err = store.MergeCell(context.Background(), key)
-				i.recorder.logEvent("  merge at %s: error %v", key, err)
+				i.mergeCell(store, key)
 			}
 		}()
+	}
+}
+
+// mergeCell repeats an unconfirmed merge until the faults end, because most faults outlast the timeout of one request.
+func (i *Injector) mergeCell(store *client.Client, key string) {
+	for ; !i.hasEndedFaults.Load(); time.Sleep(time.Second) {
+		_, err := store.MergeCell(context.Background(), key)
+		i.recorder.logEvent("  merge at %s: error %v", key, err)
+		if outcome := classifyError(err); outcome != outcomeUnknown && outcome != outcomeRefused {
+			return
+		}
 	}
 }
 

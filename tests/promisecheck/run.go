@@ -72,6 +72,7 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 		}
 	}()
 	injector.injectFaults(faultContext, strings.Split(settings.faults, ","))
+	cluster.hasEndedFaults.Store(true)
 	stopFaults()
 	stopSignals()
 	time.Sleep(time.Second)
