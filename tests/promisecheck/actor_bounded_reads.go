@@ -31,8 +31,12 @@ func (a *Actor) readWithinBounds() {
 	bounds := chooseElement(a.random, []ReadBounds{
 		{MaxStaleness: maxStaleness}, {MinRevision: minRevision}, {MaxStaleness: maxStaleness, MinRevision: minRevision},
 	})
-	if a.random.IntN(4) > 0 {
-		a.getKey(a.chooseKey(), &Call{Kind: "bounded-get", Bounds: bounds})
+	if a.random.IntN(3) > 0 {
+		// A fixed duration makes local reads, which can be stale, more frequent than remote ones.
+		key := a.chooseKey()
+		for startTime := time.Now(); time.Since(startTime) < 200*time.Millisecond; time.Sleep(10 * time.Millisecond) {
+			a.getKey(key, &Call{Kind: "bounded-get", Bounds: bounds})
+		}
 		return
 	}
 	keys := a.chooseRange()
