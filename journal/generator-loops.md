@@ -118,3 +118,40 @@ A generator had 800,000 requests/s and eight CPUs, each shared with a busy proce
 | Eight pacers, and turns of up to 1 ms while reads are slow | 5.8, 3.8, 4.6 | 629, 400, 578 |
 | Five pacers, at a later commit | 90, 12, 156 | 325, 188, 464 |
 | That, with the longer turns | 171, 421 | 472, 702 |
+
+## A cost that outlasted a stall
+
+In the full peak, each of 48 generators had 480,000 requests/s, 83 clients with direct routes and five pacers on eight CPUs. Several fell 2.5 s behind.
+The user time of one rose from 2.8 to 3.4 cores after two minutes, and stayed near that.
+
+The same shape ran on a quiet machine: 12 nodes with TLS, 384 cells, 1M keys and a send interval of 12 ms. The nodes were paused for 2 s, which leaves a million requests waiting.
+Their memory then stays in the pools. Our explanation is that each request consisted of five scattered allocations, partly beyond the huge pages, whose cache misses followed one another.
+
+These changes were measured only together:
+
+- A request and a call each contain the buffer of their key. The client prefetches a request before its callback, and the calls of a batch before it encodes them.
+- Huge pages cover up to 2 GiB of the heap instead of 512 MiB.
+- The interval timer of a connection on a loop runs on that loop. It used to start a goroutine for each batch.
+- The clients of a process share the index of equal routes. The generator finds cells with such an index, and encodes eight hexadecimal digits at once.
+
+| Three runs each | User cores before the pause | 5-8 s after it | Send delay p99, ms |
+| --- | --- | --- | --- |
+| 1b836419 | 1.99, 2.07, 2.24 | 2.41, 2.60, 2.55 | 872, 1,101, 730 |
+| With the changes | 1.80, 1.95, 1.87 | 1.85, 1.93, 1.89 | 27, 67, 37 |
+| Also ten pacers, and turns of 1 ms | 1.88, 2.14, 2.06 | 1.95, 2.05, 2.06 | 94, 14, 26 |
+
+The system time was 0.7-1.0 cores in all of them. To emulate steal, the generator was then stopped for 13 of each 19 ms, on seven shared CPUs:
+
+| Two runs each | Requests not sent, of 4.6M | Send delay p50, ms |
+| --- | --- | --- |
+| 1b836419 | 1,220,000; 506,000 | 2,472; 1,527 |
+| With the changes | 240,000; 202,000 | 379; 1,128 |
+| Also ten pacers, and turns of 500 µs | 55,000; 0 | 307; 21 |
+
+Ten pacers doubled the median send delay on the quiet machine, so they are the option `--pacers` and not the default.
+
+At 1.84M requests/s on three nodes, the generator used 7.3, 7.1 and 7.4 cores instead of 9.0, 7.7 and 7.7. The write p99 shows neither a gain nor a loss: 53, 54 and 22 ms against 498, 36 and 28.
+The run with 9.0 cores and 498 ms had steal, and 9,187 errors.
+
+**What remains.** System calls take 30%, of which most are reads, drawing a request 12%, and the histograms 4%. Steady traffic allocates about 8 MB/s, so a collection is rare.
+The division of the workers was a wrong guess: at this rate each pacer has two.

@@ -63,6 +63,8 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 		"let one process read all keys that a scan has in a region, instead of dividing them")
 	flags.IntVar(&f.options.CutSampleRate, "cut-sample-rate", 0, "sample the cut lag of up to `N` writes a second in each region (default 20)")
 	flags.StringVar(&f.cutSamplePath, "cut-sample-file", "", "write each cut lag sample to `FILE`, as JSON Lines")
+	flags.IntVar(&f.options.PacerCount, "pacers", 0,
+		"send an open loop from up to `N` threads; 0 selects their number from the rate and the CPUs")
 	flags.IntVar(&f.options.ProcessIndex, "process-index", 0, "index of this process, from 0")
 	flags.IntVar(&f.options.ProcessCount, "process-count", 1, "number of processes that share the run")
 	flags.Func("start-at", "start the warm-up at `TIME`: Unix seconds or an RFC 3339 time", func(text string) (err error) {

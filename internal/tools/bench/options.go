@@ -32,6 +32,8 @@ type Options struct {
 	// UsesKernelTimer schedules arrivals on event loops, more precisely than the timers of the Go runtime.
 	// A test with a simulated clock must not set it.
 	UsesKernelTimer bool
+	// PacerCount bounds the pacers of an open loop, and does not affect its arrivals. 0 selects the default.
+	PacerCount int
 	// HasTimeline adds the goodput and the p99 of each measured second to the result.
 	HasTimeline bool
 	// HasUndividedScans makes one process read all keys that a scan has in a region. It is off by default
@@ -59,6 +61,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--in-flight is %d; it must be from 0 to %d", o.InFlight, maxInFlight)
 	case o.CutSampleRate < 0 || o.CutSampleRate > maxCutSampleRate:
 		return fmt.Errorf("--cut-sample-rate is %d; it must be from 0 to %d", o.CutSampleRate, maxCutSampleRate)
+	case o.PacerCount < 0:
+		return fmt.Errorf("--pacers is %d; it must not be negative", o.PacerCount)
 	case o.SkipLoad && o.LoadOnly:
 		return errors.New("--skip-load and --load-only exclude each other")
 	case o.ProcessCount > 1 && !o.SkipLoad && !o.LoadOnly && o.StartAt.IsZero():

@@ -27,6 +27,8 @@ const (
 type pacer struct {
 	run     *run
 	workers []*worker
+	// turnInterval is minTurnInterval for each of the pacers that share a core.
+	turnInterval time.Duration
 	// loop is nil without Options.UsesKernelTimer.
 	loop executor.Loop
 }
@@ -38,8 +40,12 @@ func (r *run) startPacers() error {
 	pacerCount := min(getShare(len(workers), workersPerPacer, 0), coreCount)
 	// Spare cores shorten the send delay. The last third is left to the scans.
 	pacerCount = max(pacerCount, min(len(workers), 2*coreCount/3))
+	if r.options.PacerCount > 0 {
+		pacerCount = min(len(workers), r.options.PacerCount)
+	}
 	for index := range pacerCount {
 		started := &pacer{run: r, workers: workers[index*len(workers)/pacerCount : (index+1)*len(workers)/pacerCount]}
+		started.turnInterval = minTurnInterval * time.Duration(getShare(pacerCount, coreCount, 0))
 		if r.options.UsesKernelTimer {
 			loop, err := r.loops.StartLoop("pacer")
 			if err != nil {
@@ -78,7 +84,7 @@ func (p *pacer) runTurnsOnLoop(ctx context.Context) {
 	hasEnded := make(chan struct{})
 	var timer executor.Timer
 	var nextTurn time.Duration
-	sleepUntilTurn := func() { executor.SleepThread(min(nextTurn-p.run.getElapsed(), minTurnInterval)) }
+	sleepUntilTurn := func() { executor.SleepThread(min(nextTurn-p.run.getElapsed(), p.turnInterval)) }
 	timer = p.loop.NewTimer(func() {
 		var arrivalCount int
 		nextTurn, arrivalCount = p.runTurn()
@@ -111,6 +117,6 @@ func (p *pacer) runTurn() (nextTurn time.Duration, arrivalCount int) {
 	case nextArrival <= turnStart:
 		return turnStart, arrivalCount
 	default:
-		return min(max(nextArrival, turnStart+minTurnInterval), turnStart+maxSleep), arrivalCount
+		return min(max(nextArrival, turnStart+p.turnInterval), turnStart+maxSleep), arrivalCount
 	}
 }

@@ -70,3 +70,25 @@ func TestLatePacerCatchesUpWithoutAccumulatingRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestPacerCountDoesNotAffectArrivals(t *testing.T) {
+	countRequests := func(pacerCount int) (count int64) {
+		synctest.Test(t, func(t *testing.T) {
+			options := newOptions(t, putWorkload)
+			options.Workload.RegionCount = 3
+			options.PacerCount = pacerCount
+			r, err := newRun(newFakeStore(), options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := r.startPacers(); err != nil || len(r.pacers) != pacerCount {
+				t.Fatalf("started %d pacers with error %v; expected %d", len(r.pacers), err, pacerCount)
+			}
+			count = runWorkload(t, newFakeStore(), options).RequestCount
+		})
+		return count
+	}
+	if single, multiple := countRequests(1), countRequests(3); single != multiple {
+		t.Fatalf("request counts are %d with one pacer and %d with three", single, multiple)
+	}
+}
