@@ -31,6 +31,10 @@ reserve after 10 minutes. The new policy has not run on real servers.
 The yield of a base is the space that it reclaims for each byte written. The required yield falls from 1/4 at three times the reserve to 1/16 at the reserve.
 That orders the cells of a node without a shared queue. Its cost is I/O: without a pin, a disk of 19 GB merges 51 GB in place of 22, and has the same peak.
 
+The first estimate of the yield gave pins their own copies of shared rows in two cases. It took the size of a base from the live table, so
+10 pins before a deletion of all rows grew a history from 0.11 to 1.02 MB. It also ignored pins of a prefix: 10 of them kept 0.66 MB for 0.2 MB of versions.
+An early base now needs its yield in every span, and counts as at least as large as the base that a pin keeps.
+
 On a full disk, a base is written only if no pin needs any of its inputs. An estimate that is too low could otherwise use up the ballast.
 
 ## Moves

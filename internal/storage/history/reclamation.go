@@ -14,19 +14,33 @@ import (
 // minRequiredYield. All cells of a node have the same pressure, so those with the highest yields are first.
 const maxRequiredYield, minRequiredYield = 0.25, 0.0625
 
-// estimateYield returns the yield of a base at revision, whose chain is inputs.
-func (p *planner) estimateYield(inputs chain, revision int64) float64 {
-	outputBytes := max(1, min(sumUncompressedSizes(inputs.listFiles()), p.liveBytes))
+// estimateYield returns the yield of a base at revision, whose chain is inputs and whose rows have rowBytes.
+func (p *planner) estimateYield(spans []cut.Span, inputs chain, revision, rowBytes int64) float64 {
+	outputBytes := max(1, min(sumUncompressedSizes(inputs.listFiles()), rowBytes))
 	inputs.deltas = inputs.deltas[:countThrough(inputs.deltas, revision)]
-	freedBytes := sumUncompressedSizes(inputs.listFiles()) - p.sumKeptBytes(inputs, revision)
+	freedBytes := sumUncompressedSizes(inputs.listFiles()) - p.sumKeptBytes(spans, inputs, revision)
 	return float64(freedBytes-outputBytes) / float64(outputBytes)
+}
+
+// estimateLowestYield is estimateYield for a low disk, where an estimate that is too high would give each pin its own
+// copy of the rows. Any one span may hold all rows, and liveBytes omits those that were deleted after revision.
+func (p *planner) estimateLowestYield(inputs chain, revision int64) float64 {
+	yield := p.estimateYield(p.spans, inputs, revision, p.liveBytes)
+	for _, span := range p.spans {
+		sharedBytes := p.sumSpanBytes(span, inputs, revision)
+		if inputs.base != nil {
+			sharedBytes = min(sharedBytes, inputs.base.getUncompressedSize())
+		}
+		yield = min(yield, p.estimateYield([]cut.Span{span}, inputs, revision, max(p.liveBytes, sharedBytes)))
+	}
+	return yield
 }
 
 // sumKeptBytes returns the size of the files of inputs that all spans need for positions below revision. Any other
 // file is dropped or narrowed once a base at revision exists.
-func (p *planner) sumKeptBytes(inputs chain, revision int64) int64 {
+func (p *planner) sumKeptBytes(spans []cut.Span, inputs chain, revision int64) int64 {
 	keptBytes := sumUncompressedSizes(inputs.listFiles())
-	for _, span := range p.spans {
+	for _, span := range spans {
 		keptBytes = min(keptBytes, p.sumSpanBytes(span, inputs, revision))
 	}
 	return keptBytes
@@ -55,7 +69,7 @@ func (p *planner) sumSpanBytes(span cut.Span, inputs chain, revision int64) (siz
 // duplicatesPinnedRows reports whether a base at revision would need more space than it frees, because a pin keeps
 // files of inputs, its chain. Without that base, the pin costs only the versions that were written after it.
 func (p *planner) duplicatesPinnedRows(inputs chain, revision int64) bool {
-	return p.sumKeptBytes(inputs, revision) > 0 && p.estimateYield(inputs, revision) < 0
+	return p.sumKeptBytes(p.spans, inputs, revision) > 0 && p.estimateYield(p.spans, inputs, revision, p.liveBytes) < 0
 }
 
 // listRetainedPositions returns the pins in ascending order, and then the highest floor.
@@ -101,7 +115,7 @@ func (p *planner) planPressureBase() (best *job) {
 		if revision == 0 || !isComplete || inputs.getResolvedRevision() < revision {
 			continue
 		}
-		if yield := p.estimateYield(inputs, revision); yield > requiredYield {
+		if yield := p.estimateLowestYield(inputs, revision); yield > requiredYield {
 			best = p.newBaseJob(revision, inputs)
 			requiredYield = yield
 		}
