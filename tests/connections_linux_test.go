@@ -86,9 +86,12 @@ func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 			c.restartNodes(restarted)
 			c.waitForHTTPStatus(restarted, "/readyz?replicas", http.StatusOK)
 			if testCase.refusesClients && !*usesTLS {
+				// c.client frees a slot if it has closed a connection since the port became full.
+				closeFurtherConnections := c.openIdleConnections(testCase.portName, testCase.greeting)
 				runBinary(t, "put", "refused", "1", "--endpoints", c.ListEndpoints()[0], "--timeout", refusalTimeout.String()).
 					requireExitCode(t, 5)
 				closeConnections()
+				closeFurtherConnections()
 			}
 			c.requireUnharmed()
 			c.runCommand("get", "refused").requireExitCode(t, 3)

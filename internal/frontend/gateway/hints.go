@@ -141,6 +141,8 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 		}
 		target = nodes[(int(g.self)+lookupCount/2)%len(nodes)]
 	}
+	// A finished call reuses the memory of its key, possibly before the response arrives.
+	key = slices.Clone(key)
 	g.config.Endpoint.Call(target, peer.MethodRoute, key, lookupTimeout, func(response []byte, err error) {
 		if err != nil {
 			return
