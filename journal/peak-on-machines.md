@@ -74,7 +74,7 @@ but was inconclusive, because the cluster did not become healthy within two minu
 
 Next steps:
 
-- Use 12 generators for each region.
+- Repeat the run with the later changes for [pinned history](pinned-space.md) and [the generator](generator-loops.md), and with 12 generators for each region.
 - A client that bypasses a node loads the three others of its zone, and each of those requests is forwarded. Test routes to the replicas in the other zones.
 - Trace the silent server in one region, beside a slow one.
 
