@@ -20,6 +20,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -80,8 +81,8 @@ type Cluster struct {
 	// nodesByName also has the nodes that were removed.
 	nodesByName     map[string]*Node
 	newestDirectory *directory.Directory
-	// hasVoterRules is set once a client has asked for voter regions or a replica count.
-	hasVoterRules bool
+	// voterRuleRanges holds the keys for which a client has asked for voter regions or a replica count.
+	voterRuleRanges []keyspace.Range
 }
 
 // StartCluster returns a healthy cluster without load.

@@ -217,6 +217,10 @@ func (i *injector) moveBehindStaleReplica(target faultTarget) {
 	if current := i.GetMembership(cell.ID).Voters; i.GetDirectory().SpansRegions(current) {
 		voters = i.listNodesInNextRegions(current)
 	}
+	if len(voters) > i.config.ReplicaCount {
+		// With more zones than replicas, this move raises the replica count as a rule would.
+		i.voterRuleRanges = append(i.voterRuleRanges, cell.Range)
+	}
 	unblock := i.blockLinks([]*Node{stale}, i.Nodes, true)
 	generation := i.GetMembership(cell.ID).Generation
 	target.leader.GetGroup(cell.ID).ChangeMembership(generation, voters, nil)

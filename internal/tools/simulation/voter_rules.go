@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 const maxVoterRuleDelay = 5 * time.Second
@@ -13,7 +14,7 @@ const maxVoterRuleDelay = 5 * time.Second
 // SetVoters asks one node to set the voter regions of prefix, and its replica count unless that is 0. Without regions,
 // all voters return to the region of the prefix.
 func (c *Client) SetVoters(prefix string, replicaCount int, regions []string, done func(error)) {
-	c.cluster.hasVoterRules = true
+	c.cluster.voterRuleRanges = append(c.cluster.voterRuleRanges, keyspace.NewPrefixRange([]byte(prefix)))
 	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), VoterRegions: &cutlinev1.RegionList{Regions: regions}}
 	if replicaCount != 0 {
 		request.ReplicaCount = new(uint32(replicaCount))
@@ -69,6 +70,16 @@ func (c *Cluster) listNodesInNextRegions(voters []directory.ReplicaID) (nodes []
 	return nodes
 }
 
+// mayHaveVoterRule reports whether a requested rule overlaps the cell with id. The keys of a cell that the directory
+// does not list are unknown.
+func (c *Cluster) mayHaveVoterRule(id directory.GroupID) bool {
+	cell := c.newestDirectory.FindCellByID(id)
+	if cell == nil {
+		return len(c.voterRuleRanges) > 0
+	}
+	return slices.ContainsFunc(c.voterRuleRanges, cell.Range.Overlaps)
+}
+
 // checkVoterLayout requires that the voters of next, which follows previous in cell, are in distinct zones. They
 // must be as many as a rule can require, and either share one region or keep a majority without any one region.
 func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next directory.Membership) {
@@ -82,14 +93,15 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next direct
 		largestCount = max(largestCount, countsByRegion[region])
 	}
 	validCounts := []int{c.config.ReplicaCount}
-	if c.hasVoterRules {
+	mayHaveRule := c.mayHaveVoterRule(cell)
+	if mayHaveRule {
 		validCounts = []int{directory.MinVoterCount, directory.MaxVoterCount}
 	}
 	voterCount := len(next.Voters)
 	isComplete := slices.Contains(validCounts, voterCount)
 	// A recovered cell grows from one voter.
 	isGrowing := next.GetEpoch() != 0 && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
-	isSpread := c.hasVoterRules && (largestCount <= voterCount/2 || !isComplete)
+	isSpread := mayHaveRule && (largestCount <= voterCount/2 || !isComplete)
 	hasValidRegions := len(countsByRegion) == 1 || isSpread
 	if len(zones) != voterCount || !isComplete && !isGrowing || !hasValidRegions {
 		c.Failf("the voters of membership %v of cell %d are in %d zones of regions %v",
