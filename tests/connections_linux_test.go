@@ -21,8 +21,8 @@ const (
 	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 )
 
-// openIdleConnections sends greeting on more than descriptorLimit connections to one port of each node.
-func (c *testCluster) openIdleConnections(portName, greeting string) (closeConnections func()) {
+// openIdleConnections sends greeting on connectionCount connections to one port of each node.
+func (c *testCluster) openIdleConnections(portName, greeting string, connectionCount int) (closeConnections func()) {
 	var sockets []net.Conn
 	closeConnections = func() {
 		for _, socket := range sockets {
@@ -34,7 +34,7 @@ func (c *testCluster) openIdleConnections(portName, greeting string) (closeConne
 		metricsURL, err := url.Parse(node.MetricsURL)
 		requireNoError(c.t, err)
 		addresses := map[string]string{"client": node.Endpoint, "peer": node.PeerAddress, "metrics": metricsURL.Host}
-		for range descriptorLimit + 100 {
+		for range connectionCount {
 			socket, err := net.DialTimeout("tcp", addresses[portName], waitTimeout)
 			requireNoError(c.t, err)
 			sockets = append(sockets, socket)
@@ -65,7 +65,7 @@ func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 				limit := unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}
 				requireNoError(t, unix.Prlimit(node.PID, unix.RLIMIT_NOFILE, &limit, nil))
 			}
-			closeConnections := c.openIdleConnections(testCase.portName, testCase.greeting)
+			closeConnections := c.openIdleConnections(testCase.portName, testCase.greeting, descriptorLimit+100)
 			// These writes need new WAL segments and history files.
 			for index := range 80 {
 				_, err := c.client.Put(newContext(t, waitTimeout), fmt.Sprint(index%4), make([]byte, cutlinev1.MaxValueBytes))
@@ -87,7 +87,7 @@ func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 			c.waitForHTTPStatus(restarted, "/readyz?replicas", http.StatusOK)
 			if testCase.refusesClients && !*usesTLS {
 				// c.client frees a slot if it has closed a connection since the port became full.
-				closeFurtherConnections := c.openIdleConnections(testCase.portName, testCase.greeting)
+				closeFurtherConnections := c.openIdleConnections(testCase.portName, testCase.greeting, 4)
 				runBinary(t, "put", "refused", "1", "--endpoints", c.ListEndpoints()[0], "--timeout", refusalTimeout.String()).
 					requireExitCode(t, 5)
 				closeConnections()
