@@ -57,6 +57,9 @@ The second set of machines had 0.1-0.5 cores of steal, and 150M keys. Variants a
 On quiet hosts the gain is capacity: **the p99 at the job's rate is no better, and was worse in two of three runs.** The round trip stays near 12 ms there, against 2 ms when idle, while a third of the cores are idle.
 A read needs about three of them, and a write four to five. The targets of 80 ms and 9M requests/s are missed. The longer intervals were within the noise, and were not kept.
 
+A node cannot tell distance from a queue. With an emulated round trip of 20 ms in the region, the median write of one caller took 50 ms, against 48 ms at 45c1d588.
+With 32 callers and large values it took 83 ms against 67. That is one pair of runs on a busy machine.
+
 ## Slow followers
 
 In the first full peak, four cells committed almost nothing for 15 s. Each had its two followers on machines that answered late. The [append credit](append-credit.md) allows what a link delivers
