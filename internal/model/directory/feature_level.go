@@ -88,8 +88,14 @@ const (
 	// FeatureLevelCellMerges adds the commands, state and root changes that merge two adjacent cells.
 	FeatureLevelCellMerges
 
+	// FeatureLevelRangeQueries adds the peer requests for reverse pages, counts and differences between snapshots.
+	FeatureLevelRangeQueries
+
+	// FeatureLevelAuditLog adds the root's record of administrative changes.
+	FeatureLevelAuditLog
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelCellMerges
+	SupportedFeatureLevel = FeatureLevelAuditLog
 )
 
 // MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake
