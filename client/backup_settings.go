@@ -30,7 +30,7 @@ func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.
 		// This refreshes the directory of the node, from which it then answers ListAccess.
 		request := &cutlinev1.ListNamespacesRequest{SkipsRoot: !settings.Confirmed}
 		namespaces, err := cutlinev1.NewNamespacesClient(channel).ListNamespaces(attemptContext, request)
-		// A cluster with a node of 14cca3b has no namespaces.
+		// A cluster with a node of v0.3 has no namespaces.
 		if err != nil && status.Code(err) != codes.Unimplemented {
 			return err
 		}

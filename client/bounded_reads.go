@@ -79,7 +79,7 @@ func (c *Client) getWithinBounds(ctx context.Context, key string, settings *read
 
 // awaitRead is awaitOperation for a get, or a page of a list, with bounds.
 //
-// A node of 14cca3b ignores both bounds. Its result is linearizable, but can be below min_revision. The cell is then
+// A node of v0.3 ignores both bounds. Its result is linearizable, but can be below min_revision. The cell is then
 // advanced, and read again. Its page may also span cells, and then has only the highest of their revisions.
 func (c *Client) awaitRead(
 	ctx context.Context, operation *cutlinev1.Operation, bounds *readBounds, readResult func(*cutlinev1.Result),

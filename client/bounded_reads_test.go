@@ -68,7 +68,7 @@ func TestRevocationRaisesOnlyLeasedKeys(t *testing.T) {
 	}
 }
 
-// The node ignores the bounds, as one of 14cca3b does.
+// The node ignores the bounds, as one of v0.3 does.
 func TestClientEnforcesMinRevisionOnEarlierRelease(t *testing.T) {
 	var revision atomic.Int64
 	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {

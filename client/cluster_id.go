@@ -41,7 +41,7 @@ func (o streamOwner) checkCluster(clusterID string) error {
 		return nil
 	}
 	if clusterID == "" {
-		return errors.New("the node names no cluster, so its release precedes 14cca3b; upgrade the node")
+		return errors.New("the node names no cluster, so its release precedes 0.3; upgrade the node")
 	}
 	binding := o.client.cluster
 	binding.id.CompareAndSwap(nil, new(clusterID))

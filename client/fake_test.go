@@ -51,7 +51,7 @@ type fakeNode struct {
 	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
 	isSlow                          atomic.Bool
-	// omitsClusterID makes the stream behave like that of release 7bd288b.
+	// omitsClusterID makes the stream behave like that of release 0.2.
 	omitsClusterID bool
 	// clusterID replaces fakeClusterID.
 	clusterID string

@@ -52,7 +52,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 		// MarshalVT fails only for a nested message, and Snapshot has none.
 		encoded, _ := snapshot.MarshalVT()
 		operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET, Value: encoded}
-		// A node of 14cca3b rejects the operation type, and serves the unary call.
+		// A node of v0.3 rejects the operation type, and serves the unary call.
 		if row, err := c.awaitRow(ctx, key, operation); !errors.Is(err, ErrInvalid) {
 			return row, err
 		}

@@ -98,7 +98,7 @@ func (c *Client) waitForTurnAtNode(ctx context.Context, cancel func(), key strin
 			watchdog.Reset(lockQueueTimeout)
 			response, err = stream.Recv()
 		}
-		// The following calls report an error that lasts. A node of 14cca3b lacks the method.
+		// The following calls report an error that lasts. A node of v0.3 lacks the method.
 		return nil
 	})
 }

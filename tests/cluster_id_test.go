@@ -98,7 +98,7 @@ func TestRowWriterIgnoresClusterAtReusedAddresses(t *testing.T) {
 	other.runCommand("get", "key").requireExitCode(t, 3)
 }
 
-// legacyClusterServer neither reads nor sends the cluster header, like release 7bd288b.
+// legacyClusterServer neither reads nor sends the cluster header, like release 0.2.
 type legacyClusterServer struct {
 	cutlinev1.UnimplementedClusterServer
 	clusterID string

@@ -98,7 +98,7 @@ func TestEarlierReleaseSharesLocksWithUpgradedNode(t *testing.T) {
 	requireNoError(t, err)
 	installBinary(t, linkPath, binaryPath)
 	c.restartNodes(upgraded)
-	// 14cca3b records the first lock of a lease in one table, and the second in another.
+	// v0.3 records the first lock of a lease in one table, and the second in another.
 	keys := []string{"lock/first \"\n\xff", "lock/second"}
 	tokens := map[string]client.FencingToken{}
 	for _, endpoint := range slices.Repeat(c.ListEndpoints(), 3) {
@@ -165,7 +165,7 @@ func TestEarlierReleaseClients(t *testing.T) {
 			c.runCommand("restore", backupDirectory, "--check").requireExitCode(t, 0)
 			continue
 		}
-		result.requireMessage(t, 2, "older than release 14cca3b")
+		result.requireMessage(t, 2, "older than release 0.3")
 		if entries, _ := os.ReadDir(backupDirectory); len(entries) > 0 {
 			t.Errorf("the refused backup of %s has left the files %v", release, entries)
 		}
@@ -235,14 +235,14 @@ func TestEarlierReleaseBelowMinimumIsRefusedAsPeer(t *testing.T) {
 				endpoints = append(endpoints, c.getEndpoint(index))
 			}
 			initArguments := []string{"init", "--endpoints", strings.Join(endpoints, ",")}
-			runBinary(t, initArguments...).requireMessage(t, 2, "precedes 14cca3b")
+			runBinary(t, initArguments...).requireMessage(t, 2, "precedes 0.3")
 			runBinaryAt(t, outdatedPath, initArguments...).requireExitCode(t, 0)
 			runThrough(outdatedPath, 0, "put", "key", "1").requireExitCode(t, 0)
 
 			// Both sides log the reason, and the others keep serving. The node can go back.
 			c.restartNode(0, binaryPath)
-			c.waitForLogRecord(0, "first upgrade all nodes to 14cca3b")
-			c.waitForLogRecord(1, "first upgrade all nodes to 14cca3b")
+			c.waitForLogRecord(0, "first upgrade all nodes to 0.3")
+			c.waitForLogRecord(1, "first upgrade all nodes to 0.3")
 			runThrough(binaryPath, 0, "get", "key", "--timeout", "2s").requireExitCode(t, 5)
 			runThrough(outdatedPath, 1, "put", "key", "2").requireExitCode(t, 0)
 			c.restartNode(0, outdatedPath)

@@ -152,7 +152,7 @@ func TestWorkersOfOneLeaseReacquireTheirLocksConcurrently(t *testing.T) {
 	workers.Wait()
 }
 
-// The cells are new, so they store these errors as a replica of 14cca3b would.
+// The cells are new, so they store these errors as a replica of v0.3 would.
 func TestErrorsOfAbsentLeaseHaveReason(t *testing.T) {
 	t.Parallel()
 	const absentID = 7

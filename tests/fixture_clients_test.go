@@ -26,10 +26,10 @@ const (
 	fixtureLeaseTTL = 87600 * time.Hour
 )
 
-// clientState is what the clients of a fixture hold and the command line cannot show. Fixtures have it since 14cca3b.
+// clientState is what the clients of a fixture hold and the command line cannot show. Fixtures have it since v0.3.
 type clientState struct {
 	Tokens []fixtureToken
-	// HasNamespace is set if the etcd rows are in the default namespace. Those of 14cca3b are native rows.
+	// HasNamespace is set if the etcd rows are in the default namespace. Those of v0.3 are native rows.
 	HasNamespace bool `json:",omitempty"`
 	// EtcdRows is the result of an etcd Range of /registry/.
 	EtcdRows []*mvccpb.KeyValue

@@ -8,7 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-// 33a7810 could store such keys with a put.
+// v0.1 could store such keys with a put.
 func TestRestoreStoresReservedKeysThatNoLeaseHas(t *testing.T) {
 	t.Parallel()
 	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})

@@ -31,7 +31,7 @@ func TestRestoreOfSchedulesWithHostTimeZones(t *testing.T) {
 	}
 	source.writeValues(values)
 	directory := source.createBackup()
-	// 7bd288b accepted these names.
+	// v0.2 accepted these names.
 	editManifest(t, directory, strings.NewReplacer("Europe/Berlin", "posix/Europe/Berlin", "Asia/Tokyo", "localtime").Replace)
 
 	target := startRestoreTarget(t, devcluster.Config{})

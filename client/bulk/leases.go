@@ -29,7 +29,7 @@ const (
 type Lease struct {
 	ID    client.LeaseID `json:"id,string"`
 	TTLMs int64          `json:"ttl_ms"`
-	// RemainingMs is what was left of TTLMs in the snapshot. 14cca3b and earlier releases omit it.
+	// RemainingMs is what was left of TTLMs in the snapshot. v0.3 and earlier releases omit it.
 	RemainingMs int64 `json:"remaining_ms,omitempty"`
 	// Owner is the ID of a principal of the backup. If it is 0, a restore takes the writer of the first row.
 	Owner uint32 `json:"owner,omitempty"`

@@ -169,6 +169,6 @@ func TestMigrationAcceptsOnlyLastWriteOfUnrecordedKey(t *testing.T) {
 	h.checkVerdict("kept", keptToken, lease.TokenValid)
 	h.checkVerdict("lost", lostToken, lease.TokenInvalid)
 	if result := putLegacyKey("kept", successorID); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
-		t.Fatalf("a takeover of 14cca3b has the result %v in a migrated cell", result)
+		t.Fatalf("a takeover of v0.3 has the result %v in a migrated cell", result)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// applyLegacyVerification executes the two releases of 14cca3b whose counter says whether a lease holds a lock.
+// applyLegacyVerification executes the two releases of v0.3 whose counter says whether a lease holds a lock.
 func (c *Cell) applyLegacyVerification(write *command, arguments *lease.Arguments) Outcome {
 	state := &c.expiry.leases
 	if arguments.Action == lease.LegacyActionConfirmHolder {

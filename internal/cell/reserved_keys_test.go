@@ -69,7 +69,7 @@ func TestTombstoneOfRowDiffersFromThatOfLease(t *testing.T) {
 		newWrite(cutlinev1.OperationGrantLease, 3, key, arguments), newWrite(cutlinev1.OperationEndLease, 4, key, arguments),
 	} {
 		encodedCommand := AppendCommand(nil, operation)
-		if index > 0 { // The put is one of 33a7810.
+		if index > 0 { // The put is one of v0.1.
 			EnableCheckedRules(encodedCommand)
 		}
 		if err := h.cell.Apply(append(encodeEntry(h.now), encodedCommand...), &classifier); err != nil {

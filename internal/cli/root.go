@@ -55,6 +55,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newPinCommand,
 	newBackupCommand,
 	newRestoreCommand,
+	newVersionCommand,
 	newImportCommand,
 	newVerifyCommand,
 	newStatusCommand,

@@ -5,17 +5,32 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/spf13/cobra"
 )
+
+// releaseName is the newest section of CHANGELOG.md.
+const releaseName = "0.4"
 
 // releaseVersion is set by `make release`, with -ldflags -X.
 var releaseVersion string
 
-// describeVersion returns the text of --version. Without releaseVersion it uses the module
+// describeVersion returns releaseName and the identity of the build. Without releaseVersion that is the module
 // version that the Go toolchain records, which names the commit.
 func describeVersion() string {
 	var moduleVersion string
 	if information, isKnown := debug.ReadBuildInfo(); isKnown {
 		moduleVersion = information.Main.Version
 	}
-	return fmt.Sprintf("%s (%s, %s/%s)", cmp.Or(releaseVersion, moduleVersion, "(devel)"), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	build := cmp.Or(releaseVersion, moduleVersion, "unknown")
+	return fmt.Sprintf("%s (build %s, %s, %s/%s)", releaseName, build, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
+func newVersionCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "version", Short: "Print the release of this program", Args: cobra.NoArgs}
+	command.RunE = func(*cobra.Command, []string) error {
+		version := describeVersion()
+		return options.printResult(object{{"release", releaseName}, {"version", version}}, "cutline version "+version)
+	}
+	return command
 }

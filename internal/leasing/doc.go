@@ -49,7 +49,7 @@
 // A recovery can lose an open fence or a range. It therefore invalidates the tokens of its cells, and no lock there
 // changes hands until the barrier in frontend/leases has done step 6 for all leases.
 //
-// # The upgrade from 14cca3b
+// # The upgrade from v0.3
 //
 // A cell applies the rules in legacy_*.go until its first keyed command. From then on it rejects the earlier
 // commands, and converts each recorded lock before a step uses it. A write that passed under the earlier rules has a

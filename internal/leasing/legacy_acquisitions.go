@@ -16,7 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// 14cca3b also recorded each acquisition, until another lease had one of its keys. Once that record had verified a
+// v0.3 also recorded each acquisition, until another lease had one of its keys. Once that record had verified a
 // token, the next holder of a key had to revoke the verification.
 
 // retainedKeyCount is how many unverified keys of one lease a cell keeps at least, and how many released ones start a revocation.

@@ -12,7 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// Up to 14cca3b, a cell remembered the holder of the first lock of each lease apart from its key, until that lease was
+// Up to v0.3, a cell remembered the holder of the first lock of each lease apart from its key, until that lease was
 // released. It rejected a put of the key with another lease until the holder was fenced.
 
 type lockHolder struct {

@@ -8,10 +8,10 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// The legacy files hold the apply rules for locks up to 14cca3b. Released logs replay with them, and replicas of that
+// The legacy files hold the apply rules for locks up to v0.3. Released logs replay with them, and replicas of that
 // release apply the same entries during an upgrade, so they must not change.
 
-// The nodes of 14cca3b recognize rejections by these texts.
+// The nodes of v0.3 recognize rejections by these texts.
 const (
 	staleCheckMessage   = "a lease of the transaction may have ended since it was checked"
 	lockHolderMessage   = "the key is a lock, whose former holder is not yet fenced: "
@@ -58,7 +58,7 @@ func (l *legacyLocks) describeRejection(rejection Rejection, failure *cutlinev1.
 	}
 }
 
-// RestoreRejectionFields sets the reason, the lease and the key of a rejection by a leader of 14cca3b, which has them only
+// RestoreRejectionFields sets the reason, the lease and the key of a rejection by a leader of v0.3, which has them only
 // in its message.
 func RestoreRejectionFields(failure *cutlinev1.Error) {
 	if failure.Reason != cutlinev1.ErrorReason_ERROR_REASON_UNSPECIFIED {
@@ -88,7 +88,7 @@ func isRefusedLegacyFence(change *Change, stored *lease.Lease) bool {
 	return !isLeftToSender && (stored.Legacy.HasLostLock || stored.HasChosenID)
 }
 
-// PrepareStoredError removes the fields from failure that a replica of 14cca3b would not store.
+// PrepareStoredError removes the fields from failure that a replica of v0.3 would not store.
 func (s *State) PrepareStoredError(failure *cutlinev1.Error) {
 	if !s.IsKeyed() && failure.Lease != 0 {
 		failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_UNSPECIFIED

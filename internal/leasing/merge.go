@@ -8,7 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// HasLegacyLocks reports whether s has locks of 14cca3b that it has not converted.
+// HasLegacyLocks reports whether s has locks of v0.3 that it has not converted.
 func (s *State) HasLegacyLocks() bool {
 	return s.legacy.holders.byLease.Len() > 0 || s.legacy.acquisitions.byLease.Len() > 0
 }

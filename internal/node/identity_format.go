@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/durable"
 )
 
-// Release 33a7810 ignores feature levels, and would run on data that it does not understand. Every release reads the
+// Release 0.1 ignores feature levels, and would run on data that it does not understand. Every release reads the
 // identity file first, and stops at another format version. upgradedIdentityVersion has the content of formatVersion,
 // and is written as soon as that excludes no release to which an operator may go back.
 const upgradedIdentityVersion = 2
@@ -35,8 +35,8 @@ func (d *Disk) writeIdentity(next identity, isUpgraded bool) error {
 	return durable.WriteFile(d.config.FS, d.getPath(identityName), version, encoded)
 }
 
-// upgradeIdentity selects upgradedIdentityVersion if this node last ran 33a7810, which advertises no level, or if
-// current has a level that 7bd288b and 7437957 refuse anyway. It keeps the marker, so it does not accept a copy.
+// upgradeIdentity selects upgradedIdentityVersion if this node last ran v0.1, which advertises no level, or if
+// current has a level that v0.2 and 7437957 refuse anyway. It keeps the marker, so it does not accept a copy.
 func (d *Disk) upgradeIdentity(current *directory.Directory) error {
 	if d.isUpgraded {
 		return nil

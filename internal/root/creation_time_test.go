@@ -47,7 +47,7 @@ func TestLegacyRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 	}
 }
 
-// 14cca3b has recorded a time 2 minutes before the first watermark.
+// v0.3 has recorded a time 2 minutes before the first watermark.
 func TestEstimatedCreationTimeIsRaisedToFirstWatermark(t *testing.T) {
 	for margin, isEstimate := range map[time.Duration]bool{legacyCreationMargin: true, time.Second: false} {
 		c := startCluster(t)

@@ -75,7 +75,7 @@ type response struct {
 	body         []byte
 }
 
-// reasonShift puts the reason of an error above the 32 bits of its code, which are all that 14cca3b reads.
+// reasonShift puts the reason of an error above the 32 bits of its code, which are all that v0.3 reads.
 const reasonShift = 32
 
 func (r *response) encodeResponse() []byte {

@@ -18,8 +18,8 @@ const (
 	maxFloorLookupTimeout = time.Minute
 	// summaryInterval bounds the age of the summary in a cached retention.
 	summaryInterval = 10 * time.Second
-	// legacyCreationMargin is the time before the first watermark at which releases up to 14cca3b have recorded the creation
-	// of a cluster of 33a7810.
+	// legacyCreationMargin is the time before the first watermark at which releases up to v0.3 have recorded the creation
+	// of a cluster of v0.1.
 	legacyCreationMargin = 2 * time.Minute
 )
 
@@ -63,7 +63,7 @@ func (m *machine) collectCuts() {
 	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
 }
 
-// proposeCreationTime completes the directory of a cluster that 33a7810 created. That release stored no creation time, and its
+// proposeCreationTime completes the directory of a cluster that v0.1 created. That release stored no creation time, and its
 // `init` returned only after the first watermark. An earlier time may belong to another cluster, so reads at it must fail.
 // Once the first cut has expired, the floors are above that watermark.
 func (m *machine) proposeCreationTime(now int64) {

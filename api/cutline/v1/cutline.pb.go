@@ -119,7 +119,7 @@ const (
 	ErrorReason_ERROR_REASON_STALE_LEASE_CHECK ErrorReason = 3
 	// The transaction takes a key whose fence the node must close first.
 	ErrorReason_ERROR_REASON_OPEN_FENCE ErrorReason = 4
-	// The cell has been migrated, and accepts no lease command of 14cca3b.
+	// The cell has been migrated, and accepts no lease command of v0.3.
 	ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED ErrorReason = 5
 	// These two precede ERROR_REASON_OPEN_FENCE, in a cell that has not been migrated.
 	ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER  ErrorReason = 6

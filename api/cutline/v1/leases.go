@@ -16,7 +16,7 @@ const (
 	MaxLeaseKeyBytes = 3 << 20
 )
 
-// FirstAttemptHeader is a request header of Leases.GrantLease, with any value, by which clients of 14cca3b state that
+// FirstAttemptHeader is a request header of Leases.GrantLease, with any value, by which clients of v0.3 state that
 // only their retries have LeaseRegionHeader. Where that is required, the node makes them retry at once.
 const FirstAttemptHeader = "cutline-first-attempt"
 

@@ -2,14 +2,14 @@ package cutlinev1
 
 import "strings"
 
-// The clients and nodes of 14cca3b recognize errors by these texts, and their own errors have no reason.
+// The clients and nodes of v0.3 recognize errors by these texts, and their own errors have no reason.
 const (
 	leaseNotFoundMessage = "the lease does not exist, or has ended: "
 	foreignLeaseMessage  = "the lease belongs to another principal: "
 	unreadStreamsMessage = "the unread responses of the streams of this connection exceed its share"
 )
 
-// findReason returns e.Reason, or the reason that an error of 14cca3b would have.
+// findReason returns e.Reason, or the reason that an error of v0.3 would have.
 func (e *Error) findReason() ErrorReason {
 	switch {
 	case e.GetReason() != ErrorReason_ERROR_REASON_UNSPECIFIED:
@@ -25,5 +25,5 @@ func (e *Error) findReason() ErrorReason {
 	}
 }
 
-// RestoreReason sets the reason of an error that a cell has stored in the format of 14cca3b.
+// RestoreReason sets the reason of an error that a cell has stored in the format of v0.3.
 func (e *Error) RestoreReason() { e.Reason = e.findReason() }

@@ -470,7 +470,7 @@ type LeaseCheck struct {
 	RecoveryVersion uint64 `protobuf:"varint,3,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	// The transaction attaches a key to the lease, and has a condition on that key.
 	IsLock bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
-	// The next four fields select the lock tracking of 14cca3b, and are unset with is_keyed.
+	// The next four fields select the lock tracking of v0.3, and are unset with is_keyed.
 	HasLostOtherLock    bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
 	AcceptsAnyCondition bool `protobuf:"varint,6,opt,name=accepts_any_condition,json=acceptsAnyCondition,proto3" json:"accepts_any_condition,omitempty"`
 	TracksAllKeys       bool `protobuf:"varint,7,opt,name=tracks_all_keys,json=tracksAllKeys,proto3" json:"tracks_all_keys,omitempty"`

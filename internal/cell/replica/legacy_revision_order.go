@@ -8,18 +8,18 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// This file serves the nodes of 14cca3b during a rolling upgrade, which compare the revisions of different cells.
+// This file serves the nodes of v0.3 during a rolling upgrade, which compare the revisions of different cells.
 // Nothing in it has an effect from directory.FeatureLevelNamespaces on.
 
 const (
-	// etcdMarkerLimit in Operation.Limit marks a transaction of the etcd API of 14cca3b.
+	// etcdMarkerLimit in Operation.Limit marks a transaction of the etcd API of v0.3.
 	etcdMarkerLimit = 1
 	// maxClassLead is how long before the time of its revision a transaction with a class may be proposed.
 	maxClassLead = 4096 * time.Microsecond
 )
 
 // admitToRevisionClass gives proposal the class of the cell if it may attach a key to a lease, because a node of
-// 14cca3b tells fencing tokens without a key apart by their class. It finishes proposal if it returns false.
+// v0.3 tells fencing tokens without a key apart by their class. It finishes proposal if it returns false.
 func (r *replica) admitToRevisionClass(proposal *txnProposal) bool {
 	if r.manager.hasFeatureLevel(directory.FeatureLevelNamespaces) {
 		return true

@@ -45,7 +45,7 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 	var descriptions []*cutlinev1.DescribeNodeResponse
 	for _, described := range nodes {
 		if level := directory.FeatureLevel(described.description.GetIdentity().GetFeatureLevel()); level < directory.MinPeerFeatureLevel {
-			return newInvalid("node %s supports only feature level %d, so its release precedes 14cca3b; upgrade the node",
+			return newInvalid("node %s supports only feature level %d, so its release precedes 0.3; upgrade the node",
 				described.getName(), level)
 		}
 		descriptions = append(descriptions, described.description)

@@ -206,7 +206,7 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 }
 
 // mayGetClusterTime reports whether the node of voter answers, and has a valid cluster time or a regional peer that
-// can give it one. A node of 14cca3b reports neither its time nor its feature level.
+// can give it one. A node of v0.3 reports neither its time nor its feature level.
 func (s *survey) mayGetClusterTime(voter directory.ReplicaID) bool {
 	node, report := voter.GetNode(), s.reports[voter.GetNode()]
 	if report == nil {

@@ -51,7 +51,7 @@ func (c *Caller) CheckRetryDeadline(rights *Rights, deadline int64) *cutlinev1.E
 	}
 	barrier := current.RetryBarrier
 	if !rights.principal.IsScopedByName {
-		// A root leader of 14cca3b has created the principal, without waiting for cut-off nodes.
+		// A root leader of v0.3 has created the principal, without waiting for cut-off nodes.
 		barrier = cmp.Or(current.RootRecovery.LostThrough, directory.PendingRetryBarrier)
 	}
 	maxLead := cutlinev1.MaxTimeout.Microseconds() + clock.MaxSkew

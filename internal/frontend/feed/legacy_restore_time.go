@@ -6,7 +6,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// A restore of 14cca3b or earlier kept the ID of its target. The tokens of such a cluster end with its
+// A restore of v0.3 or earlier kept the ID of its target. The tokens of such a cluster end with its
 // Directory.LegacyRestoredAt, which distinguishes them from the tokens that it issued before that restore.
 
 // appendLegacyRestoreTime extends the token at buffer[start:].

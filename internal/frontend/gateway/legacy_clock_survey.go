@@ -5,7 +5,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// serveClockSurvey answers peer.MethodSurveyClock. A node of 14cca3b derives the revision of each etcd response from
+// serveClockSurvey answers peer.MethodSurveyClock. A node of v0.3 derives the revision of each etcd response from
 // the clocks and the highest revisions of all nodes, and would omit the writes of one that does not answer.
 func (g *Gateway) serveClockSurvey(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
 	clusterTime := g.GetClusterTime()

@@ -144,7 +144,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
-	_ = reader.HasMore() && reader.ReadBool() // 14cca3b sets this hint for the pages of its etcd API.
+	_ = reader.HasMore() && reader.ReadBool() // v0.3 sets this hint for the pages of its etcd API.
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	return request, reader.Finish()
 }

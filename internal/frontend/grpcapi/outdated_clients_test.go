@@ -15,8 +15,8 @@ func TestOnlyHeadersOfOutdatedGoClientAreRefused(t *testing.T) {
 		headers   []string
 		isRefused bool
 	}{
-		{"33a7810", []string{"user-agent", userAgent, "content-type", contentType}, true},
-		{"14cca3b", []string{"user-agent", userAgent, "content-type", contentType, cutlinev1.ClusterIDHeader, "cluster"}, false},
+		{"v0.1", []string{"user-agent", userAgent, "content-type", contentType}, true},
+		{"v0.3", []string{"user-agent", userAgent, "content-type", contentType, cutlinev1.ClusterIDHeader, "cluster"}, false},
 		{"generated Go", []string{"user-agent", userAgent, "content-type", "application/grpc"}, false},
 		{"another language", []string{"user-agent", "grpc-node-js/1.12.0", "content-type", contentType}, false},
 	} {

@@ -62,7 +62,7 @@ func (s *Service) chooseID(caller Caller, options *cutlinev1.WriteOptions) (int6
 }
 
 // newMissingRegionError rejects a grant that has a request ID and names no region. A client that sends
-// cutlinev1.FirstAttemptHeader, like the Go client of 14cca3b, names the region once an outcome is unknown.
+// cutlinev1.FirstAttemptHeader, like the Go client of v0.3, names the region once an outcome is unknown.
 func (s *Service) newMissingRegionError(caller Caller) *cutlinev1.Error {
 	code := cutlinev1.ErrorCode_ERROR_CODE_INVALID
 	if caller.IsFirstAttempt {

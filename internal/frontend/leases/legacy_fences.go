@@ -6,7 +6,7 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// Below directory.FeatureLevelKeyedFences, a node takes the same steps with the commands of 14cca3b. It verifies the
+// Below directory.FeatureLevelKeyedFences, a node takes the same steps with the commands of v0.3. It verifies the
 // token of every fenced write, and makes the nodes of that release verify the tokens of each lease that it has used
 // for an acquisition.
 

@@ -199,7 +199,7 @@ func (t *leasedTxn) sendTxn() {
 }
 
 // isRejection reports whether failure is that of a leasing.Rejection. No other OVERLOADED error has a revision, which
-// also tells those of a leader of 14cca3b, whose errors have no reason.
+// also tells those of a leader of v0.3, whose errors have no reason.
 func isRejection(failure *cutlinev1.Error) bool {
 	return failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && failure.Revision != 0
 }

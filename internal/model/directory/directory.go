@@ -80,7 +80,7 @@ type Directory struct {
 	CreatedAt int64 `json:"created_at,omitempty"`
 	// Restore is nil unless the cluster was created for a restore. It needs FeatureLevelRestoredClusters.
 	Restore *Restore `json:"restore,omitempty"`
-	// LegacyRestoredAt, unless it is 0, is the time before which a restore of 14cca3b or earlier has expired all times.
+	// LegacyRestoredAt, unless it is 0, is the time before which a restore of v0.3 or earlier has expired all times.
 	LegacyRestoredAt int64 `json:"restored_at,omitempty"`
 	// Version increases with each change.
 	Version uint64 `json:"version"`

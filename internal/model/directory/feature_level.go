@@ -38,7 +38,7 @@ const (
 	// FeatureLevelExtendedState adds more of that kind: the tracking of all locks of a lease, revision slots and lost pins.
 	FeatureLevelExtendedState
 
-	// FeatureLevelRaisedCreationTime lets the root raise the creation time that it has estimated for a cluster of 33a7810.
+	// FeatureLevelRaisedCreationTime lets the root raise the creation time that it has estimated for a cluster of v0.1.
 	FeatureLevelRaisedCreationTime
 
 	// FeatureLevelNamespaces adds etcd namespaces: their root changes, cell commands and rows.
@@ -98,7 +98,7 @@ const (
 	SupportedFeatureLevel = FeatureLevelAuditLog
 )
 
-// MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake
+// MinPeerFeatureLevel is the level of v0.3, the oldest release that can share a cluster with this one. The handshake
 // refuses earlier peers, so a node may always send and propose what this level has. Lower levels occur only in stored
 // logs and state, and for a moment after a cluster of an earlier release has been stopped and upgraded.
 const MinPeerFeatureLevel = FeatureLevelExtendedState

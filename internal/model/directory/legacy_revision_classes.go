@@ -42,7 +42,7 @@ func (d *Directory) ListRevisionClasses() []RevisionClass {
 }
 
 // AssignRevisionClass gives the newly inserted cell at index the class whose nearest use is furthest away, and the next
-// rank in that class, as the root replicas of 14cca3b do. d must not be published.
+// rank in that class, as the root replicas of v0.3 do. d must not be published.
 func (d *Directory) AssignRevisionClass(index int) {
 	if d.FeatureLevel < FeatureLevelStrictApply || d.FeatureLevel >= FeatureLevelNamespaces {
 		return

@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// Up to 14cca3b, a lease tracked its own locks and tokens. These rules must not change, because released logs replay
+// Up to v0.3, a lease tracked its own locks and tokens. These rules must not change, because released logs replay
 // with them. A cell applies them until its first keyed Action.
 
 // The actions on locks of those releases.

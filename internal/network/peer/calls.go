@@ -31,7 +31,7 @@ const (
 	MethodRedirect
 	MethodRecovery
 	MethodRelay
-	// MethodSurveyClock is called only by 14cca3b.
+	// MethodSurveyClock is called only by v0.3.
 	MethodSurveyClock
 	MethodReportSizes
 	// MethodTree needs directory.FeatureLevelPushedCuts.

@@ -12,7 +12,7 @@ import (
 // whichever side pings.
 type Shortage uint64
 
-// The values are part of the peer protocol. 14cca3b sends ShortageDisk for either kind.
+// The values are part of the peer protocol. v0.3 sends ShortageDisk for either kind.
 const (
 	ShortageNone Shortage = iota
 	// ShortageDisk means that the node is within its disk reserve. It may lack memory too.

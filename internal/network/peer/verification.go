@@ -110,7 +110,7 @@ func (e *Endpoint) removePendingWitnesses(matches func(directory.NodeID) bool) {
 // sendStampQuery asks for a reply that ends with the result of KnowsAllRecoveries. A node that does not know that
 // field ignores the payload, and sends no payload in its own queries.
 func (e *Endpoint) sendStampQuery(witness directory.NodeID) {
-	// 14cca3b omits its recoveries from the reply to a query without a payload.
+	// v0.3 omits its recoveries from the reply to a query without a payload.
 	e.Send(witness, kindStampQuery, codec.AppendBool(nil, true))
 }
 

@@ -23,13 +23,13 @@ const (
 	handshakeTimeout  = 2 * time.Second
 )
 
-// handshakeHeader is the header of the handshake frames of this release. 14cca3b and earlier releases with
+// handshakeHeader is the header of the handshake frames of this release. v0.3 and earlier releases with
 // protocolVersion send the zero header, and ignore that of their peer.
 var handshakeHeader = frameHeader{receipt: receipt{frameCount: 1}}
 
 // checkRelease returns an error unless the sender of a handshake frame with header may share the cluster of l.
 //
-// The zero header does not show which earlier release has sent it. That is 14cca3b if the cluster has enabled exactly
+// The zero header does not show which earlier release has sent it. That is v0.3 if the cluster has enabled exactly
 // directory.MinPeerFeatureLevel: all nodes have advertised that level, and a release without it stops at such a directory.
 func (l Local) checkRelease(header frameHeader, sender directory.NodeID) error {
 	if header != (frameHeader{}) {
@@ -38,7 +38,7 @@ func (l Local) checkRelease(header frameHeader, sender directory.NodeID) error {
 	switch level := l.GetFeatureLevel(); {
 	case level < directory.MinPeerFeatureLevel:
 		return fmt.Errorf("node %d runs an earlier release than node %d, and the cluster has feature level %d; a rolling upgrade needs "+
-			"level %d, so first upgrade all nodes to 14cca3b, or stop all nodes and upgrade them together",
+			"level %d, so first upgrade all nodes to 0.3, or stop all nodes and upgrade them together",
 			sender, l.ID, level, directory.MinPeerFeatureLevel)
 	case level > directory.MinPeerFeatureLevel:
 		return fmt.Errorf("the cluster has enabled feature level %d, and node %d supports at most level %d; upgrade the node",

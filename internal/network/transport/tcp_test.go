@@ -306,14 +306,14 @@ func TestHandshakeRejections(t *testing.T) {
 	}
 }
 
-// 14cca3b and all earlier releases send the zero header.
+// v0.3 and all earlier releases send the zero header.
 func TestHandshakeAdmitsEarlierReleaseOnlyAtMinimumLevel(t *testing.T) {
 	offer := Hello{testClusterID, 1, 2, channelLiveness}
 	earlierHello := offer.encodeHello()
 	frameHeader{}.finishFrame(earlierHello[len(protocolMagic):])
 	earlierResponse := frameHeader{}.finishFrame(startFrame(nil))
 	for level, expected := range map[directory.FeatureLevel]string{
-		directory.MinPeerFeatureLevel - 1: "first upgrade all nodes to 14cca3b",
+		directory.MinPeerFeatureLevel - 1: "first upgrade all nodes to 0.3",
 		directory.MinPeerFeatureLevel:     "",
 		directory.MinPeerFeatureLevel + 1: "upgrade the node",
 	} {

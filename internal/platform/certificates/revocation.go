@@ -30,7 +30,7 @@ var ErrRevoked = errors.New("the certificate was issued before its node was deco
 // Revocations holds the last decommission of each name of a node. directory.CollectRevocations builds it.
 type Revocations map[string]struct {
 	NextIncarnation int64
-	// PermitsLaterTimes is set for a decommission by 14cca3b or earlier, whose name is in use again.
+	// PermitsLaterTimes is set for a decommission by v0.3 or earlier, whose name is in use again.
 	PermitsLaterTimes bool
 }
 

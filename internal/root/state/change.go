@@ -48,7 +48,7 @@ type Change struct {
 	RecordLosses     []CellLosses           `json:"record_losses,omitempty"`
 	// CreationTime needs directory.FeatureLevelCheckedState.
 	CreationTime int64 `json:"creation_time,omitempty"`
-	// LegacyRestoreTime is proposed only by 14cca3b and earlier releases.
+	// LegacyRestoreTime is proposed only by v0.3 and earlier releases.
 	LegacyRestoreTime int64 `json:"restore_time,omitempty"`
 	// Restore needs directory.FeatureLevelRestoredClusters.
 	Restore *RestoreChange `json:"restore,omitempty"`

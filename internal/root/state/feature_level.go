@@ -9,7 +9,7 @@ import (
 type FeatureLevelUpdate struct {
 	Node  directory.NodeID       `json:"node"`
 	Level directory.FeatureLevel `json:"level"`
-	// CertificateIssuedAt raises that of the node. Only releases up to 14cca3b propose it.
+	// CertificateIssuedAt raises that of the node. Only releases up to v0.3 propose it.
 	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`
 }
 

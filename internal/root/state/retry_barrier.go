@@ -28,7 +28,7 @@ func resetAdvertisedLevels(first *directory.Directory) {
 }
 
 // CheckNewPrincipals refuses change if it creates a principal in a recovered root below the level. The leader checks
-// this before it proposes change, because 14cca3b applies it.
+// this before it proposes change, because v0.3 applies it.
 func (s *State) CheckNewPrincipals(change *AccessChange) *cutlinev1.Error {
 	current := s.Directory
 	if current.Root.GetEpoch() == 0 || current.FeatureLevel >= directory.FeatureLevelBoundIdentities {

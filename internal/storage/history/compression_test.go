@@ -35,7 +35,7 @@ func TestFileMixesCompressedAndUncompressedBlocks(t *testing.T) {
 	}
 }
 
-// listFormat4Versions returns the content of testdata/format4. Commit 33a7810 wrote it with blocks of 512
+// listFormat4Versions returns the content of testdata/format4. Release 0.1 wrote it with blocks of 512
 // bytes, a flush after every 40 versions, and a base after the first flush.
 func listFormat4Versions() (versions model) {
 	for revision := int64(1); revision <= 200; revision++ {

@@ -17,7 +17,7 @@ import (
 // its head, and copies only the peer's files that end after that head.
 //
 // The first of the peer's deltas may start before the head, and after merges most of it may. The peer sends that delta
-// without the earlier versions. If it is too large for that, has few of them, or the peer runs 14cca3b, it is copied whole,
+// without the earlier versions. If it is too large for that, has few of them, or the peer runs v0.3, it is copied whole,
 // and described as starting at the head, so the deltas stay disjoint. Its earlier versions change no read: they are all
 // versions of an interval, so one of them is the newest of its key in that file only if it is the newest in the history.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// runAtOldestPeerLevel runs a scenario in a cluster that may still have a node of 14cca3b.
+// runAtOldestPeerLevel runs a scenario in a cluster that may still have a node of v0.3.
 func runAtOldestPeerLevel(t *testing.T, run func(s *scenario)) {
 	runScenario(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}}, func(s *scenario) {
 		for _, member := range s.Nodes {
@@ -60,7 +60,7 @@ func TestNearbyCellsWriteLeasedKeysAtDistinctRevisionsDuringUpgrade(t *testing.T
 	})
 }
 
-// The etcd API of 14cca3b would take the revision of such a transaction for one that no other cell has.
+// The etcd API of v0.3 would take the revision of such a transaction for one that no other cell has.
 func TestEtcdTransactionOfOldestPeerIsRefused(t *testing.T) {
 	runAtOldestPeerLevel(t, func(s *scenario) {
 		deletion := &cutlinev1.TxnOperation_Delete{Delete: &cutlinev1.TxnDelete{Key: []byte(formatKey(s.cell, "absent"))}}

@@ -18,7 +18,7 @@ func (s *scenario) upgradeAllNodes(level directory.FeatureLevel) {
 	s.waitForEnabledLevel(s.Nodes, level)
 }
 
-// runAcrossUpgrade calls acquireLock at the level of 14cca3b, and then check at the supported one. delayed has passed the
+// runAcrossUpgrade calls acquireLock at the level of v0.3, and then check at the supported one. delayed has passed the
 // check of the token before the upgrade.
 func runAcrossUpgrade(
 	t *testing.T, acquireLock func(store *leaseStore, lock string, id int64) error,

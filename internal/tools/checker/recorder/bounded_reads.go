@@ -31,7 +31,7 @@ func (w *worker) runBoundedStep(context.Context) checker.Outcome {
 	result := w.submitRequest(request, requestTimeout)
 	returnedAt := w.getTimestamp()
 	if spansCells := result.Counter > 0; spansCells {
-		// A node of 14cca3b has ignored the bounds, so the page has no single revision.
+		// A node of v0.3 has ignored the bounds, so the page has no single revision.
 		return checker.OutcomeOK
 	}
 	w.mutex.Lock()
