@@ -43,5 +43,5 @@ The shorter delays explain the first column. What remains in the second is proba
 
 A front end that is overloaded refused whichever request came next. It now spares principals with fewer than 768 unanswered operations, so a
 light service gets no refusal from it even without any limit. Its latency still rises, since it shares the queues behind the front end.
-[Performance](../docs/performance.md#tls-and-access-control) has the figures. There is no default limit, because no one rate suits both a
+[The list of earlier figures](earlier-figures.md#tls-and-access-control) has the figures. There is no default limit, because no one rate suits both a
 2-core and a 32-core node.

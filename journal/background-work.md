@@ -56,7 +56,7 @@ These three were not measured separately. Together, a collapsed link with full q
 
 ## Real processes at 70% of the main job
 
-[Performance](../docs/performance.md#background-work) has the commands and every run. The controller was not changed for these trials.
+[The list of earlier figures](earlier-figures.md#background-work) has the commands and every run. The controller was not changed for these trials.
 
 - The import gains most. Without the throttle it raised the write p99 from about 10 ms to 94-122 ms, and with it to 11-14 ms on a quiet host.
   It then takes at least four times as long.

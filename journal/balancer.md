@@ -79,7 +79,7 @@ In the simulation, three hot spots in a row caused 39 moves before, and none now
 ### With real processes
 
 Both versions ran at the same time, each on 16 CPUs of one otherwise idle machine, and shared its disk. They swapped
-CPUs between runs. The commands are in [Performance](../docs/performance.md#placement).
+CPUs between runs. The commands are in [The list of earlier figures](earlier-figures.md#placement).
 
 | Scenario | Figure | Before | After |
 | --- | --- | --- | --- |

@@ -14,7 +14,7 @@ A daily backup should store only what has changed, although the default history 
 | Scan the snapshot, and merge it with the previous chain in the client | Chosen. The cluster keeps no state, and the digest of all rows comes for free. |
 
 The manifest holds that digest, so `restore` proves before its first write that the chain gives exactly the rows of the snapshot.
-[Recovery](../docs/recovery.md#measurements) has the measurements.
+[Recovery](earlier-figures.md#mirrors-and-recovery) has the measurements.
 
 ## Limits
 

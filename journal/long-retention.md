@@ -45,7 +45,7 @@ version that it has acquired, so a merge cannot delete a file under it.
 
 ## Reads with 100 times the files
 
-[Performance](../docs/performance.md#long-retention) has the figures. A read needs one base and the deltas after it at any age, so
+[The list of earlier figures](earlier-figures.md#long-retention) has the figures. A read needs one base and the deltas after it at any age, so
 the layout did not have to change. Three costs did grow with the number of files, and were found by reading, so their gains were not
 measured separately: opening a file searched the manifest linearly, the check for maintenance ran on the event loop, and a restart
 verified every file.

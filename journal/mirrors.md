@@ -15,7 +15,7 @@ A region can be lost, and no write may wait for another region.
 | A mirror that restarts without its voters | Wait for admission | Rejected. Cuts would become unreadable exactly when they are needed. |
 | | Serve history at once | Chosen. An older disk has an older position, and reads up to a position are final. |
 
-[Recovery](../docs/recovery.md#measurements) has the measurements.
+[Recovery](earlier-figures.md#mirrors-and-recovery) has the measurements.
 
 ## Limits
 

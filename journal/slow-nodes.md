@@ -25,7 +25,7 @@ margin. This is a model, and no measurement of those machines.
 ## Results
 
 These are three alternated runs of 33a7810 and 01b42db on an otherwise idle 32-vCPU AMD EPYC machine, with the data in memory and several scenarios
-side by side on disjoint CPUs. [Performance](../docs/performance.md#slow-nodes) has the commands. The newer commit also has priority lanes and admission control.
+side by side on disjoint CPUs. [The list of earlier figures](earlier-figures.md#slow-nodes) has the commands. The newer commit also has priority lanes and admission control.
 
 | Scenario | Figure | 33a7810 | 01b42db |
 | --- | --- | --- | --- |
