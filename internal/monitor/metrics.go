@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/latency"
@@ -45,8 +44,8 @@ func addCounter(metrics sink, name, help string, value uint64, labels ...string)
 	metrics <- prometheus.MustNewConstMetric(describeMetric(name, help, labels), prometheus.CounterValue, float64(value))
 }
 
-func addHistogram(metrics sink, name, help string, histogram *latency.Histogram, weight uint64, labels ...string) {
-	count, sum, counts := histogram.GetTotals(weight)
+func addHistogram(metrics sink, name, help string, histogram *latency.Histogram, labels ...string) {
+	count, sum, counts := histogram.GetTotals()
 	metrics <- prometheus.MustNewConstHistogram(describeMetric(name, help, labels), count, sum, counts)
 }
 
@@ -113,10 +112,10 @@ func collectWarnings(metrics sink, running *Running, health *node.Health) {
 }
 
 func collectOperations(metrics sink, running *Running) {
-	const durationHelp = "Time of the operations on keys that clients sent to this node, estimated from samples."
+	const durationHelp = "Time of the operations on keys that clients sent to this node; sampled up to 32 ms."
 	statistics := running.Gateway.GetStatistics()
-	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Reads, gateway.SampleInterval, "kind", "read")
-	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Writes, gateway.SampleInterval, "kind", "write")
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Reads, "kind", "read")
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Writes, "kind", "write")
 	for _, code := range []cutlinev1.ErrorCode{
 		cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 		cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
@@ -159,7 +158,7 @@ func collectStorage(metrics sink, running *Running, health *node.Health) {
 	addGauge(metrics, "feed_queue_bytes", "Size of the changes that wait for their consumers.", feeds.QueueBytes)
 	addCounter(metrics, "feed_slow_consumers_total", "Streams that failed because they were not read.", uint64(feeds.SlowConsumerCount))
 	addGauge(metrics, "wal_bytes", "Size of the WAL.", health.LogBytes)
-	addHistogram(metrics, "wal_sync_duration_seconds", "Time from the first append to a batch of the WAL until it is durable.", health.LogLatency, 1)
+	addHistogram(metrics, "wal_sync_duration_seconds", "Time from the first append to a batch of the WAL until it is durable.", health.LogLatency)
 	addGauge(metrics, "retention_configured_seconds", "The configured default retention window.", running.GetDirectory().Retention.Seconds())
 	if window := running.Replicas.GetRetention().Summary.DefaultWindow; window > 0 {
 		addGauge(metrics, "retention_window_seconds", "The default retention window, which --shrink-retention can shorten.", window.Seconds())

@@ -11,5 +11,5 @@ func collectMirrors(metrics sink, running *Running) {
 	addGauge(metrics, "mirrors", "Mirrors on this node.", len(lags))
 	addGauge(metrics, "mirror_lag_seconds", "The highest lag of a mirror on this node.", highestLag.Seconds())
 	addHistogram(metrics, "mirror_apply_lag_seconds", "Time from the proposal of an entry until a mirror applied it.",
-		running.Replicas.GetMirrorLagHistogram(), 1)
+		running.Replicas.GetMirrorLagHistogram())
 }

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/freshness"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -150,7 +151,8 @@ func (c *call) awaitMinRevision() {
 		return
 	}
 	// A wait for a future revision is no sign of congestion.
-	c.sampledAt = 0
+	c.isThrottleSample = false
+	c.enterStage(tracing.StageSnapshot, f.config.Clock.GetElapsed())
 	c.releaseCredits(true)
 	c.credit = flow.Credit{}
 	advance := &cutlinev1.Operation{
@@ -160,7 +162,7 @@ func (c *call) awaitMinRevision() {
 	f.deferTask(func() {
 		f.openTurn()
 		advancing := f.newCall(0, c.deadline-f.now)
-		advancing.sampledAt = 0
+		advancing.isThrottleSample = false
 		advancing.caller.Receiver = resultCallback(func(result *cutlinev1.Result) {
 			reason := cmp.Or(result.Error.GetMessage(), "the timeout has passed")
 			c.failAttempt(codeUnavailable, "cell %d was not read at min_revision %d: %s", c.route.cellID, minRevision, reason)

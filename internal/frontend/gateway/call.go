@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
@@ -54,13 +55,14 @@ type callState struct {
 	origin *origin
 	// queriedCell is the cell whose claim origin can check, or 0.
 	queriedCell directory.GroupID
-	// deadline is an elapsed time.
-	deadline time.Duration
-	// sampledAt is the start of a call whose latency is measured, and otherwise 0.
-	sampledAt time.Duration
+	// deadline and startedAt are elapsed times.
+	deadline  time.Duration
+	startedAt time.Duration
 	credit    flow.Credit
 
 	requiredNode directory.NodeID
+	// forwardedTo is the peer that has the current attempt, or 0.
+	forwardedTo  directory.NodeID
 	failureCount int32
 	// reservedBytes is the share of Gateway.largeWrites.
 	reservedBytes int32
@@ -74,6 +76,10 @@ type callState struct {
 	// needsQuorumRound is set once a claim for the read has been rejected.
 	needsQuorumRound bool
 	boundedStage     boundedStage
+	// stage is tracing.StageNone until enterStage is called.
+	stage tracing.Stage
+	// isThrottleSample is set if the throttle of background work receives the latency of the call.
+	isThrottleSample bool
 }
 
 // newCall returns a call that the caller passes to startCall.
@@ -86,9 +92,8 @@ func (f *FrontEnd) newCall(id uint64, timeout time.Duration) *call {
 	c.id = id
 	c.deadline = f.now + timeout
 	c.random = hashCall(f.now, f.callCount)
-	if c.random == 0 || f.gateway.isExtraSample(f.now) {
-		c.sampledAt = f.now
-	}
+	c.startedAt = f.now
+	c.isThrottleSample = c.random == 0 || f.gateway.isExtraSample(f.now)
 	return c
 }
 
@@ -175,7 +180,7 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != codeUnknown {
 		result = newFailure(codeUnknown, "an attempt may have taken effect; the last one failed: %s", err.Message)
 	}
-	c.recordOutcome(result.Revision != 0)
+	c.recordOutcome(result.Revision, result.Error.GetCode())
 	result.Id = c.id
 	if c.origin != nil {
 		f.addReply(c.origin, c.route, result, claim)
@@ -188,11 +193,16 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	f.memory.releaseCall(c)
 }
 
-// recordOutcome precedes the release of c. isServed is set if the result is from a cell, and so has a revision.
-func (c *call) recordOutcome(isServed bool) {
-	c.releaseCredits(isServed)
-	if c.sampledAt != 0 {
-		c.recordLatency(isServed)
+// recordOutcome precedes the release of c. revision is 0 unless the result is from a cell.
+func (c *call) recordOutcome(revision int64, code cutlinev1.ErrorCode) {
+	c.releaseCredits(revision != 0)
+	t := &c.front.tracer
+	if !t.isTurnOpen {
+		c.front.openTracerTurn()
+	}
+	isSample := c.isThrottleSample || t.recorder.Samples.IsSelected(c.random) && c.origin == nil
+	if isSample || c.stage != tracing.StageNone || t.now-c.startedAt > tracing.SlowThreshold {
+		c.traceCall(revision, code)
 	}
 }
 

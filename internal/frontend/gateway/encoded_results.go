@@ -18,7 +18,7 @@ func (f *FrontEnd) passResult(c *call, message []byte) bool {
 	if result == nil || !receiver.FinishEncoded(c.caller.Tag, c.id, result) {
 		return false
 	}
-	c.recordOutcome(revision != 0)
+	c.recordOutcome(revision, 0)
 	f.memory.releaseCall(c)
 	return true
 }

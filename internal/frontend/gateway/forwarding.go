@@ -77,6 +77,7 @@ func (f *FrontEnd) forwardCall(c *call, node directory.NodeID, scope callScope) 
 	if !target.hasCredit(c, f.now) {
 		return false
 	}
+	c.forwardedTo = node
 	request := forwardedRequest{scope: scope}
 	attempt := forwardedAttempt{call: c, sentAt: f.now}
 	roundTrip := f.config.Endpoint.GetRoundTrip(node)

@@ -90,7 +90,7 @@ func (f *FrontEnd) startProbe(target *route) {
 	c := f.newCall(0, probeTimeout)
 	c.caller.Receiver = &freshnessProbe{gateway: f.gateway, target: target, startedAt: f.gateway.getInstant()}
 	// The statistics describe the operations of clients.
-	c.sampledAt = 0
+	c.isThrottleSample = false
 	f.startCall(c, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL, Key: target.cell.Range.Start,
 	})

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -26,6 +27,8 @@ type Caller struct {
 	Tag uint64
 	// Connection need not be unique. Admission is fair among principals, and without them among connections.
 	Connection uint16
+	// principalID is that of a submission, or 0.
+	principalID uint32
 }
 
 // FrontEnd executes operations on one client loop, for its own clients and for those of peers. A call stays on
@@ -63,6 +66,7 @@ type FrontEnd struct {
 	queuedWrites []*call
 	snapshotGets snapshotGets
 	boundedReads boundedReads
+	tracer       tracer
 }
 
 func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
@@ -79,6 +83,7 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 	f.reader = g.config.Replicas.NewReader(loop, f.confirmer)
 	f.submissions = executor.NewQueue(loop, f.startSubmissions)
 	f.finishTask = f.finishTurn
+	f.initializeTracer()
 	f.forwarder.timer = loop.NewTimer(f.expireForwards)
 	f.retries.timer = loop.NewTimer(f.runRetries)
 	port.Subscribe(peer.KindForward, f.handleRequests)
@@ -191,9 +196,11 @@ func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && operation.Limit == 0:
 		c.operation.Limit = cutlinev1.DefaultListRows
 	case operation.Type.IsRowWrite() && c.scope != scopeReplica:
+		c.enterStage(tracing.StageQueue, f.now)
 		f.startRowBatch(c)
 		return
 	case len(operation.Value) >= minSerialValueBytes && c.scope == scopeOrigin:
+		c.enterStage(tracing.StageQueue, f.now)
 		f.queueLargeWrite(c)
 		return
 	}
@@ -209,6 +216,9 @@ func (f *FrontEnd) restartCall(c *call) {
 
 // startAttempt passes c to a local replica or to a peer.
 func (f *FrontEnd) startAttempt(c *call) {
+	if c.stage != tracing.StageNone {
+		c.enterStage(tracing.StageAttempt, f.now)
+	}
 	if c.operation.HasReadBounds() && f.startBoundedAttempt(c) {
 		return
 	}

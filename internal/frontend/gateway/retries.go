@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -48,6 +49,7 @@ func (c *call) scheduleRetry() bool {
 	if dueAt+retryInterval >= c.deadline || isExpired || retries.sizeBytes > maxRetryBytes {
 		return false
 	}
+	c.enterStage(tracing.StageBackoff, now)
 	retries.waiting = append(retries.waiting, waitingRetry{call: c, dueAt: dueAt})
 	retries.sizeBytes += c.getSizeBytes()
 	if !retries.timer.IsSet() {

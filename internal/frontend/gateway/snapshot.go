@@ -18,6 +18,13 @@ const MaxAsOfLead = clock.MaxRevisionLead + clock.MaxRevisionLead/2
 
 // Get reads one key, from request.Snapshot if that is set.
 func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {
+	g.GetAs(0, request, timeout, done)
+}
+
+// GetAs is Get, and attributes the load to the principal with principalID. It checks no grant.
+func (g *Gateway) GetAs(
+	principalID uint32, request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error),
+) {
 	if err := request.Validate(); err != nil {
 		done(nil, err)
 		return
@@ -34,7 +41,9 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 			return
 		}
 	}
-	g.executeOperation(request.BuildOperation(), target, timeout, func(result *cutlinev1.Result) {
+	get := submission{operation: request.BuildOperation(), timeout: timeout, requiredNode: target}
+	get.principalID = principalID
+	get.done = func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error.CloneVT())
 			return
@@ -44,7 +53,8 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 			response.Row.Key = request.Key
 		}
 		done(response, nil)
-	})
+	}
+	g.submitOperations(get)
 }
 
 func (g *Gateway) getAtSnapshot(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -104,7 +105,8 @@ func (f *FrontEnd) awaitCut(c *call, snapshot *cutlinev1.Snapshot) bool {
 		gets.byMissingCut = make(map[uint64][]waitingSnapshotGet)
 	}
 	f.memory.copyOperation(c)
-	c.sampledAt = 0
+	c.isThrottleSample = false
+	c.enterStage(tracing.StageSnapshot, f.now)
 	gets.waitingCount++
 	gets.byMissingCut[number] = append(gets.byMissingCut[number], waitingSnapshotGet{call: c, snapshot: snapshot})
 	if len(gets.byMissingCut[number]) == 1 {
@@ -194,8 +196,10 @@ func (f *FrontEnd) awaitSnapshotGet(c *call, snapshot *cutlinev1.Snapshot) {
 	gets.waitingCount++
 	request := &cutlinev1.GetRequest{Key: bytes.Clone(c.operation.Key), Snapshot: snapshot}
 	c.operation = sharedGet
+	c.key = request.Key
 	// A wait for a future cut is no sign of congestion.
-	c.sampledAt = 0
+	c.isThrottleSample = false
+	c.enterStage(tracing.StageSnapshot, f.now)
 	f.gateway.getAtSnapshot(request, c.deadline-f.now, func(response *cutlinev1.GetResponse, err error) {
 		f.port.GetLoop().Post(func() {
 			f.openTurn()

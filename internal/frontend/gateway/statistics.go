@@ -5,13 +5,13 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
 const (
 	sampleBits = 8
-	// SampleInterval is the mean number of operations for each one that is timed. The others
-	// touch no shared counter.
+	// SampleInterval is the mean number of fast operations for each one that is timed.
 	SampleInterval = 1 << sampleBits
 	// extraSampleInterval gives the throttle enough samples for each of its decisions.
 	extraSampleInterval = 2 * time.Millisecond
@@ -19,7 +19,7 @@ const (
 
 // Statistics describes the operations on keys that this node has received from clients.
 type Statistics struct {
-	// Reads and Writes hold the samples.
+	// Reads and Writes are exact above tracing.SlowThreshold, and estimated from samples below it.
 	Reads, Writes latency.Histogram
 	// FailureCounts counts, by error code, all operations that no cell has evaluated.
 	FailureCounts [cutlinev1.ErrorCode_ERROR_CODE_INTERNAL + 1]atomic.Uint64
@@ -54,21 +54,25 @@ func getSampleWeight(isRegularSample bool) int {
 	return 0
 }
 
-// recordLatency measures a sampled call at its end.
-func (c *call) recordLatency(isServed bool) {
-	g := c.front.gateway
-	duration := g.config.Clock.GetElapsed() - c.sampledAt
-	isRegularSample := c.origin == nil && c.random == 0
-	// Refusals are fast, and would hide congestion.
-	if isServed && c.isForeground() {
-		g.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
+// reportToThrottle requires that a cell has answered c. Refusals are fast, and would hide congestion.
+func (c *call) reportToThrottle(duration time.Duration) {
+	if c.isForeground() {
+		c.front.config.Background.RecordRequest(duration, getSampleWeight(c.origin == nil && c.random == 0))
+	}
+}
+
+// countLatency counts each slow call once, and one in SampleInterval of the others with that weight.
+func (c *call) countLatency(duration time.Duration) {
+	weight := uint64(1)
+	if duration <= tracing.SlowThreshold {
+		weight = uint64(getSampleWeight(c.random == 0))
 	}
 	switch {
-	case !isRegularSample:
+	case weight == 0:
 	case c.operation.GetType().IsWrite():
-		g.statistics.Writes.AddDuration(duration)
+		c.front.tracer.writes.AddDuration(duration, weight)
 	default:
-		g.statistics.Reads.AddDuration(duration)
+		c.front.tracer.reads.AddDuration(duration, weight)
 	}
 }
 

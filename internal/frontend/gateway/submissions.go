@@ -13,6 +13,7 @@ type submission struct {
 	operation    *cutlinev1.Operation
 	timeout      time.Duration
 	requiredNode directory.NodeID
+	principalID  uint32
 	done         resultCallback
 }
 
@@ -24,10 +25,15 @@ func (r resultCallback) FinishOperation(_ uint64, result *cutlinev1.Result) { r(
 // Execute runs independent operations on a client loop, and calls done there with the result of each.
 // It borrows an operation until then. A result is valid only during that call.
 func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	g.ExecuteAs(0, operations, done)
+}
+
+// ExecuteAs is Execute, and attributes the load to the principal with principalID. It checks no grant.
+func (g *Gateway) ExecuteAs(principalID uint32, operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	batch := make([]submission, 0, 1)
 	for _, operation := range operations {
 		timeout := cutlinev1.GetTimeout(operation.GetTimeoutMs())
-		batch = append(batch, submission{operation: operation, timeout: timeout, done: done})
+		batch = append(batch, submission{operation: operation, timeout: timeout, principalID: principalID, done: done})
 	}
 	g.submitOperations(batch...)
 }
@@ -58,6 +64,7 @@ func (f *FrontEnd) newSubmittedCall(submitted submission) *call {
 	c := f.newCall(submitted.operation.GetId(), submitted.timeout)
 	f.sharing.recordSubmission()
 	c.caller.Receiver = submitted.done
+	c.caller.principalID = submitted.principalID
 	c.requiredNode = submitted.requiredNode
 	return c
 }

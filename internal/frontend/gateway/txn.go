@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -57,7 +58,8 @@ func (f *FrontEnd) routeAfterRefresh(c *call) {
 		return
 	}
 	c.operation = c.operation.CloneVT()
-	c.sampledAt = 0
+	c.isThrottleSample = false
+	c.enterStage(tracing.StageQueue, f.now)
 	f.txns.sizeBytes += c.getSizeBytes()
 	f.config.RefreshDirectory(func() {
 		f.port.GetLoop().Post(func() {

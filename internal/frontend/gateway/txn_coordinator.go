@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -99,7 +100,8 @@ func (c *call) repeatThroughLog(refusal *cutlinev1.Error) bool {
 func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 	operation := c.operation
 	// Two commits and the distance between regions must not look like the delay of a queue.
-	c.sampledAt = 0
+	c.isThrottleSample = false
+	c.enterStage(tracing.StageTransaction, f.now)
 	if f.txns.sizeBytes > maxCoordinatedBytes {
 		c.failCall(ErrNodeOverloaded)
 		return

@@ -49,6 +49,9 @@ type keyBackend interface {
 	// starts. A result and all that it references are valid only during the call.
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
 	Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
+	// ExecuteAs and GetAs also attribute the load to a principal.
+	ExecuteAs(principalID uint32, operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+	GetAs(principalID uint32, _ *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
 	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))
 	CheckPinHistory(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(error))
 	MeasurePins(pins []*cutlinev1.Pin, timeout time.Duration, done func(*cutlinev1.ListPinsResponse, error))

@@ -42,6 +42,10 @@ func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
 
 func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }
 
+func (f *fakeBackend) ExecuteAs(_ uint32, operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	f.Execute(operations, done)
+}
+
 func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	for _, operation := range operations {
 		f.startOperation(operation, func(result *cutlinev1.Result) { lendResult(operation.Id, result, done) })

@@ -342,8 +342,12 @@ type guardedKeys struct {
 
 func (g guardedKeys) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	if admitted := g.caller.AdmitOperations(slices.Clone(operations), done); len(admitted) > 0 {
-		g.keyBackend.Execute(admitted, done)
+		g.ExecuteAs(g.caller.GetRights().GetPrincipalID(), admitted, done)
 	}
+}
+
+func (g guardedKeys) Get(get *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {
+	g.GetAs(g.caller.GetRights().GetPrincipalID(), get, timeout, done)
 }
 
 // getCallBackend returns the backend for the caller of ctx.

@@ -13,7 +13,9 @@ type revokingBackend struct {
 	revoke func()
 }
 
-func (b revokingBackend) Get(_ *cutlinev1.GetRequest, _ time.Duration, done func(*cutlinev1.GetResponse, error)) {
+func (b revokingBackend) GetAs(
+	_ uint32, _ *cutlinev1.GetRequest, _ time.Duration, done func(*cutlinev1.GetResponse, error),
+) {
 	b.revoke()
 	done(&cutlinev1.GetResponse{Row: &cutlinev1.Row{Value: []byte("secret")}}, nil)
 }

@@ -176,6 +176,9 @@ func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	s.addResult(result)
 }
 
+// GetPrincipalID implements gateway.PrincipalReceiver.
+func (s *session) GetPrincipalID() uint32 { return s.caller.GetRights().GetPrincipalID() }
+
 // FinishEncoded implements gateway.EncodedReceiver. It declines a result that FinishOperation might replace.
 func (s *session) FinishEncoded(tag, id uint64, result cutlinev1.EncodedResult) bool {
 	if s.isClosed || s.precedesRevocation(tag) || s.responses.isNearLimit() || s.responses.isNodeFull() {

@@ -218,7 +218,7 @@ func (e *Endpoint) measureSyncLatency() time.Duration {
 	if e.config.SyncLatency == nil {
 		return 0
 	}
-	syncCount, syncSeconds, _ := e.config.SyncLatency.GetTotals(1)
+	syncCount, syncSeconds, _ := e.config.SyncLatency.GetTotals()
 	if syncCount == e.speed.syncCount {
 		return e.GetSpeedStatus().SyncLatency
 	}

@@ -22,18 +22,50 @@ type Histogram struct {
 
 // AddDuration counts duration in the first bucket whose bound is not below it.
 func (h *Histogram) AddDuration(duration time.Duration) {
-	h.counts[min(bits.Len64(uint64(max(duration-1, 0)/firstBound)), bucketCount)].Add(1)
+	h.counts[findBucket(duration)].Add(1)
 	h.sum.Add(int64(duration))
 }
 
+func findBucket(duration time.Duration) int {
+	return min(bits.Len64(uint64(max(duration-1, 0)/firstBound)), bucketCount)
+}
+
+// Batch collects the durations of one goroutine for a Histogram. Its zero value is empty.
+type Batch struct {
+	hasDurations bool
+	counts       [bucketCount + 1]uint64
+	sum          time.Duration
+}
+
+// AddDuration counts duration weight times.
+func (b *Batch) AddDuration(duration time.Duration, weight uint64) {
+	b.hasDurations = true
+	b.counts[findBucket(duration)] += weight
+	b.sum += duration * time.Duration(weight)
+}
+
+// MoveTo adds the durations of b to histogram, and empties b.
+func (b *Batch) MoveTo(histogram *Histogram) {
+	if !b.hasDurations {
+		return
+	}
+	for index, count := range b.counts {
+		if count > 0 {
+			histogram.counts[index].Add(count)
+		}
+	}
+	histogram.sum.Add(int64(b.sum))
+	*b = Batch{}
+}
+
 // GetTotals returns the number and the sum of all durations, and the number at or below each
-// bound. Each duration counts weight times. Times are in seconds.
-func (h *Histogram) GetTotals(weight uint64) (count uint64, sum float64, countsByBound map[float64]uint64) {
+// bound. Times are in seconds.
+func (h *Histogram) GetTotals() (count uint64, sum float64, countsByBound map[float64]uint64) {
 	countsByBound = make(map[float64]uint64, bucketCount)
 	for index := range h.counts {
-		if count += weight * h.counts[index].Load(); index < bucketCount {
+		if count += h.counts[index].Load(); index < bucketCount {
 			countsByBound[(firstBound << index).Seconds()] = count
 		}
 	}
-	return count, float64(weight) * time.Duration(h.sum.Load()).Seconds(), countsByBound
+	return count, time.Duration(h.sum.Load()).Seconds(), countsByBound
 }
