@@ -1,7 +1,7 @@
 // Package frames carries the messages of the Stream call directly over a connection,
 // without HTTP/2. The client sends Preface, and both sides then send frames: one byte
 // for the kind, the length of the payload as 4 big-endian bytes, and the payload.
-// docs/api.md specifies the protocol.
+// docs/protocol.md specifies the protocol.
 //
 // No type of this package is safe for concurrent use, unless a method says so.
 package frames
