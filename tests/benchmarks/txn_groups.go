@@ -22,8 +22,9 @@ const (
 
 // placementCase is a transaction that increments the counter of a tenant, and puts one of its VMs.
 type placementCase struct {
-	name        string
-	callerCount int
+	name string
+	// The callers share clientCount clients. The transactions of one client have their coordinators on one loop.
+	callerCount, clientCount int
 	// The keys are in one group if both prefixes are equal.
 	counterPrefix, vmPrefix string
 	// tenantCount tenants are selected with a Zipf distribution of exponent 1, and vmCount VMs of each uniformly.
@@ -38,12 +39,13 @@ func (e *environment) measureCrossCellTransactions(ctx context.Context) (caseCou
 		}
 	}
 	return e.timePlacements(ctx, []placementCase{
-		{"one-group/client", 1, "quota/", "quota/", placementTenantCount, placementVMCount},
-		{"two-groups/client", 1, "quota/", "vm/", placementTenantCount, placementVMCount},
-		{"one-group/client-2048", 2048, "quota/", "quota/", placementTenantCount, placementVMCount},
-		{"two-groups/client-2048", 2048, "quota/", "vm/", placementTenantCount, placementVMCount},
-		{"two-groups-hot-counter/client-2048", 2048, "quota/", "vm/", 1, placementTenantCount * placementVMCount},
-		{"two-groups-hot-lock/client-64", 64, "quota/", "vm/", 1, 1},
+		{"one-group/client", 1, 1, "quota/", "quota/", placementTenantCount, placementVMCount},
+		{"two-groups/client", 1, 1, "quota/", "vm/", placementTenantCount, placementVMCount},
+		{"one-group/client-2048", 2048, 1, "quota/", "quota/", placementTenantCount, placementVMCount},
+		{"two-groups/client-2048", 2048, 1, "quota/", "vm/", placementTenantCount, placementVMCount},
+		{"two-groups/12-clients-4096", 4096, 12, "quota/", "vm/", placementTenantCount, placementVMCount},
+		{"two-groups-hot-counter/client-2048", 2048, 1, "quota/", "vm/", 1, placementTenantCount * placementVMCount},
+		{"two-groups-hot-lock/client-64", 64, 1, "quota/", "vm/", 1, 1},
 	})
 }
 
@@ -66,8 +68,8 @@ func measureCrossRegionTransactions(ctx context.Context, e *environment) (string
 	_ = e.client.Close() // It has no call in progress.
 	e.client = regional
 	caseCount, err := e.timePlacements(ctx, []placementCase{
-		{"two-regions/client", 1, "r00/", "r01/", placementTenantCount, placementVMCount},
-		{"two-regions/client-256", 256, "r00/", "r01/", placementTenantCount, placementVMCount},
+		{"two-regions/client", 1, 1, "r00/", "r01/", placementTenantCount, placementVMCount},
+		{"two-regions/client-256", 256, 1, "r00/", "r01/", placementTenantCount, placementVMCount},
 	})
 	return fmt.Sprintf("cases=%d", caseCount), err
 }
@@ -83,17 +85,12 @@ func (e *environment) declareTenantGroups(ctx context.Context, prefix string) er
 
 // timePlacements runs the cases that match -filter, and checks that the counters have counted each call once.
 func (e *environment) timePlacements(ctx context.Context, cases []placementCase) (caseCount int, _ error) {
-	value := []byte(strings.Repeat("v", placementValueBytes))
 	expectedSum := 0
 	for _, timed := range cases {
 		if !strings.Contains(timed.name, e.filter) {
 			continue
 		}
-		executeTxn := func(ctx context.Context, _ int) error {
-			_, err := e.client.Txn(ctx, timed.buildTxn(value))
-			return err
-		}
-		callCount, err := e.timeCalls(ctx, timed.name, timed.callerCount, math.MaxInt, executeTxn)
+		callCount, err := e.timePlacement(ctx, timed)
 		if err != nil {
 			return caseCount, err
 		}
@@ -112,6 +109,24 @@ func (e *environment) timePlacements(ctx context.Context, cases []placementCase)
 		return caseCount, fmt.Errorf("the counters add up to %d after %d transactions", actualSum, expectedSum)
 	}
 	return caseCount, nil
+}
+
+// timePlacement uses e.client, and further clients of the first nodeCount nodes in turn.
+func (e *environment) timePlacement(ctx context.Context, timed placementCase) (callCount int, _ error) {
+	clients := []*client.Client{e.client}
+	for len(clients) < timed.clientCount {
+		added, err := client.New(client.Config{Endpoints: []string{e.cluster.ListEndpoints()[len(clients)%nodeCount]}})
+		if err != nil {
+			return 0, err
+		}
+		defer func() { _ = added.Close() }() // It has no call in progress.
+		clients = append(clients, added)
+	}
+	value := []byte(strings.Repeat("v", placementValueBytes))
+	return e.timeCalls(ctx, timed.name, timed.callerCount, math.MaxInt, func(ctx context.Context, index int) error {
+		_, err := clients[index%len(clients)].Txn(ctx, timed.buildTxn(value))
+		return err
+	})
 }
 
 func (c placementCase) buildTxn(value []byte) client.Txn {

@@ -50,6 +50,7 @@ type coordinator struct {
 	delayLimit time.Duration
 	// continueTask is finishPhase.
 	continueTask func()
+	claim        keyClaim
 
 	attempt coordinatedAttempt
 }
@@ -75,6 +76,8 @@ type coordinatedAttempt struct {
 	// failure is why the attempt cannot commit, or nil. isFinal is set if another attempt should not follow.
 	failure *cutlinev1.Error
 	isFinal bool
+	// conflictKey is that of the last recordConflict, or nil.
+	conflictKey []byte
 	// mayBeDecided is set once a Decide has had an unknown outcome. Only the home can then end the attempt.
 	mayBeDecided bool
 	// answer is the result of the last Decide.
@@ -113,6 +116,7 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 	f.txns.sizeBytes += c.getSizeBytes()
 	t := &coordinator{front: f, call: c, floor: max(floor, operation.AfterRevision), delayLimit: minAttemptDelay}
 	t.continueTask = t.finishPhase
+	t.claim = newKeyClaim(plan)
 	t.decide = twophase.Decide{
 		RequestID:     [cutlinev1.RequestIDBytes]byte(c.operation.RequestId),
 		RequestDigest: cell.GetRequestDigest(operation),
@@ -143,7 +147,7 @@ func (t *coordinator) startAttempt() {
 	binary.LittleEndian.PutUint64(t.attempt.id[:], f.requestIDPrefix)
 	binary.LittleEndian.PutUint64(t.attempt.id[8:], f.callCount)
 	if !t.attempt.home.mayBeUnreachable(f.now) {
-		t.prepareParts()
+		f.txns.claims.acquireClaim(t)
 		return
 	}
 	t.startPhase(phaseProbing, 1)
@@ -218,7 +222,7 @@ func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
 func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 	attempt := &t.attempt
 	if twophase.Verdict(result.Counter) == twophase.Aborted {
-		attempt.recordFailure(newConflictError(result.NextKey))
+		attempt.recordConflict(result.NextKey)
 		return
 	}
 	if result.Error == nil || result.Error.Code == codeUnknown {
@@ -263,11 +267,13 @@ func (t *coordinator) releaseVotes() {
 	t.attempt.voteBytes = 0
 }
 
-func newConflictError(key []byte) *cutlinev1.Error {
+// recordConflict takes the borrowed key because of which a cell has aborted the attempt.
+func (a *coordinatedAttempt) recordConflict(key []byte) {
 	const format = "the transaction was aborted, because key %.200q was locked or another of its cells was slow"
 	conflict := cutlinev1.Errorf(codeUnavailable, format, key)
 	conflict.Reason = cutlinev1.ErrorReason_ERROR_REASON_KEY_LOCKED
-	return conflict
+	a.conflictKey = bytes.Clone(key)
+	a.recordFailure(conflict)
 }
 
 // recordFailure takes the borrowed error of a step, after which no Decide of the attempt can execute. Even an unknown
@@ -297,7 +303,7 @@ func (t *coordinator) finishPhase() {
 	case attempt.failure != nil:
 		t.abortAttempt()
 	case attempt.phase == phaseProbing:
-		t.prepareParts()
+		t.front.txns.claims.acquireClaim(t)
 	default:
 		t.sendDecide()
 	}
@@ -312,7 +318,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 	attempt.mayBeDecided = attempt.mayBeDecided || isUnknown
 	switch {
 	case twophase.Verdict(answer.Counter) == twophase.Aborted:
-		attempt.recordFailure(newConflictError(answer.NextKey))
+		attempt.recordConflict(answer.NextKey)
 		t.abortAttempt()
 	case answer.Revision != 0 && !isUnknown:
 		t.resolveIntents(twophase.NewResolve(attempt.id, answer))
@@ -331,6 +337,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 func (t *coordinator) abortAttempt() {
 	t.releaseVotes()
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
+	t.front.txns.claims.releaseClaim(t, t.attempt.conflictKey)
 	if t.attempt.isFinal || t.front.txns.sizeBytes > maxRepeatedBytes || !t.scheduleRetry(t.startAttempt) {
 		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
 	}
@@ -358,6 +365,7 @@ func (t *coordinator) scheduleRetry(task func()) bool {
 
 func (t *coordinator) finishCall(result *cutlinev1.Result) {
 	t.releaseVotes()
+	t.front.txns.claims.releaseClaim(t, nil)
 	t.front.txns.sizeBytes -= t.call.getSizeBytes()
 	t.call.finishCall(result, multiraft.LeaderClaim{})
 }

@@ -25,6 +25,7 @@ type coordination struct {
 	// voteBytes is the sum of coordinatedAttempt.voteBytes.
 	voteBytes int
 	homes     map[directory.GroupID]*homeCell
+	claims    claimTable
 }
 
 // homeCell is what a FrontEnd knows about a cell as the home of transactions.

@@ -33,8 +33,8 @@ func (s *scenario) countContendedCommits(callerCount int, keys []string) (commit
 	return commitCount
 }
 
-// The attempts abort each other, so many callers together commit less than a single one.
-func TestKnownBugContendedTransactionsOfFourGroupsCollapse(t *testing.T) {
+// Without the claims of their coordinators, the attempts abort each other, and commit a quarter of the serial rate.
+func TestContendedTransactionsOfFourGroupsKeepTheirRate(t *testing.T) {
 	options := scenarioOptions{Config: Config{CellsPerRegion: 4}}
 	options.Budgets.DiskReserveBytes = 64 << 20
 	runSeeds(t, options, func(s *scenario) {
@@ -49,7 +49,7 @@ func TestKnownBugContendedTransactionsOfFourGroupsCollapse(t *testing.T) {
 		serialCount, contendedCount := s.countContendedCommits(1, keys), s.countContendedCommits(256, keys)
 		t.Logf("1 caller commits %d transactions per second, and 256 callers %d", serialCount, contendedCount)
 		s.require(contendedCount > 0, "no contended transaction has committed")
-		s.require(2*contendedCount < serialCount, "256 callers reach half the rate of one, so the known bug is fixed")
+		s.require(2*contendedCount >= serialCount, "256 callers reach less than half the rate of one")
 	})
 }
 
