@@ -29,28 +29,7 @@ const (
 	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
 	routeLifetime       = 10 * time.Second
 	unusedRouteLifetime = time.Minute
-	// A node gets no further operation while it has maxLoadFactor times its share of the running ones,
-	// and loadSlack more. By Little's law, its latency is then that many times the latency of the others.
-	maxLoadFactor = 2
-	loadSlack     = 64
 )
-
-// directNode is a node that routes name.
-type directNode struct {
-	endpoint *endpoint
-	// routedCount counts the recent operations for the keys of the node, wherever they went.
-	routedCount int
-	// runningCount counts the first attempts that are queued or in flight on the node.
-	runningCount int
-	// isLate is set if an operation had waited maxSendDelay for the connection at the last tick.
-	isLate bool
-}
-
-func (n *directNode) isUsable(now time.Duration) bool {
-	current := n.endpoint.connection
-	isHealthy := current != nil && current.isReady() && !current.isSlow
-	return isHealthy && !n.isLate && now >= n.endpoint.demotedUntil
-}
 
 // routeTable maps keys to nodes. The zero value has no nodes.
 type routeTable struct {
@@ -67,6 +46,10 @@ type directRoutes struct {
 	// operationCount counts the first attempts since periodStartAt.
 	operationCount int
 	periodStartAt  time.Duration
+	// standby is the node of the standby connection, or nil if that is in nodes or in another region.
+	standby *directNode
+	// Each period halves the sentCount of all nodes, and their time since countStartAt.
+	countStartAt time.Duration
 	// nextFetchAt is endOfTime while routes are being fetched.
 	nextFetchAt time.Duration
 }
@@ -81,44 +64,27 @@ func (d *directRoutes) selectNode(key []byte, now time.Duration) *directNode {
 	if owner == nil {
 		return nil
 	}
-	owner.routedCount++
-	if owner.isUsable(now) && !d.isOverloaded(owner) {
+	isUsable := owner.isUsable(now)
+	if isUsable && !d.isOverloaded(owner, now) {
 		return owner
 	}
-	// The primary connection may be the one to avoid.
-	var leastLoaded *directNode
-	for _, node := range d.nodes {
-		if node.isUsable(now) && (leastLoaded == nil || node.runningCount < leastLoaded.runningCount) {
-			leastLoaded = node
-		}
+	if node := d.selectBypassNode(nil, now); node != nil || !isUsable {
+		return node
 	}
-	return leastLoaded
-}
-
-// isOverloaded reports whether checked answers much later than the other nodes. Without this check, one slow
-// machine would collect the outstanding operations of all clients in its zone, and so set the rate of the zone.
-func (t *routeTable) isOverloaded(checked *directNode) bool {
-	if checked.runningCount <= loadSlack {
-		return false
-	}
-	otherRoutedCount, otherRunningCount := -checked.routedCount, -checked.runningCount
-	for _, node := range t.nodes {
-		otherRoutedCount += node.routedCount
-		otherRunningCount += node.runningCount
-	}
-	return (checked.runningCount-loadSlack)*otherRoutedCount > maxLoadFactor*otherRunningCount*checked.routedCount
+	return owner
 }
 
 // selectAttemptConnection returns the connection for the next attempt of pending. It requires canRouteCalls.
 func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *connection {
 	if !pending.wasRouted {
 		if node := c.directRoutes.selectNode(pending.operation.Key, now); node != nil {
-			node.runningCount++
+			node.addAttempt()
 			pending.directNode = node
 			return node.endpoint.connection
 		}
 	}
-	return c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
+	usual := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
+	return c.directRoutes.bypassConnection(usual, pending.failedEndpoints, now)
 }
 
 // releaseDirectNode reverses selectAttemptConnection. It may be repeated.
@@ -141,7 +107,7 @@ func (r *rpc) routeFirstAttempt(usual *connection) *connection {
 	if r.directNode == nil {
 		return usual
 	}
-	r.directNode.runningCount++
+	r.directNode.addAttempt()
 	return r.directNode.endpoint.connection
 }
 
@@ -174,8 +140,8 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 	}
 	for _, node := range d.nodes {
 		node.endpoint.requiredUntil = now + demotionPeriod
-		node.isLate = node.endpoint.connection.hasLateCall(now)
 	}
+	c.updateRouteLoad(now)
 }
 
 // getMaxNodeCount returns among how many nodes the Client should divide rate operations per second.
@@ -189,11 +155,18 @@ func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Durati
 
 // startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
 func (d *directRoutes) startPeriod(maxNodeCount int, now time.Duration) {
+	d.countStartAt += (now - d.countStartAt) / 2
+	if !d.isActive {
+		d.countStartAt = now
+	}
 	d.isActive = len(d.nodes) > 1 && len(d.nodes) <= maxNodeCount
 	d.operationCount = 0
 	d.periodStartAt = now
 	for _, node := range d.nodes {
-		node.routedCount /= 2
+		node.sentCount /= 2
+	}
+	if d.standby != nil {
+		d.standby.sentCount /= 2
 	}
 }
 

@@ -158,19 +158,19 @@ func TestRoutedWriteKeepsItsRequestIDOnThePrimaryNode(t *testing.T) {
 	}
 }
 
-func TestOverloadIsRelativeToShareOfKeys(t *testing.T) {
+func TestOverloadIsRelativeToShareOfOperations(t *testing.T) {
 	for _, test := range []struct {
 		name           string
 		checked, other directNode
 		expected       bool
 	}{
-		{"equal", directNode{routedCount: 10, runningCount: 900}, directNode{routedCount: 10, runningCount: 500}, false},
-		{"late", directNode{routedCount: 10, runningCount: 900}, directNode{routedCount: 10, runningCount: 400}, true},
-		{"hot", directNode{routedCount: 90, runningCount: 900}, directNode{routedCount: 10, runningCount: 100}, false},
-		{"light", directNode{routedCount: 10, runningCount: loadSlack}, directNode{routedCount: 10}, false},
+		{"equal", directNode{sentCount: 10, runningCount: 900}, directNode{sentCount: 10, runningCount: 500}, false},
+		{"late", directNode{sentCount: 10, runningCount: 900}, directNode{sentCount: 10, runningCount: 400}, true},
+		{"hot", directNode{sentCount: 90, runningCount: 900}, directNode{sentCount: 10, runningCount: 100}, false},
+		{"light", directNode{sentCount: 10, runningCount: minRunningLimit}, directNode{sentCount: 10}, false},
 	} {
-		table := routeTable{nodes: []*directNode{&test.checked, &test.other}}
-		if actual := table.isOverloaded(&test.checked); actual != test.expected {
+		table := directRoutes{routeTable: routeTable{nodes: []*directNode{&test.checked, &test.other}}}
+		if actual := table.isOverloaded(&test.checked, ratePeriod); actual != test.expected {
 			t.Errorf("%s: isOverloaded is %t", test.name, actual)
 		}
 	}

@@ -39,8 +39,10 @@ func (c *Client) shedCall(pending *call) {
 // The slowest machine of a region saturates while the others still have capacity. If all are overloaded,
 // the other node refuses too, which ends the spilling.
 func (c *Client) canSpillOver(pending *call, source *endpoint, now time.Duration) bool {
-	other := c.selectConnection(source)
-	return pending.failureCount == 0 && other != nil && now >= other.endpoint.overloadedUntil
+	other := c.directRoutes.bypassConnection(c.selectConnection(source), pending.failedEndpoints, now)
+	// With routes, a retry that one of many nodes refuses must not shrink the window of all.
+	maySpill := pending.failureCount == 0 || c.directRoutes.isActive && pending.failureCount < len(c.directRoutes.nodes)
+	return maySpill && other != nil && now >= other.endpoint.overloadedUntil
 }
 
 // spillCall repeats pending at once, and outside the retry budget, because it adds no load to an overloaded node.

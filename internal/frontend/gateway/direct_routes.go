@@ -7,7 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// ListDirectRoutes names one live voter or mirror in the region of this node for each cell, in key order.
+// ListDirectRoutes names one voter or mirror in the region of this node for each cell, in key order.
 func (g *Gateway) ListDirectRoutes() []*cutlinev1.KeyRoute {
 	return listDirectRoutes(g.routes.Load().directory, g.self, g.config.Endpoint.IsLive)
 }
@@ -32,8 +32,11 @@ func listDirectRoutes(
 	return routes
 }
 
-// findNearestReplica returns a live replica of cell in the region of local, or nil. It prefers the zone of local. In a
+// findNearestReplica returns a replica of cell in the region of local, or nil. It prefers the zone of local. In a
 // region of three zones each cell has a voter there, so a client needs connections to only a third of the nodes.
+//
+// Only a replica in another zone must be live. Clients bypass a node that is down by themselves, over one connection.
+// The other replicas of its cells would need up to one for each node of the region.
 func findNearestReplica(
 	current *directory.Directory, cell *directory.Cell, local *directory.Node, isLive func(directory.NodeID) bool,
 ) *directory.Node {
@@ -42,7 +45,8 @@ func findNearestReplica(
 		return node.Region == local.Region && !node.Retired && isLive(id)
 	}
 	nearest := findVoter(cell, 0, func(id directory.NodeID) bool {
-		return current.GetNode(id).Zone == local.Zone && isUsable(id)
+		node := current.GetNode(id)
+		return node.Region == local.Region && node.Zone == local.Zone && !node.Retired
 	})
 	if nearest == 0 {
 		nearest = findVoter(cell, int(local.ID), isUsable)

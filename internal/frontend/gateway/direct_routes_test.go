@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-func TestDirectRoutesPreferLiveVoterOfOwnZone(t *testing.T) {
+func TestDirectRoutesPreferVoterOfOwnZone(t *testing.T) {
 	cluster := new(directory.Directory)
 	// Nodes 1 and 4 share a zone, and node 7 is in another region.
 	for index := range 7 {
@@ -18,16 +18,17 @@ func TestDirectRoutesPreferLiveVoterOfOwnZone(t *testing.T) {
 			ClientAddress: fmt.Sprint("node", index+1),
 		})
 	}
-	boundaries := []string{"", "a", "b", "c", "d", ""}
-	for index, voters := range [][]directory.ReplicaID{{2, 3, 4}, {4, 5, 6}, {7}, {5, 4, 6}, {2, 3, 1}} {
+	boundaries := []string{"", "a", "b", "c", "d", "e", ""}
+	for index, voters := range [][]directory.ReplicaID{{2, 3, 4}, {4, 5, 6}, {7}, {5, 4, 6}, {2, 3, 1}, {2, 3, 5}} {
 		cluster.Cells = append(cluster.Cells, directory.Cell{
 			Range:      keyspace.Range{Start: []byte(boundaries[index]), End: []byte(boundaries[index+1])},
 			Membership: directory.Membership{Voters: voters},
 		})
 	}
 	for downNode, expected := range map[directory.NodeID][]string{
-		0: {"[,b) node4", "[c,d) node4", "[d,) node1"},
-		4: {"[,a) node3", "[a,b) node5", "[c,d) node6", "[d,) node1"},
+		0: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node3"},
+		3: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node5"},
+		4: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node3"},
 	} {
 		var actual []string
 		for _, route := range listDirectRoutes(cluster, 1, func(node directory.NodeID) bool { return node != downNode }) {
