@@ -330,7 +330,7 @@ func (n *Node) startComponents() {
 	tuning := n.config.Tuning.Reports
 	tuning.Interval = n.config.Tuning.ReportInterval
 	n.aggregator = aggregator.Start(aggregator.Config{
-		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Tuning: tuning,
+		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Tuning: tuning, CoreCount: n.config.CoreCount,
 		GetDirectory: n.GetDirectory, AppendReports: n.Replicas.AppendReports, GetRootLeader: n.rootService.GetLeader,
 		NotifyOfPosition: n.Replicas.NotifyOfPosition,
 	})

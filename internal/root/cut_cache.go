@@ -17,7 +17,9 @@ const (
 	maxWindowAge = cut.LagThreshold
 	// subscriptionIdleTimeout is how long a node receives cuts after the last use of its window.
 	subscriptionIdleTimeout = 10 * time.Second
-	standbyFetchInterval    = 50 * time.Millisecond
+	// The calls to the standby source are standbyIntervalCount call intervals apart, and at least minStandbyInterval.
+	standbyIntervalCount = 3
+	minStandbyInterval   = 50 * time.Millisecond
 	// fetchedCutCount is prime, so that cuts at a regular distance use all slots.
 	fetchedCutCount = 61
 	// maxFetchedCutAge is how long a single cut is used before the root must confirm that it is still retained.
@@ -132,7 +134,7 @@ func (c *cutCache) requestNextCuts() {
 	})
 }
 
-// scheduleStandbyFetch asks the standby source for the cuts after the window, every standbyFetchInterval for as long
+// scheduleStandbyFetch asks the standby source for the cuts after the window, at a fixed interval for as long
 // as there is a window. A source that is slow, but not silent, therefore delays its children by at most that interval.
 func (c *cutCache) scheduleStandbyFetch() {
 	if c.hasStandbyFetch {
@@ -142,7 +144,8 @@ func (c *cutCache) scheduleStandbyFetch() {
 		return
 	}
 	c.hasStandbyFetch = true
-	c.client.config.TreeLoop.PostAfter(standbyFetchInterval, func() {
+	interval := max(standbyIntervalCount*c.client.tree.getCallInterval(), minStandbyInterval)
+	c.client.config.TreeLoop.PostAfter(interval, func() {
 		window := c.window.Load()
 		if window == nil {
 			c.hasStandbyFetch = false

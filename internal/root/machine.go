@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/root/aggregator"
 	"github.com/muralto/cutline/internal/root/cutlog"
 	"github.com/muralto/cutline/internal/root/route"
 	"github.com/muralto/cutline/internal/root/state"
@@ -132,6 +133,7 @@ func (m *machine) publishDirectory() {
 	m.proposer.firstRound, m.proposer.isRetryDue = 0, true
 	m.service.cluster.Store(m.state.Directory)
 	cluster := m.state.Directory
+	m.proposer.intervalFactor.Store(int64(aggregator.GetIntervalFactor(cluster, m.service.config.CoreCount)))
 	m.encodeDirectory = sync.OnceValue(cluster.Encode)
 	m.getLostThrough = sync.OnceValue(func() int64 { return findLostThrough(cluster) })
 	m.heldSyncs.answerAll()

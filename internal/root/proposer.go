@@ -21,8 +21,10 @@ const (
 
 // proposer holds the state that only a leader uses.
 type proposer struct {
-	// Other goroutines use only these two fields. hasNewPositions covers the current interval.
+	// Other goroutines use only these three fields. hasNewPositions covers the current interval.
 	isCutScheduled, hasNewPositions atomic.Bool
+	// intervalFactor is the result of aggregator.GetIntervalFactor.
+	intervalFactor atomic.Int64
 	// isRetryDue is set if positions may be unproposed although none arrives.
 	isRetryDue bool
 	// firstRound is the first round of Service.received that this leader has not proposed.
@@ -58,13 +60,14 @@ func (m *machine) HandleLeadershipChange() {
 	m.scheduleCut()
 }
 
-// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads.
+// scheduleCut requests a Flush at the next multiple of the interval if this replica leads.
 // It is safe for concurrent use.
 func (m *machine) scheduleCut() {
 	if !m.group.IsLeader() || m.proposer.isCutScheduled.Swap(true) {
 		return
 	}
-	m.group.GetLoop().PostAfter(cutInterval-m.getElapsed()%cutInterval, m.finishInterval)
+	interval := cutInterval * time.Duration(max(m.proposer.intervalFactor.Load(), 1))
+	m.group.GetLoop().PostAfter(interval-m.getElapsed()%interval, m.finishInterval)
 }
 
 // IsFlushScheduled implements multiraft.PeriodicMachine.

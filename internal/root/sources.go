@@ -25,11 +25,12 @@ const (
 // nodes of its region. It belongs to ClientConfig.TreeLoop.
 type sourceTree struct {
 	client *Client
-	// cluster is the directory from which the next three fields were computed.
-	cluster   *directory.Directory
-	sources   []directory.NodeID
-	isTop     bool
-	nodeCount int
+	// cluster is the directory from which the next four fields were computed.
+	cluster        *directory.Directory
+	sources        []directory.NodeID
+	isTop          bool
+	nodeCount      int
+	intervalFactor int
 	// excludedUntil holds elapsed times.
 	excludedUntil map[directory.NodeID]time.Duration
 }
@@ -41,14 +42,20 @@ func (t *sourceTree) updatePlan() {
 		return
 	}
 	t.cluster = cluster
+	t.intervalFactor = aggregator.GetIntervalFactor(cluster, config.CoreCount)
 	t.sources, t.isTop = aggregator.ListSources(cluster, config.Endpoint.GetNodeID(), config.FanIn)
 	if self := cluster.GetNode(config.Endpoint.GetNodeID()); self != nil {
 		t.nodeCount = len(cluster.ListRegionNodes(self.Region))
 	}
 }
 
+// getCallInterval returns the time between the calls of one kind. The interval factor does not apply to a node that
+// calls a root replica: there are few of those, and their delay would add to that of their whole region.
 func (t *sourceTree) getCallInterval() time.Duration {
 	t.updatePlan()
+	if t.intervalFactor > 1 && len(t.sources) > 0 {
+		return maxCallInterval * time.Duration(t.intervalFactor)
+	}
 	return min(callIntervalPerNode*time.Duration(t.nodeCount), maxCallInterval)
 }
 

@@ -76,6 +76,7 @@ type Config struct {
 	Clock        clock.Clock
 	Loop         executor.Executor
 	Tuning       Tuning
+	CoreCount    int
 	GetDirectory func() *directory.Directory
 	// AppendReports appends the applied positions of the cells that this node leads.
 	AppendReports func([]cut.Report) []cut.Report
@@ -103,6 +104,8 @@ type Aggregator struct {
 	mutex            sync.Mutex
 	primary, standby [maxLevelCount + 1]stage
 	decoder          cut.MessageDecoder
+	// interval is Tuning.Interval times the result of GetIntervalFactor.
+	interval time.Duration
 }
 
 // stage holds the positions at one level of one tree.
@@ -141,7 +144,7 @@ func Start(config Config) *Aggregator {
 	tuning := &config.Tuning
 	tuning.Interval, tuning.FanIn = cmp.Or(tuning.Interval, defaultInterval), cmp.Or(tuning.FanIn, defaultFanIn)
 	tuning.MinRoundedCellCount = cmp.Or(tuning.MinRoundedCellCount, defaultMinRoundedCellCount)
-	a := &Aggregator{config: config}
+	a := &Aggregator{config: config, interval: tuning.Interval}
 	for level := range a.primary {
 		a.primary[level].stream = cut.Stream{Origin: config.Endpoint.GetNodeID(), Level: uint8(level)}
 		a.standby[level].stream = cut.Stream{Origin: config.Endpoint.GetNodeID(), Level: uint8(level), IsStandby: true}
@@ -157,10 +160,10 @@ func (a *Aggregator) GetReceivedTotals() (messageCount, byteCount uint64) {
 }
 
 // getDelay returns the time until the next round of s. Rounds are aligned to cluster time,
-// so with synchronized clocks a report passes all levels within one interval.
+// so with synchronized clocks a report passes all levels within one interval. It requires a.mutex.
 func (a *Aggregator) getDelay(s *stage) time.Duration {
 	now, _ := a.config.Clock.GetClusterTime()
-	interval := a.config.Tuning.Interval
+	interval := a.interval
 	period, phase := interval*time.Duration(s.getRoundCount()), interval*time.Duration(s.stream.Level)/phaseCount
 	if s.stream.IsStandby {
 		// The primary round collects the positions for both trees.
@@ -217,9 +220,17 @@ func (a *Aggregator) refreshStages() {
 	a.config.Loop.PostAfter(executor.GetAlignedDelay(a.config.Clock, refreshRoundCount*a.config.Tuning.Interval, 0), a.refreshStages)
 }
 
+func (a *Aggregator) updatePlan(cluster *directory.Directory) {
+	a.cluster = cluster
+	a.levels = planTree(cluster, a.config.Endpoint.GetNodeID(), a.config.Tuning.FanIn)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.interval = a.config.Tuning.Interval * time.Duration(GetIntervalFactor(cluster, a.config.CoreCount))
+}
+
 func (a *Aggregator) runRound(s *stage) {
 	if cluster := a.config.GetDirectory(); cluster != a.cluster {
-		a.cluster, a.levels = cluster, planTree(cluster, a.config.Endpoint.GetNodeID(), a.config.Tuning.FanIn)
+		a.updatePlan(cluster)
 	}
 	if s == &a.primary[0] {
 		a.collectPositions()
