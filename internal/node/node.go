@@ -318,6 +318,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, ClientLoops: n.Loops.Client,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 		BuildHealthReport: n.BuildHealthReport, RefreshDirectory: n.newDirectoryRefresh(),
+		StatusWorkers: executors.NewExecutor("status", 1),
 	}, n.GetDirectory())
 	n.Leases = n.newLeaseService()
 	n.Feeds = feed.NewHub(feed.Config{

@@ -23,6 +23,9 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
+// coreCount is the lowest at which aggregator.GetIntervalFactor is 1 for any number of nodes.
+const coreCount = 3
+
 func runChild(s settings) error {
 	encoded, err := os.ReadFile(filepath.Join(s.workDirectory, directoryName))
 	if err != nil {
@@ -89,7 +92,8 @@ func startRootNode(s settings, cluster *directory.Directory, id directory.NodeID
 	}
 	results := make(chan error, 2)
 	started, err := node.Start(node.Config{
-		Disk: disk, Executors: new(executor.Goroutines), Clock: clock.System{}, Network: network, Random: newRandom(), Logger: logger, CoreCount: 2,
+		Disk: disk, Executors: new(executor.Goroutines), Clock: clock.System{}, Network: network, Random: newRandom(), Logger: logger,
+		CoreCount: coreCount,
 		Identity:  &cutlinev1.NodeIdentity{Name: self.Name, Region: self.Region, Zone: self.Zone, PeerAddress: self.PeerAddress},
 		OnFailure: func(err error) { panic(err) },
 		OnReady: func(ready *node.Node) {

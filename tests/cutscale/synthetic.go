@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -76,7 +75,7 @@ func startSyntheticNode(s settings, cluster *directory.Directory, id directory.N
 	n, loop := &syntheticNode{id: id, network: network}, new(executor.Goroutines).NewExecutor("reports", 1)
 	network.SetNodes(cluster.Nodes)
 	started := aggregator.Start(aggregator.Config{
-		Endpoint: n, Clock: n, Loop: loop, Tuning: s.tuning, CoreCount: runtime.GOMAXPROCS(0),
+		Endpoint: n, Clock: n, Loop: loop, Tuning: s.tuning, CoreCount: coreCount,
 		GetDirectory:     func() *directory.Directory { return cluster },
 		GetRootLeader:    cluster.Root.Voters[0].GetNode,
 		NotifyOfPosition: loop.Post,

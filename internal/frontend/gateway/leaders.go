@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root/aggregator"
 )
 
 const (
@@ -67,13 +69,16 @@ type statusRequest struct {
 	// Nodes, if set, are asked in place of the receiver.
 	Nodes    []directory.NodeID `json:"nodes,omitempty"`
 	WithPins bool               `json:"with_pins,omitempty"`
+	// Timeout is that of the calls to Nodes. 0 selects statusCallTimeout, as release 0.3 always does.
+	Timeout time.Duration `json:"timeout,omitempty"`
 }
 
 // serveStatus answers for this node or, if request lists nodes, for those.
 func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
 	var request statusRequest
 	if json.Unmarshal(payload, &request) == nil && len(request.Nodes) > 0 {
-		g.askEachNode(request.Nodes, request.WithPins, statusCallTimeout, func(answers leaderAnswers) { respond(json.Marshal(answers)) })
+		g.askEachNode(request.Nodes, request.WithPins, cmp.Or(request.Timeout, statusCallTimeout),
+			func(answers leaderAnswers) { respond(json.Marshal(answers)) })
 		return
 	}
 	led := make(ledGroups)
@@ -112,19 +117,44 @@ func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, ti
 			nodes = append(nodes, node.ID)
 		}
 	}
-	if len(nodes) <= statusFanOut || timeout < 3*statusCallTimeout {
+	if len(nodes) <= statusFanOut {
 		g.askEachNode(nodes, withPins, min(timeout, statusCallTimeout), done)
 		return
 	}
-	gatherAnswers(slices.Collect(slices.Chunk(nodes, statusFanOut)), func(members []directory.NodeID, addAnswers func(leaderAnswers)) {
-		g.callForAnswers(members[0], statusRequest{Nodes: members, WithPins: withPins}, 2*statusCallTimeout, func(answers leaderAnswers) {
+	// A delegate gets two parts of timeout. If it fails, its members get the third.
+	callTimeout := min(timeout/3, statusCallTimeout)
+	gatherAnswers(divideStatusNodes(current, nodes), func(members []directory.NodeID, addAnswers func(leaderAnswers)) {
+		request := statusRequest{Nodes: members, WithPins: withPins, Timeout: callTimeout}
+		g.callForAnswers(selectDelegate(current, members), request, 2*callTimeout, func(answers leaderAnswers) {
 			if answers == nil {
-				g.askEachNode(members, withPins, statusCallTimeout, addAnswers)
+				g.askEachNode(members, withPins, callTimeout, addAnswers)
 			} else {
 				addAnswers(answers)
 			}
 		})
 	}, done)
+}
+
+// divideStatusNodes returns sets of at most statusFanOut nodes, each within one region.
+func divideStatusNodes(current *directory.Directory, nodes []directory.NodeID) (sets [][]directory.NodeID) {
+	nodesByRegion := make(map[string][]directory.NodeID)
+	for _, node := range nodes {
+		region := current.GetNode(node).Region
+		nodesByRegion[region] = append(nodesByRegion[region], node)
+	}
+	for _, region := range slices.Sorted(maps.Keys(nodesByRegion)) {
+		sets = slices.AppendSeq(sets, slices.Chunk(nodesByRegion[region], statusFanOut))
+	}
+	return sets
+}
+
+// selectDelegate prefers a member that is not on the path of cuts. All nodes select the same one, so each member
+// needs a connection only to that node.
+func selectDelegate(current *directory.Directory, members []directory.NodeID) directory.NodeID {
+	index := slices.IndexFunc(members, func(member directory.NodeID) bool {
+		return !current.GetNode(member).Retired && !aggregator.CarriesCuts(current, member)
+	})
+	return members[max(index, 0)]
 }
 
 func (g *Gateway) askEachNode(nodes []directory.NodeID, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
@@ -137,11 +167,13 @@ func (g *Gateway) askEachNode(nodes []directory.NodeID, withPins bool, timeout t
 func (g *Gateway) callForAnswers(node directory.NodeID, request statusRequest, timeout time.Duration, done func(leaderAnswers)) {
 	payload, _ := json.Marshal(request) // Integers and a boolean always encode.
 	g.config.Endpoint.Call(node, peer.MethodStatus, payload, timeout, func(response []byte, err error) {
-		var answers leaderAnswers
-		if err != nil || json.Unmarshal(response, &answers) != nil {
-			answers = nil
-		}
-		done(answers)
+		g.config.StatusWorkers.Post(func() {
+			var answers leaderAnswers
+			if err != nil || json.Unmarshal(response, &answers) != nil {
+				answers = nil
+			}
+			done(answers)
+		})
 	})
 }
 

@@ -94,11 +94,18 @@ func listRemoteRegions(current *directory.Directory, self directory.NodeID) remo
 // GetWallTime returns that of this node, in Unix microseconds.
 func (e *Endpoint) GetWallTime() int64 { return e.config.Clock.GetReading().WallTime }
 
-func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
-	regionNodes := e.regionNodes
-	ownIndex := slices.Index(regionNodes, e.config.Self)
+// listClockPeers returns the nodes that follow self in regionNodes.
+func listClockPeers(regionNodes []directory.NodeID, self directory.NodeID) (clockPeers []directory.NodeID) {
+	ownIndex := slices.Index(regionNodes, self)
 	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
-		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
+		clockPeers = append(clockPeers, regionNodes[(ownIndex+distance)%len(regionNodes)])
+	}
+	return clockPeers
+}
+
+func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
+	for _, node := range e.clockPeers {
+		e.IsLive(node)
 	}
 	clusterTime, isValid := e.config.Clock.GetClusterTime()
 	acceptsSlowReadings := !isValid && e.tickCount > slowReadingTickCount

@@ -12,7 +12,13 @@ import (
 // that replaced its peers. A node therefore pushes its directory to a watched peer
 // that is silent or outdated for directoryPushInterval.
 
-const directoryPushInterval = 3 * time.Second
+const (
+	directoryPushInterval = 3 * time.Second
+	// A silent peer is more often overloaded than outdated, and would have to decode a whole directory from each
+	// node that watches it. Its interval therefore grows with the cells, to 12 s at 2,400.
+	silentPushIntervalPerCell = 5 * time.Millisecond
+	maxSilentPushInterval     = 15 * time.Second
+)
 
 // directoryState belongs to Config.Loop.
 type directoryState struct {
@@ -31,12 +37,17 @@ func (s *directoryState) isPushNear(now time.Duration) bool {
 
 func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
 	current := e.directory.Load()
+	silentInterval := min(time.Duration(len(current.Cells))*silentPushIntervalPerCell, maxSilentPushInterval)
 	var encoded []byte
 	for _, watched := range peers {
+		pushAt := watched.nextPushAt
+		if watched.directoryVersion == 0 {
+			pushAt += max(silentInterval-directoryPushInterval, 0)
+		}
 		isOutdated := max(watched.directoryVersion, directory.InitialVersion) < watched.requiredVersion
 		if !isOutdated || now >= watched.watchUntil || watched.nextPushAt == 0 {
 			watched.nextPushAt, watched.requiredVersion = now+directoryPushInterval, current.Version
-		} else if now >= watched.nextPushAt {
+		} else if now >= pushAt {
 			if encoded == nil {
 				encoded = current.Encode()
 			}

@@ -91,6 +91,7 @@ type Endpoint struct {
 	tickCount  uint64
 	// regionNodes are those of this node's region in tickDirectory.
 	regionNodes   []directory.NodeID
+	clockPeers    []directory.NodeID
 	remoteRegions remoteRegions
 	tickDirectory *directory.Directory
 	// nextOptionalIndex rotates the optional pings over the peers.
@@ -259,6 +260,7 @@ func (e *Endpoint) handleTick() {
 	now := e.config.Clock.GetElapsed()
 	if current := e.directory.Load(); current != e.tickDirectory {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+		e.clockPeers = listClockPeers(e.regionNodes, e.config.Self)
 		e.remoteRegions = listRemoteRegions(current, e.config.Self)
 		e.verification.remoteWitness = selectRemoteWitness(current, e.config.Self)
 	}

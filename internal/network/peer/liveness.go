@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // on each tick would cost a message per pair of nodes. A peer is pinged while it is asked
 // about on every tick, after a single question that no reply has followed, and while a ping
 // is unanswered. The other watched peers share a budget that shrinks as the region grows.
+//
+// In a large region, which has more than regionPingBudget nodes, nearly every replica of a node has peers of its own.
+// Pings would be most of the node's messages, so one that is due there waits until the peer has been silent.
 
 const (
 	regionalSilenceTimeout = 250 * time.Millisecond
@@ -31,6 +35,10 @@ const (
 	remotePingTickCount = 4
 	// In a large region, an unanswered ping is repeated on one tick in repeatedPingTickCount.
 	repeatedPingTickCount = 20
+	// A deferred ping is sent after pingSilence without a message, or after maxPingDeferral. The latter lets two pings
+	// be answered within maxPongDelay.
+	pingSilence     = 2 * tickInterval
+	maxPingDeferral = 8 * tickInterval
 )
 
 type livenessState struct {
@@ -50,6 +58,9 @@ type livenessState struct {
 	lastPongAt                      time.Duration
 	isPingPending, wasAskedLastTick bool
 	clockSamples                    clockSamples
+	// isPingDeferred keeps a ping due, because a request of the tick that deferred it may still await its reply.
+	isPingDeferred bool
+	lastPingAt     time.Duration
 }
 
 // IsLive reports whether node is heard, and hears this node. It is true for a node that was not
@@ -118,6 +129,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	// While this node did not run, it could not receive pongs.
 	ownDelay := max(0, now-e.lastTickAt-tickInterval-2*tickJitter)
 	budget := max(1, regionPingBudget/max(1, len(e.regionNodes)))
+	isLargeRegion := len(e.regionNodes) > regionPingBudget
 	firstIndex := e.nextOptionalIndex
 	e.tickCount++
 	for offset := range peers {
@@ -133,14 +145,15 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			watched.watchUntil = now + watchDuration
 		}
 		isContinuous := wasAsked && watched.wasAskedLastTick
-		isDue := isContinuous || wasAsked && !hasReplied
+		isDue := isContinuous || (wasAsked || watched.isPingDeferred) && !hasReplied
+		watched.isPingDeferred = false
 		if watched.wasAskedLastTick = wasAsked; now >= watched.watchUntil || watched.id == e.config.Self {
 			watched.isDown.Store(false)
 			watched.isPingPending = false
 			continue
 		}
 		if !isDue && !watched.isPingPending && !watched.isDown.Load() && !watched.needsPongs.Load() && !watched.isPushNear(now) {
-			if budget == 0 || len(e.regionNodes) > regionPingBudget {
+			if budget == 0 || isLargeRegion {
 				watched.lastPongAt = now
 				continue
 			}
@@ -149,12 +162,17 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		timeout, tickCount := remoteSilenceTimeout, uint64(remotePingTickCount)
 		if e.IsRegional(watched.id) {
 			timeout, tickCount = regionalSilenceTimeout, 1
+			if isLargeRegion {
+				// The pong of a deferred ping gets as much time as any other.
+				timeout += pingSilence - tickInterval
+				watched.isPingDeferred = isDue && e.canDeferPing(watched, now)
+			}
 		} else if watched.needsPongs.Load() {
 			tickCount /= 2
 		}
 		if isContinuous {
 			tickCount = min(tickCount, remotePingTickCount/2)
-		} else if len(e.regionNodes) > regionPingBudget && watched.isPingPending && (!watched.needsPongs.Load() || watched.isDown.Load()) {
+		} else if isLargeRegion && watched.isPingPending && (!watched.needsPongs.Load() || watched.isDown.Load()) {
 			// Repeated pings from a whole region would keep a slow peer overloaded.
 			tickCount = repeatedPingTickCount
 		}
@@ -162,11 +180,35 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		if watched.hasTimedOut(timeout, now) {
 			e.markDown(watched)
 		}
-		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue
-		if watched.isPingPending = true; isFirst || e.tickCount%tickCount == 0 {
+		if watched.isPingDeferred {
+			continue
+		}
+		// In a large region, a first ping that waited for its tick would count as repeated, and come after the timeout.
+		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && (isDue || isLargeRegion)
+		watched.isPingPending = true
+		if isFirst || e.tickCount%tickCount == 0 {
+			watched.lastPingAt = now
 			e.sendPing(watched, now)
 		}
 	}
+}
+
+// canDeferPing reports whether the messages of a regional peer replace a ping on this tick.
+func (e *Endpoint) canDeferPing(watched *peerState, now time.Duration) bool {
+	if watched.isDown.Load() || watched.needsPongs.Load() {
+		return false
+	}
+	if slices.Contains(e.clockPeers, watched.id) {
+		// These pongs also fill the flow.RoundTripWindow by which the peer learns that it is slow.
+		return now-watched.lastPingAt < pingSilence-tickJitter
+	}
+	maxSilence := pingSilence
+	if watched.id < e.config.Self && watched.speed.hasPingedSince(now-maxPingDeferral-tickInterval) {
+		// One exchange serves both nodes. Their ticks coincide, so without an order both would start one.
+		maxSilence += tickInterval
+	}
+	return now-max(watched.lastPongAt, watched.lastMessageAt) < maxSilence-tickJitter &&
+		now-max(watched.lastPongAt, watched.lastPingAt) < maxPingDeferral-tickJitter
 }
 
 func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {

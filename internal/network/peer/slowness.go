@@ -134,6 +134,12 @@ func (s *peerSpeed) recordPing(observedRoundTrip, now time.Duration) {
 	s.observedAt = now
 }
 
+func (s *peerSpeed) hasPingedSince(elapsed time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.observedAt > max(elapsed, 0)
+}
+
 func (s *peerSpeed) recordPong(report flow.NodeReport, roundTrip, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -123,7 +123,8 @@ func startCluster(t *testing.T, regionNodeCount int) *testCluster {
 	for id := directory.NodeID(localRoot); int(id) < len(c.nodes); id++ {
 		endpoint := testEndpoint{testCluster: c, id: id}
 		c.nodes[id].aggregator = Start(Config{
-			Endpoint: endpoint, Clock: endpoint, Loop: process.NewExecutor("loop", 1),
+			CoreCount: 4,
+			Endpoint:  endpoint, Clock: endpoint, Loop: process.NewExecutor("loop", 1),
 			GetDirectory: func() *directory.Directory { return c.cluster },
 			AppendReports: func(reports []cut.Report) []cut.Report {
 				return append(reports, cut.Report{Cell: directory.GroupID(id), Position: c.position})

@@ -90,3 +90,11 @@ func ListSources(
 	}
 	return slices.DeleteFunc(sources, cluster.Root.HasNode), isTop
 }
+
+// CarriesCuts reports whether node has a root replica, or may aggregate for other nodes at the default fan-in.
+func CarriesCuts(cluster *directory.Directory, node directory.NodeID) bool {
+	isCandidate := func(level parents) bool {
+		return slices.Contains(level.primary, node) || slices.Contains(level.standby, node)
+	}
+	return cluster.Root.HasNode(node) || slices.ContainsFunc(planTree(cluster, node, defaultFanIn), isCandidate)
+}

@@ -54,9 +54,10 @@ type invariants struct {
 	// onMembership, if set, sees each membership as the first replica applies it.
 	onMembership func(applier *Node, group directory.GroupID, membership directory.Membership)
 	// onReport, if set, sees each valid report that a node sends.
-	onReport func(sender *environment.Process, report cut.Report)
-	onSplit  func(applier *Node, split directory.Split)
-	onMerge  func(applier *Node, entry cell.MergeEntry, isCommitted bool)
+	onReport  func(sender *environment.Process, report cut.Report)
+	onMessage func(*environment.Process, directory.NodeID)
+	onSplit   func(applier *Node, split directory.Split)
+	onMerge   func(applier *Node, entry cell.MergeEntry, isCommitted bool)
 	// mergedStarts lists the boundaries that merges have removed.
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
@@ -200,6 +201,11 @@ func (c *Cluster) ObserveReports(observe func(sender *environment.Process, repor
 	c.invariants.onReport = observe
 }
 
+// ObserveMessages passes the sender and the recipient of each peer message to observe.
+func (c *Cluster) ObserveMessages(observe func(sender *environment.Process, to directory.NodeID)) {
+	c.invariants.onMessage = observe
+}
+
 // GetTerm returns the term of the last committed entry of group.
 func (c *Cluster) GetTerm(group directory.GroupID) uint64 {
 	if entries := c.invariants.groups[group].entries; len(entries) > 0 {
@@ -218,6 +224,9 @@ type observedNetwork struct {
 // Send implements transport.Network.
 func (n *observedNetwork) Send(to directory.NodeID, route transport.Route, header, body []byte) bool {
 	isSent := n.Network.Send(to, route, header, body)
+	if n.invariants.onMessage != nil {
+		n.invariants.onMessage(n.process, to)
+	}
 	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
 		n.invariants.checkReports(n.process, body)
 	}
