@@ -14,6 +14,9 @@ import (
 const (
 	// pairedCandidateCount nodes of another region are candidates for the paired node.
 	pairedCandidateCount = 8
+	// Without a request, only the first watchedCandidateCount are pinged. After a pause of this node no pong is recent,
+	// and pings to all candidates of all regions would prolong its overload.
+	watchedCandidateCount = 2
 	pairedWatchInterval  = time.Second
 )
 
@@ -258,7 +261,11 @@ func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) boo
 // nodes, or 0. It requires a recent response, because a write that is sent into a
 // partition has an unknown outcome, while one that is held back ends as refused.
 func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
-	candidateCount := min(len(nodes), pairedCandidateCount)
+	return g.selectCandidate(nodes, min(len(nodes), pairedCandidateCount), rotation)
+}
+
+// selectCandidate is selectPairedNode among the first candidateCount candidates.
+func (g *Gateway) selectCandidate(nodes []directory.NodeID, candidateCount, rotation int) directory.NodeID {
 	var failedNode, slowNode directory.NodeID
 	for offset := range candidateCount {
 		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
@@ -284,6 +291,6 @@ func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) direc
 func (g *Gateway) watchPairedNodes() {
 	g.pairedFailures.removeExpired(g.config.Clock.GetElapsed())
 	for _, nodes := range g.routes.Load().remoteRegions {
-		g.selectPairedNode(nodes, 0)
+		g.selectCandidate(nodes, min(len(nodes), watchedCandidateCount), 0)
 	}
 }
