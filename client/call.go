@@ -158,6 +158,7 @@ func (c *Client) prepareCall(pending *call, operation *cutlinev1.Operation, time
 func (c *Client) admitCall(pending *call, now time.Duration) {
 	c.outstandingCount++
 	pending.backlog.window.RecordSubmission()
+	c.directRoutes.operationCount++
 	if c.outstandingCount > c.config.MaxOutstanding {
 		c.failCall(pending, c.limitFailure)
 		return

@@ -43,7 +43,8 @@ type routeTable struct {
 type directRoutes struct {
 	routeTable
 	isActive bool
-	// operationCount counts the first attempts since periodStartAt.
+	// operationCount counts the submissions since periodStartAt. Attempts become fewer during an overload, and
+	// without routes the nodes would have to forward them too.
 	operationCount int
 	periodStartAt  time.Duration
 	// standby is the node of the standby connection, or nil if that is in nodes or in another region.
@@ -56,7 +57,6 @@ type directRoutes struct {
 
 // selectNode returns the node for the first attempt of an operation on key, or nil for the primary connection.
 func (d *directRoutes) selectNode(key []byte, now time.Duration) *directNode {
-	d.operationCount++
 	if !d.isActive {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (r *rpc) routeFirstAttempt(usual *connection) *connection {
 		return usual
 	}
 	d := &r.client.directRoutes
-	d.operationCount += operationsPerScan - 1
+	d.operationCount += operationsPerScan
 	r.directNode = d.selectNode(r.routingKey, r.client.getElapsed())
 	r.routingKey = nil
 	if r.directNode == nil {

@@ -157,3 +157,17 @@ func TestRoutedOperationPassesTwoOverloadedNodes(t *testing.T) {
 		t.Error("the window is limited, although a node has spare capacity")
 	}
 }
+
+func TestCallsThatWaitInClientKeepRoutesActive(t *testing.T) {
+	c := &Client{directRoutes: newActiveRoutes(), config: Config{MaxOutstanding: defaultMaxOutstanding}}
+	c.timer = c.startTimer(time.Hour, func() {})
+	defer c.timer.Stop()
+	c.directRoutes.nextFetchAt = endOfTime
+	for range 4 * startRatePerNode {
+		c.admitCall(&call{backlog: &c.backlogs[0]}, 0)
+	}
+	c.updateDirectRoutes(ratePeriod)
+	if !c.directRoutes.isActive {
+		t.Error("the routes have ended, although the rate of submissions is high")
+	}
+}

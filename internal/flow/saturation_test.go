@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -44,5 +45,49 @@ func TestSaturationPenalty(t *testing.T) {
 		if penalty != phase.expected {
 			t.Fatalf("%s: the penalty is %d; expected %d", phase.name, penalty, phase.expected)
 		}
+	}
+}
+
+func TestStarvedNodeGivesUpAllItsWork(t *testing.T) {
+	peers := make([]NodeReport, 11)
+	for index := range peers {
+		peers[index].LoopDelay = 2 * time.Millisecond
+	}
+	own := NodeReport{LoopDelay: 20 * time.Millisecond}
+	comparison := Comparison{Own: own, Peers: peers, SchedulingDelay: 6 * time.Millisecond}
+	var saturation Saturation
+	for second, expected := range []Penalty{0, 0, 1, 2, 3, 4, 5, 6, 7, MaxPenalty, MaxPenalty} {
+		saturation.UpdatePenalty(comparison)
+		if penalty := saturation.UpdatePenalty(comparison); penalty != expected {
+			t.Fatalf("the penalty after %d s is %d; expected %d", second+1, penalty, expected)
+		}
+	}
+	comparison = Comparison{Own: peers[0], Peers: peers}
+	for range 32 * time.Second / ComparisonInterval {
+		saturation.UpdatePenalty(comparison)
+	}
+	if saturation.penalty != 0 {
+		t.Errorf("the penalty is %d, 32 s after the starvation", saturation.penalty)
+	}
+}
+
+func TestOnlyThirdOfRegionGivesUpAllItsWork(t *testing.T) {
+	reports := make([]NodeReport, 12)
+	for index := range reports {
+		reports[index] = NodeReport{ID: uint64(index), LoopDelay: time.Millisecond}
+	}
+	saturations := make([]Saturation, 5)
+	for range time.Minute / ComparisonInterval {
+		previous := slices.Clone(reports)
+		for index := range saturations {
+			own := &reports[index]
+			own.LoopDelay = 50 * time.Millisecond
+			peers := slices.Concat(previous[:index], previous[index+1:])
+			comparison := Comparison{Own: *own, Peers: peers, SchedulingDelay: own.LoopDelay}
+			own.Penalty = saturations[index].UpdatePenalty(comparison)
+		}
+	}
+	if reports[3].Penalty != MaxPenalty || reports[4].Penalty != maxSaturationPenalty {
+		t.Errorf("the fourth and the fifth node have penalties %d and %d", reports[3].Penalty, reports[4].Penalty)
 	}
 }

@@ -86,6 +86,8 @@ type Comparison struct {
 	// FailedPeerCount is the number of live peers to which a channel has recently failed.
 	// DemotedFailedPeerCount of them are demoted.
 	FailedPeerCount, DemotedFailedPeerCount int
+	// SchedulingDelay is the part of Own.LoopDelay in which the process waited for a CPU.
+	SchedulingDelay time.Duration
 }
 
 // HasFailedChannels reports whether FailedPeerCount locates the fault at this node. The demotion of a peer
@@ -138,9 +140,9 @@ func (c Comparison) isDemotionLimitReached(idLimit uint64) bool {
 	})
 }
 
-// isPenaltyLimitReached reports whether a third of the nodes are peers with any penalty.
-func (c Comparison) isPenaltyLimitReached() bool {
-	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty > 0 })
+// isPenaltyLimitReached reports whether a third of the nodes are peers with any penalty and an ID below idLimit.
+func (c Comparison) isPenaltyLimitReached(idLimit uint64) bool {
+	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty > 0 && report.ID < idLimit })
 }
 
 // isThirdOfRegion reports whether a third of the nodes are peers that match. A region has the capacity to lose one

@@ -16,4 +16,6 @@ func collectFlowControl(metrics sink, running *Running) {
 	addCounter(metrics, "slow_demotions_total", "Times that this node was demoted as slow.", speed.DemotionCount)
 	addGauge(metrics, "peer_round_trip_seconds", "The round trip to this node that most of its peers observe.",
 		speed.RoundTrip.Seconds())
+	addGauge(metrics, "loop_delay_seconds", "How long a task waits for the slowest event loop of this node.",
+		speed.LoopDelay.Seconds())
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
@@ -11,10 +13,15 @@ const (
 	loopDelayWeight = 2
 	// maxLoopDelaySample keeps one long stall from raising that average for many seconds.
 	maxLoopDelaySample = 400 * time.Millisecond
+	// maxTickLateness does the same for one pause of the process.
+	maxTickLateness = 2 * tickInterval
 )
 
 // loopDelayMeter measures how long a task waits for the slowest loop of this node. Pings cannot show that,
 // because they bypass those loops.
+//
+// A probe starts only while the process runs, so it misses most of the time in which the process has no CPU. The
+// lateness of the ticks measures that time, and is added to each sample.
 type loopDelayMeter struct {
 	// pendingCount probes have not run, and the last of the others ran at finishedAt.
 	pendingCount atomic.Int32
@@ -23,6 +30,22 @@ type loopDelayMeter struct {
 	// The remaining fields belong to Config.Loop.
 	startedAt time.Duration
 	average   time.Duration
+	// schedulingDelay is the part of average that the ticks have measured.
+	schedulingDelay time.Duration
+	// tickDueAt is 0 before the first tick. tickCount and totalLateness count from the last sample.
+	tickDueAt     time.Duration
+	tickCount     int
+	totalLateness time.Duration
+}
+
+// measureTickLateness runs on each tick.
+func (e *Endpoint) measureTickLateness(now time.Duration) {
+	meter := &e.speed.loopDelay
+	meter.tickCount++
+	if meter.tickDueAt != 0 {
+		meter.totalLateness += min(max(now-meter.tickDueAt, 0), maxTickLateness)
+	}
+	meter.tickDueAt = now + executor.GetAlignedDelay(e.config.Clock, tickInterval, 0)
 }
 
 // measureLoopDelay returns the moving average up to its previous call, and starts the next sample.
@@ -40,7 +63,11 @@ func (e *Endpoint) measureLoopDelay(now time.Duration) time.Duration {
 			})
 		}
 	}
-	meter.average += (min(sample, maxLoopDelaySample) - meter.average) / loopDelayWeight
+	lateness := meter.totalLateness / time.Duration(max(meter.tickCount, 1))
+	meter.tickCount = 0
+	meter.totalLateness = 0
+	meter.schedulingDelay += (lateness - meter.schedulingDelay) / loopDelayWeight
+	meter.average += (min(sample, maxLoopDelaySample) + lateness - meter.average) / loopDelayWeight
 	// A latency of 0 would mean unknown.
 	return max(meter.average, time.Nanosecond)
 }

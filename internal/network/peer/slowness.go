@@ -174,6 +174,7 @@ func readNodeReport(reader *codec.Reader, from directory.NodeID) flow.NodeReport
 
 // updatePenalties runs on each tick.
 func (e *Endpoint) updatePenalties(peers []*peerState, now time.Duration) {
+	e.measureTickLateness(now)
 	if now >= e.speed.nextComparisonAt {
 		e.speed.nextComparisonAt = now + flow.ComparisonInterval - tickJitter
 		e.compareWithRegion(e.buildComparison(peers, now), now)
@@ -216,6 +217,7 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		SyncLatency: e.measureSyncLatency(),
 		LoopDelay:   e.measureLoopDelay(now),
 	}
+	comparison.SchedulingDelay = e.speed.loopDelay.schedulingDelay
 	return comparison
 }
 
@@ -256,9 +258,16 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 		e.config.Logger.Warn("this node is slow, and hands over its leaderships and clients",
 			"round_trip", status.RoundTrip, "median_round_trip", status.MedianRoundTrip,
 			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency,
+			"loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
 			"peers_with_failed_channels", comparison.FailedPeerCount)
 	case 0:
 		e.config.Logger.Info("this node has regained its share of leaderships and clients")
+	default:
+		if status.Penalty > previous.Penalty {
+			e.config.Logger.Info("this node is saturated, and hands over a part of its leaderships and clients",
+				"eighths", status.Penalty, "loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
+				"scheduling_delay", comparison.SchedulingDelay)
+		}
 	}
 	e.speed.status.Store(&status)
 }
