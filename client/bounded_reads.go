@@ -47,8 +47,10 @@ func ReportRevision(revision *int64) ReadOption {
 func (s *readSettings) applyBounds(operation *cutlinev1.Operation) error {
 	bounds := s.bounds
 	switch {
-	case *s != (readSettings{bounds: bounds}):
+	case *s != (readSettings{bounds: bounds, rangeOptions: s.rangeOptions}):
 		return newInvalidError("a List, or a Get with bounds, takes only MaxStaleness, MinRevision and ReportRevision")
+	case s.limit != 0:
+		return newRangeOptionError()
 	case bounds.hasMaxStaleness && bounds.maxStaleness < time.Millisecond:
 		return newInvalidError("the bound of MaxStaleness is %v; it must be at least 1ms", bounds.maxStaleness)
 	}
@@ -106,9 +108,16 @@ func (c *Client) awaitRead(
 	if err == nil && revision < bounds.minRevision {
 		return ConvertError(newUnavailable("the node has ignored min_revision %d; upgrade it", bounds.minRevision))
 	}
-	if err == nil && bounds.reportedRevision != nil {
-		bounds.lowestRevision = min(revision, cmp.Or(bounds.lowestRevision, revision))
-		*bounds.reportedRevision = bounds.lowestRevision
+	if err == nil {
+		bounds.reportRevision(revision)
 	}
 	return err
+}
+
+// reportRevision takes the revision through which a result is complete.
+func (b *readBounds) reportRevision(revision int64) {
+	if b.reportedRevision != nil {
+		b.lowestRevision = min(revision, cmp.Or(b.lowestRevision, revision))
+		*b.reportedRevision = b.lowestRevision
+	}
 }

@@ -135,6 +135,8 @@ func (c *Client) History(ctx context.Context, key string, options ...ReadOption)
 		err := ConvertError(cutlinev1.ValidateKey(request.Key))
 		if settings.snapshot != nil {
 			err = newInvalidError("AtSnapshot applies only to Get")
+		} else if settings.hasRangeOptions() {
+			err = newRangeOptionError()
 		}
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.HistoryResponse]{

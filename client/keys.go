@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // Row is one version of a key.
@@ -44,6 +45,9 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 	settings := collectReadOptions(options)
 	if settings == (readSettings{}) {
 		return c.awaitRow(ctx, key, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET})
+	}
+	if settings.hasRangeOptions() {
+		return Row{}, newRangeOptionError()
 	}
 	if settings.bounds != (readBounds{}) {
 		return c.getWithinBounds(ctx, key, &settings)
@@ -162,11 +166,7 @@ func (c *Client) List(ctx context.Context, keys Range, limit int, options ...Rea
 			if limit > 0 {
 				operation.Limit = uint32(min(limit-rowCount, cutlinev1.DefaultListRows))
 			}
-			var rows []*cutlinev1.Row
-			var nextKey []byte
-			err := c.awaitRead(ctx, operation, &settings.bounds, func(result *cutlinev1.Result) {
-				rows, nextKey = result.Rows, result.NextKey
-			})
+			rows, nextKey, err := c.fetchListPage(ctx, operation, &settings)
 			if err != nil {
 				yield(Row{}, err)
 				return
@@ -175,7 +175,9 @@ func (c *Client) List(ctx context.Context, keys Range, limit int, options ...Rea
 				return
 			}
 			rowCount += len(rows)
-			operation.Key = nextKey
+			unread := settings.order.SelectUnread(keyspace.Range{Start: operation.Key, End: operation.End}, nextKey)
+			operation.Key = unread.Start
+			operation.End = unread.End
 		}
 	}
 }

@@ -45,7 +45,7 @@ func WithMax(bound int64) WriteOption {
 	return func(settings *writeSettings) { settings.Max = &bound }
 }
 
-// ReadOption modifies a Get, List, Scan or Digest.
+// ReadOption modifies a Get, List, Scan, Digest, CountRows or Diff.
 type ReadOption func(*readSettings)
 
 type readSettings struct {
@@ -55,6 +55,7 @@ type readSettings struct {
 	isLarge              bool
 	usesCurrentDeadlines bool
 	bounds               readBounds
+	rangeOptions
 }
 
 // AtSnapshot makes a Get read from snapshot.

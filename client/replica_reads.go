@@ -120,5 +120,5 @@ func readUntilLarge[Response any](
 // startsOnGateway reports whether the first page of a read comes from the gateway. It must for the latest
 // cut and for a pin, which each node could otherwise resolve to a different snapshot.
 func (s readSettings) startsOnGateway(snapshot Snapshot) bool {
-	return !s.isLarge || snapshot.GetCut() == 0 && snapshot.GetTime() == 0
+	return !s.isLarge || !snapshot.isResolved()
 }

@@ -142,7 +142,8 @@ func (r *rpc) classifyError(err error, source *endpoint) *cutlinev1.Error {
 	if r.isChange && !isUnimplemented {
 		code = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	} else if !r.isChange && isUnimplemented {
-		code = cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
+			"%s: %s; the node needs an upgrade", source.address, transportStatus.Message())
 	}
 	return cutlinev1.Errorf(code, "%s: %s", source.address, transportStatus.Message())
 }

@@ -14,7 +14,7 @@ func acceptCompressedScans(
 	ctx context.Context, description *grpc.StreamDesc, channel *grpc.ClientConn, method string,
 	openStream grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	if method != cutlinev1.Store_Scan_FullMethodName {
+	if !cutlinev1.IsCompressibleMethod(method) {
 		return openStream(ctx, description, channel, method, options...)
 	}
 	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.CompressionHeader, cutlinev1.S2Compression)

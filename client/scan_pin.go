@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 const (
@@ -48,5 +50,33 @@ func (c *Client) KeepSnapshot(keys Range, snapshot Snapshot, delay time.Duration
 				c.pinReleases.RUnlock()
 			}()
 		}
+	}
+}
+
+// scanPins keeps the snapshots of one read, if that takes longer than scanPinDelay.
+type scanPins struct {
+	client *Client
+	// isNeeded is unset once the pins have been requested.
+	isNeeded bool
+	releases []func()
+}
+
+func (c *Client) newScanPins(settings readSettings) scanPins {
+	return scanPins{client: c, isNeeded: !settings.skipsPin}
+}
+
+// keepSnapshots keeps keys readable at snapshots, which are cuts or times. Only the first call has an effect.
+func (p *scanPins) keepSnapshots(keys Range, snapshots ...*cutlinev1.Snapshot) {
+	if p.isNeeded {
+		p.isNeeded = false
+		for _, snapshot := range snapshots {
+			p.releases = append(p.releases, p.client.KeepSnapshot(keys, convertSnapshot(snapshot), scanPinDelay))
+		}
+	}
+}
+
+func (p *scanPins) releasePins() {
+	for _, release := range p.releases {
+		release()
 	}
 }

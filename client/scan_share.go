@@ -30,7 +30,7 @@ type unreadStream struct {
 // findShare returns the share in which a node counts the streams of Response, or nil.
 func findShare[Response any](c *Client) *scanShare {
 	switch any((*Response)(nil)).(type) {
-	case *cutlinev1.ScanResponse, *cutlinev1.HistoryResponse:
+	case *cutlinev1.ScanResponse, *cutlinev1.HistoryResponse, *cutlinev1.DiffResponse, *cutlinev1.RevertResponse:
 		return &c.scanShare
 	case *cutlinev1.ChangesResponse:
 		return &c.feedShare

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 type snapshotKind uint8
@@ -62,6 +64,9 @@ func (s Snapshot) GetCut() uint64 { return s.cut }
 // GetTime returns the revision if s was created by AsOf, else 0.
 func (s Snapshot) GetTime() int64 { return s.time }
 
+// isResolved reports whether s is a cut or a time.
+func (s Snapshot) isResolved() bool { return s.cut != 0 || s.time != 0 }
+
 func (s Snapshot) String() string {
 	switch s.kind {
 	case snapshotCut:
@@ -98,14 +103,22 @@ func convertSnapshot(message *cutlinev1.Snapshot) Snapshot {
 
 func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cutlinev1.ScanRequest, error) {
 	settings := collectReadOptions(options)
-	if settings.snapshot != nil {
-		return nil, newInvalidError("AtSnapshot applies only to Get")
+	if settings.hasRangeOptions() {
+		return nil, newRangeOptionError()
 	}
-	if settings.bounds != (readBounds{}) {
+	return settings.buildScanRequest(keys, snapshot)
+}
+
+// buildScanRequest omits the rangeOptions of s.
+func (s readSettings) buildScanRequest(keys Range, snapshot Snapshot) (*cutlinev1.ScanRequest, error) {
+	if s.snapshot != nil {
+		return nil, newInvalidError("AtSnapshot applies only to Get and CountRows")
+	}
+	if s.bounds != (readBounds{}) {
 		return nil, newInvalidError("MaxStaleness, MinRevision and ReportRevision apply only to Get and List")
 	}
-	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: settings.replica}
-	request.CurrentDeadlines = settings.usesCurrentDeadlines
+	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: s.replica}
+	request.CurrentDeadlines = s.usesCurrentDeadlines
 	return request, ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 }
 
@@ -140,19 +153,25 @@ func (s bufferedScan) Recv() (*cutlinev1.ScanResponse, error) {
 // ScanBorrowing is Scan without allocations per row. It calls visit until that returns
 // false. A row, and all memory that it references, is valid only during the call.
 func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapshot, visit func(*cutlinev1.Row) bool, options ...ReadOption) error {
-	request, err := buildScanRequest(keys, snapshot, options)
+	settings := collectReadOptions(options)
+	request, err := settings.buildScanRequest(keys, snapshot)
 	if err != nil {
 		return err
 	}
+	if settings.limit < 0 {
+		return newInvalidError("limit is %d; it must not be negative", settings.limit)
+	}
 	buffer := scanBufferPool.Get().(*cutlinev1.ScanBuffer)
 	defer scanBufferPool.Put(buffer)
-	settings := collectReadOptions(options)
-	reader := scanReader{client: c, request: request, end: keys.End, visit: visit, needsPin: !settings.skipsPin}
-	defer reader.unpinSnapshot()
+	reader := scanReader{
+		client: c, request: request, options: settings.rangeOptions, unread: keys, isLastPart: true, visit: visit,
+		pins: c.newScanPins(settings),
+	}
+	defer reader.pins.releasePins()
 	handler := streamHandler[cutlinev1.ScanResponse]{
 		open: func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
 			request.TimeoutMs = convertTimeout(timeout)
-			stream, err := cutlinev1.NewStoreClient(channel).Scan(ctx, request)
+			stream, err := reader.options.openScan(ctx, channel, request)
 			return bufferedScan{stream, buffer}, err
 		},
 		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
@@ -162,15 +181,25 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 	}
 	if settings.startsOnGateway(snapshot) {
 		routed := handler
-		routed.routingKey = []byte(keys.Start)
+		routed.routingKey = settings.order.GetFirstKey(keyspace.Range{Start: request.Range.Start, End: request.Range.End})
 		hasRemainder, err := readUntilLarge(ctx, c, routed, func() bool { return reader.byteCount >= minLargeScanBytes })
 		if !hasRemainder {
 			return err
 		}
-		keys.Start = string(request.Range.Start)
 	}
-	reader.pinSnapshot()
-	for part := range c.locateParts(ctx, keys, request.Replica) {
+	keys = reader.unread
+	reader.pins.keepSnapshots(keys, request.Snapshot)
+	parts := c.locateParts(ctx, keys, request.Replica)
+	if settings.order == keyspace.Descending {
+		reversed := slices.Collect(parts)
+		slices.Reverse(reversed)
+		parts = slices.Values(reversed)
+	}
+	for part := range parts {
+		reader.isLastPart = part.keys.End == keys.End
+		if settings.order == keyspace.Descending {
+			reader.isLastPart = part.keys.Start == keys.Start
+		}
 		request.Range = part.keys.buildMessage()
 		if err := readFromSource(ctx, c, part, handler); err != nil || reader.isStopped {
 			return err
@@ -182,50 +211,40 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 // scanReader is the progress of one scan, across all its streams.
 type scanReader struct {
 	client *Client
-	// request resumes the current part of the scan, and end is the end of the last part.
-	request *cutlinev1.ScanRequest
-	end     string
-	visit   func(*cutlinev1.Row) bool
-	// isStopped is set once visit has returned false.
-	isStopped  bool
-	byteCount  int
-	needsPin   bool
-	releasePin func()
+	// request and options resume the current part of the scan.
+	request    *cutlinev1.ScanRequest
+	options    rangeOptions
+	isLastPart bool
+	// unread includes the keys of all later parts.
+	unread Range
+	visit  func(*cutlinev1.Row) bool
+	// isStopped is set once visit has returned false, or the limit is reached.
+	isStopped bool
+	byteCount int
+	pins      scanPins
 }
 
 func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResponse) {
 	r.client.observeRevision(response.Snapshot.GetAsOf())
 	r.request.Snapshot = response.Snapshot
-	r.request.Range.Start = response.NextKey
 	if len(response.NextKey) > 0 {
-		r.pinSnapshot()
+		r.unread = r.options.selectUnread(r.unread, response.NextKey)
+		part := Between(string(r.request.Range.Start), string(r.request.Range.End))
+		r.request.Range = part.Intersect(r.unread).buildMessage()
+		r.pins.keepSnapshots(r.unread, response.Snapshot)
 	}
 	previousByteCount := r.byteCount
 	for _, row := range response.Rows {
 		r.client.observeRevision(row.Revision)
 		r.byteCount += len(row.Key) + len(row.Value)
-		if !r.visit(row) {
+		if !r.visit(row) || r.options.limit == 1 {
 			r.isStopped = true
 			return
 		}
+		r.options.limit = max(r.options.limit-1, 0)
 	}
-	if len(response.NextKey) > 0 || string(r.request.Range.End) != r.end {
+	if len(response.NextKey) > 0 || !r.isLastPart {
 		waitForScanRate(ctx, r.byteCount-previousByteCount)
-	}
-}
-
-// pinSnapshot keeps the unread keys readable. The snapshot of request must be a cut or a time.
-func (r *scanReader) pinSnapshot() {
-	if r.needsPin {
-		r.needsPin = false
-		unread := Between(string(r.request.Range.Start), r.end)
-		r.releasePin = r.client.KeepSnapshot(unread, convertSnapshot(r.request.Snapshot), scanPinDelay)
-	}
-}
-
-func (r *scanReader) unpinSnapshot() {
-	if r.releasePin != nil {
-		r.releasePin()
 	}
 }
 

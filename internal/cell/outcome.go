@@ -130,7 +130,7 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 func (o Outcome) IsNotOwned() bool { return o.code == codeNotOwned }
 
 func newNotOwnedError(key []byte) *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell does not own key %q", key)
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell does not own key %.200q", key)
 }
 
 func newErrorResult(err *cutlinev1.Error, revision int64) *cutlinev1.Result {

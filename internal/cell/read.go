@@ -68,6 +68,9 @@ func (c *Cell) RepeatRead(
 	if c.isFrozen || !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
 	}
+	if operation.Type == cutlinev1.OperationListRange {
+		return c.listRange(operation, firstRevision, pageBytes, buffer)
+	}
 	result := c.evaluateRead(operation, pageBytes, buffer)
 	if c.HasIntents() {
 		return c.checkReadLocks(operation, firstRevision, result)

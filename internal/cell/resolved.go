@@ -20,11 +20,19 @@ func (c *Cell) GetResolvedRevision(keys keyspace.Range) int64 {
 // FindUnresolvedKey returns the lowest of keys that may still get a version at or below position, and the home key of
 // the transaction that decides that. position must not exceed the revision of the cell.
 func (c *Cell) FindUnresolvedKey(keys keyspace.Range, position int64) (key, homeKey []byte, isFound bool) {
-	lock, isFound := c.commits.FindLock(keys, func(lock twophase.Lock) bool {
+	unresolved, homeKey, isFound := c.FindUnresolvedKeys(keys, keyspace.Ascending, position)
+	return bytes.Clone(unresolved.Start), homeKey, isFound
+}
+
+// FindUnresolvedKeys is FindUnresolvedKey for the first such keys in order, which one lock covers.
+func (c *Cell) FindUnresolvedKeys(
+	keys keyspace.Range, order keyspace.Order, position int64,
+) (unresolved keyspace.Range, homeKey []byte, isFound bool) {
+	lock, unresolved, isFound := c.commits.FindFirstLock(keys, order, func(lock twophase.Lock) bool {
 		return lock.IsExclusive && lock.Holder.Revision < position
 	})
 	if !isFound {
-		return nil, nil, false
+		return unresolved, nil, false
 	}
-	return bytes.Clone(lock.Key), lock.Holder.HomeKey, true
+	return unresolved, lock.Holder.HomeKey, true
 }

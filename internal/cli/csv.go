@@ -13,6 +13,8 @@ const (
 	// csvAnnotation marks the commands that accept --output csv.
 	csvAnnotation = "csv"
 	csvHeader     = "key,value,revision,create_revision,version,source_revision,key_base64,value_base64\n"
+	// csvKeyHeader has no empty column of values, which an import would store.
+	csvKeyHeader = "key,key_base64\n"
 	// base64PlusDigit is the value of "+" in base64.
 	base64PlusDigit = 62
 )
@@ -33,14 +35,25 @@ func appendCSVRow(line []byte, row client.Row) []byte {
 		line = strconv.AppendInt(line, row.SourceRevision, 10)
 	}
 	for _, data := range fields {
-		line = append(line, ',')
-		if data != "" && data[0]>>2 == base64PlusDigit {
-			// A spreadsheet would evaluate the field. Import removes this mark.
-			line = append(line, '\'')
-		}
-		line = base64.StdEncoding.AppendEncode(line, []byte(data))
+		line = appendCSVBase64(append(line, ','), data)
 	}
 	return append(line, '\n')
+}
+
+// appendCSVKey appends row in the columns of csvKeyHeader.
+func appendCSVKey(line []byte, row client.Row) []byte {
+	if isCSVText(row.Key) {
+		return append(appendCSVText(line, row.Key), ',', '\n')
+	}
+	return append(appendCSVBase64(append(line, ','), row.Key), '\n')
+}
+
+func appendCSVBase64(line []byte, data string) []byte {
+	if data != "" && data[0]>>2 == base64PlusDigit {
+		// A spreadsheet would evaluate the field. Import removes this mark.
+		line = append(line, '\'')
+	}
+	return base64.StdEncoding.AppendEncode(line, []byte(data))
 }
 
 // isCSVText reports whether data stays the same text in a CSV reader, a terminal and a

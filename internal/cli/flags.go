@@ -47,26 +47,32 @@ type snapshotFlags struct {
 }
 
 func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
+	return addPrefixedSnapshotFlags(command, "", "use")
+}
+
+// addPrefixedSnapshotFlags starts the name of each flag with prefix, and its usage with action.
+func addPrefixedSnapshotFlags(command *cobra.Command, prefix, action string) *snapshotFlags {
 	selected := &snapshotFlags{}
 	flags := command.Flags()
-	flags.Func("cut", "use the snapshot of cut `N`", func(text string) error {
+	flags.Func(prefix+"cut", action+" the snapshot of cut `N`", func(text string) error {
 		number, err := parseCutNumber(text)
 		selected.snapshot, selected.isSet = client.AtCut(number), true
 		return err
 	})
-	flags.Func("as-of", "use the snapshot as of `TIME`: a revision or an RFC 3339 time", func(text string) error {
+	timeUsage := action + " the snapshot as of `TIME`: a revision or an RFC 3339 time"
+	flags.Func(prefix+"as-of", timeUsage, func(text string) error {
 		revision, err := parseTime(text)
 		selected.snapshot, selected.isSet = client.AsOf(revision), true
 		return err
 	})
-	flags.Func("pin", "use the snapshot that pin `NAME` holds", func(name string) error {
+	flags.Func(prefix+"pin", action+" the snapshot that pin `NAME` holds", func(name string) error {
 		if name == "" {
 			return errors.New("the pin name must not be empty")
 		}
 		selected.snapshot, selected.isSet, selected.pinName = client.AtPin(name), true, name
 		return nil
 	})
-	command.MarkFlagsMutuallyExclusive("cut", "as-of", "pin")
+	command.MarkFlagsMutuallyExclusive(prefix+"cut", prefix+"as-of", prefix+"pin")
 	return selected
 }
 

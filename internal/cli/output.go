@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"strconv"
@@ -43,17 +44,12 @@ func (o *globalOptions) printResult(value any, text string) error {
 	return err
 }
 
-// printRows prints one line per row. The rows before an error are printed too.
-func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error], appendJSON func([]byte, client.Row) []byte) error {
-	writer := bufio.NewWriterSize(o.stdout, rowBufferBytes)
-	appendRow := appendTextRow
-	switch o.output {
-	case "json":
-		appendRow = appendJSON
-	case "csv":
-		appendRow = appendCSVRow
-		_, _ = writer.WriteString(csvHeader) // It fits the buffer.
-	}
+// printLines prints header, and one line per row. The rows before an error are printed too.
+func printLines[Row any](
+	output io.Writer, header string, rows iter.Seq2[Row, error], appendRow func([]byte, Row) []byte,
+) error {
+	writer := bufio.NewWriterSize(output, rowBufferBytes)
+	_, _ = writer.WriteString(header) // It fits the buffer.
 	var line []byte
 	for row, err := range rows {
 		if err == nil {
@@ -76,8 +72,15 @@ func appendTextRow(line []byte, row client.Row) []byte {
 }
 
 func appendJSONRow(line []byte, row client.Row) []byte {
+	return append(appendJSONMembers(line, row, true), '}', '\n')
+}
+
+// appendJSONMembers appends the object of row without its closing brace.
+func appendJSONMembers(line []byte, row client.Row, hasValue bool) []byte {
 	line = appendJSONBytes(append(line, '{'), "key", row.Key)
-	line = appendJSONBytes(append(line, ','), "value", viewString(row.Value))
+	if hasValue {
+		line = appendJSONBytes(append(line, ','), "value", viewString(row.Value))
+	}
 	line = strconv.AppendInt(append(line, `,"revision":`...), row.Revision, 10)
 	line = strconv.AppendInt(append(line, `,"create_revision":`...), row.CreateRevision, 10)
 	line = strconv.AppendUint(append(line, `,"version":`...), row.Version, 10)
@@ -90,7 +93,7 @@ func appendJSONRow(line []byte, row client.Row) []byte {
 	if row.Lease != 0 {
 		line = appendJSONBytes(append(line, ','), "lease", row.Lease.String())
 	}
-	return append(line, '}', '\n')
+	return line
 }
 
 // field is a member of an object.

@@ -27,7 +27,8 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return options.printResult(json.RawMessage(bounds.appendJSONRow(nil, row)), formatText(string(row.Value)))
+		members := bounds.appendCompleteRevision(appendJSONMembers(nil, row, true))
+		return options.printResult(json.RawMessage(append(members, '}')), formatText(string(row.Value)))
 	})
 	return command
 }
@@ -35,12 +36,17 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 func newListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list PREFIX", Short: "List the current rows with a prefix", Args: cobra.ExactArgs(1)}
 	command.Annotations = map[string]string{csvAnnotation: ""}
-	var limit optionalInteger
-	command.Flags().Var(&limit, "limit", "print at most `N` rows; 0 prints all")
-	bounds := addBoundFlags(command)
+	page, bounds := addPageFlags(command), addBoundFlags(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		rows := store.List(ctx, client.Prefix(arguments[0]), int(limit.value), bounds.listOptions()...)
-		return options.printRows(rows, bounds.appendJSONRow)
+		keys, err := page.selectKeys(arguments[0])
+		if err != nil {
+			return err
+		}
+		if page.isCount {
+			return options.printCount(ctx, store, keys, bounds.options...)
+		}
+		rows := store.List(ctx, keys, int(page.limit.value), page.appendOptions(bounds.listOptions()...)...)
+		return options.printRows(options.reportScanProgress(rows), page.isKeysOnly, bounds.appendCompleteRevision)
 	})
 	return command
 }

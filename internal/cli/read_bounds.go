@@ -55,13 +55,10 @@ func (f *boundFlags) listOptions() []client.ReadOption {
 	return append(slices.Clip(f.options), client.ReportRevision(&f.completeRevision))
 }
 
-// appendJSONRow adds complete_revision to the row of a read with bounds.
-func (f *boundFlags) appendJSONRow(line []byte, row client.Row) []byte {
-	const objectEnd = "}\n"
-	line = appendJSONRow(line, row)
+// appendCompleteRevision adds that member to the open JSON object of a row, if the read has bounds.
+func (f *boundFlags) appendCompleteRevision(line []byte) []byte {
 	if len(f.options) == 0 {
 		return line
 	}
-	line = append(line[:len(line)-len(objectEnd)], `,"complete_revision":`...)
-	return append(strconv.AppendInt(line, f.completeRevision, 10), objectEnd...)
+	return strconv.AppendInt(append(line, `,"complete_revision":`...), f.completeRevision, 10)
 }

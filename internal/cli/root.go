@@ -48,6 +48,8 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newTxnCommand,
 	newListCommand,
 	newScanCommand,
+	newDiffCommand,
+	newRevertCommand,
 	newChangesCommand,
 	newWatchCommand,
 	newHistoryCommand,

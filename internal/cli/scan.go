@@ -33,29 +33,33 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 	}
 	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
 	addAsReportedFlag(command, &selected.asReported)
-	var bounds client.Range
-	addKeyFlags(command, "start", "start at `KEY`", &bounds.Start)
-	addKeyFlags(command, "end", "stop before `KEY`; empty is unbounded", &bounds.End)
+	page := addPageFlags(command)
 	partCount := command.Flags().Int("divide", 0, "print the snapshot and the bounds of at most `N` parts, instead of rows")
+	for _, name := range append([]string{"count"}, rowFlagNames...) {
+		command.MarkFlagsMutuallyExclusive("divide", name)
+	}
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		if bounds.End != "" && bounds.Start > bounds.End {
-			return newUsageError("--start %q is above --end %q", bounds.Start, bounds.End)
-		}
-		keys := client.Prefix(arguments[0]).Intersect(bounds)
-		if command.Flags().Changed("divide") {
+		keys, err := page.selectKeys(arguments[0])
+		snapshot := selected.selectView(selected.snapshot)
+		switch {
+		case err != nil:
+			return err
+		case command.Flags().Changed("divide"):
 			return options.printParts(ctx, store, keys, selected.snapshot, *partCount)
+		case page.isCount:
+			return options.printCount(ctx, store, keys, client.AtSnapshot(snapshot), client.FromReplica(*replica))
 		}
-		rows := scanBorrowedRows(ctx, store, keys, selected.selectView(selected.snapshot), client.FromReplica(*replica))
-		if !isTerminal(options.stdout) {
-			rows = options.reportScanProgress(rows)
-		}
-		return options.printRows(rows, appendJSONRow)
+		readOptions := page.appendOptions(client.FromReplica(*replica), client.WithLimit(int(page.limit.value)))
+		rows := scanBorrowedRows(ctx, store, keys, snapshot, readOptions...)
+		return options.printRows(options.reportScanProgress(rows), page.isKeysOnly, nil)
 	})
 	return command
 }
 
 // scanBorrowedRows is Client.Scan, but each row is valid only until the next one.
-func scanBorrowedRows(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, option client.ReadOption) iter.Seq2[client.Row, error] {
+func scanBorrowedRows(
+	ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, options ...client.ReadOption,
+) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
 		err := store.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
 			return yield(client.Row{
@@ -63,7 +67,7 @@ func scanBorrowedRows(ctx context.Context, store *client.Client, keys client.Ran
 				Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,
 				ExpiresAt: row.ExpiresAt, Lease: client.LeaseID(row.Lease),
 			}, nil)
-		}, option)
+		}, options...)
 		if err != nil {
 			yield(client.Row{}, err)
 		}
@@ -106,6 +110,9 @@ func isTerminal(output io.Writer) bool {
 }
 
 func (o *globalOptions) reportScanProgress(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
+	if isTerminal(o.stdout) {
+		return rows
+	}
 	return func(yield func(client.Row, error) bool) {
 		progress, reportedAt := bulk.Progress{Phase: bulk.PhaseReading}, time.Now()
 		for row, err := range rows {

@@ -102,8 +102,11 @@ func (x *lockIndex) findKeyLock(key []byte, matches func(Lock) bool) (found Lock
 	return found
 }
 
-// findRangeLock returns the lock on the lowest of keys that matches. Its Holder is nil if there is none.
-func (x *lockIndex) findRangeLock(keys keyspace.Range, matches func(Lock) bool) (found Lock) {
+// findRangeLock returns the lock on the first of keys, in order, that matches. Its Holder is nil if there is none.
+// Otherwise it covers the part locked of keys, and its Key is the start of that part.
+func (x *lockIndex) findRangeLock(
+	keys keyspace.Range, order keyspace.Order, matches func(Lock) bool,
+) (found Lock, locked keyspace.Range) {
 	x.keys.Ascend(Lock{Key: keys.Start}, func(lock Lock) bool {
 		if !keys.EndsAfter(lock.Key) {
 			return false
@@ -111,25 +114,37 @@ func (x *lockIndex) findRangeLock(keys keyspace.Range, matches func(Lock) bool) 
 		if matches(lock) {
 			found = lock
 		}
-		return found.Holder == nil
+		return found.Holder == nil || order == keyspace.Descending
 	})
+	if found.Holder != nil {
+		locked = keyspace.NewKeyRange(found.Key)
+	}
 	for _, lock := range x.ranges {
 		shared := keys.Intersect(keyspace.Range{Start: lock.Key, End: lock.end})
-		isLower := found.Holder == nil || bytes.Compare(shared.Start, found.Key) < 0
-		if isLower && !shared.IsEmpty() && matches(lock.Lock) {
+		isEarlier := found.Holder == nil || order.BeginsBefore(shared, locked)
+		if isEarlier && !shared.IsEmpty() && matches(lock.Lock) {
 			found = lock.Lock
 			found.Key = shared.Start
+			locked = shared
 		}
 	}
-	return found
+	return found, locked
 }
 
 // FindLock returns the lock on the lowest of keys that matches. Its Key may alias keys.
 func (s *State) FindLock(keys keyspace.Range, matches func(Lock) bool) (lock Lock, isFound bool) {
+	lock, _, isFound = s.FindFirstLock(keys, keyspace.Ascending, matches)
+	return lock, isFound
+}
+
+// FindFirstLock is FindLock for the first of keys in order. locked is the part of keys that the lock covers.
+func (s *State) FindFirstLock(
+	keys keyspace.Range, order keyspace.Order, matches func(Lock) bool,
+) (lock Lock, locked keyspace.Range, isFound bool) {
 	if s.HasIntents() {
-		lock = s.locks.findRangeLock(keys, matches)
+		lock, locked = s.locks.findRangeLock(keys, order, matches)
 	}
-	return lock, lock.Holder != nil
+	return lock, locked, lock.Holder != nil
 }
 
 // FindConflict returns a lock for which one of accesses must wait. Its Key may alias accesses.
@@ -151,7 +166,7 @@ func (s *State) findConflict(accesses []cutlinev1.TxnAccess, matches func(*Inten
 		if len(access.End) == 0 {
 			found = s.locks.findKeyLock(access.Key, conflicts)
 		} else {
-			found = s.locks.findRangeLock(GetKeys(access), conflicts)
+			found, _ = s.locks.findRangeLock(GetKeys(access), keyspace.Ascending, conflicts)
 		}
 		if found.Holder != nil {
 			return found, true

@@ -236,7 +236,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "scan_keys_of_child_from_parent", path: "internal/cell/replica/pages.go",
-		original:    "request.Range.End, nextKey = owned.End, owned.End",
+		original:    "request.Range = requested.Intersect(owned)",
 		replacement: "",
 	},
 	{

@@ -2,11 +2,15 @@
 // and services, the request limits and the typed errors.
 package cutlinev1
 
-import "time"
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
 
 // Request limits.
 const (
-	MaxKeyBytes        = 4096
+	MaxKeyBytes        = keyspace.MaxKeyBytes
 	MaxValueBytes      = 1 << 20
 	MaxBatchOperations = 4096
 	MaxBatchBytes      = 4 << 20
@@ -36,7 +40,7 @@ func GetTimeout(milliseconds uint32) time.Duration {
 func (t OperationType) IsWrite() bool {
 	const reads uint64 = 1<<OperationType_OPERATION_TYPE_READ_TXN | 1<<OperationType_OPERATION_TYPE_DESCRIBE_CELL |
 		1<<OperationType_OPERATION_TYPE_SNAPSHOT_GET |
-		1<<OperationReadLeases | 1<<OperationReadLeaseKeys | 1<<OperationReadNamespace
+		1<<OperationReadLeases | 1<<OperationReadLeaseKeys | 1<<OperationReadNamespace | 1<<OperationListRange
 	return t >= OperationType_OPERATION_TYPE_PUT && reads>>t&1 == 0
 }
 
@@ -75,6 +79,8 @@ func (o *Operation) Validate() *Error {
 			return newInvalid("limit is %d rows; the maximum is %d", o.Limit, MaxListRows)
 		}
 		return ValidateBounds(o.Key, o.End)
+	case OperationListRange:
+		return o.validateListRange()
 	case OperationType_OPERATION_TYPE_ADVANCE:
 		if err := ValidateBounds(o.Key); err != nil {
 			return err

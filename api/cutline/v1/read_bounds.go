@@ -16,7 +16,8 @@ func (o *Operation) HasReadBounds() bool {
 }
 
 func (o *Operation) validateReadBounds() *Error {
-	if o.Type != OperationType_OPERATION_TYPE_GET && o.Type != OperationType_OPERATION_TYPE_LIST {
+	isList := o.Type == OperationType_OPERATION_TYPE_LIST || o.Type == OperationListRange
+	if o.Type != OperationType_OPERATION_TYPE_GET && !isList {
 		return newInvalid("max_staleness_ms and min_revision do not apply to operation type %v", o.Type)
 	}
 	if o.MinRevision < 0 {

@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
+	"math"
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -38,10 +39,50 @@ type PageRequest struct {
 	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps since the write, and by the time for
 	// which the replica has received no entry. It needs directory.FeatureLevelStrictApply.
 	UsesCurrentDeadlines bool
+	// WorkBytes, unless it is 0, replaces MaxBytes as the bound of Page.CostBytes for rows that are read but
+	// not returned. It is not sent to a peer.
+	WorkBytes int
+
+	RangeOptions
 
 	// skippedTime is that of the cell. ReadPage sets it.
 	skippedTime int64
 }
+
+// RangeOptions need directory.FeatureLevelRangeQueries, unless all are zero.
+type RangeOptions struct {
+	// In descending order, the page is at the end of the range, which must lie within the cell.
+	Order    keyspace.Order
+	KeysOnly bool
+	// CountOnly returns only Page.RowCount.
+	CountOnly bool
+	// MaxRowCount, unless it is 0, ends the page after that many rows.
+	MaxRowCount int
+	// Diff excludes the first three options. With it, MaxRowCount counts the keys that are compared.
+	Diff *DiffOptions
+}
+
+// GetFirstKey returns the key whose cell serves r.
+func (r *PageRequest) GetFirstKey() []byte { return r.Order.GetFirstKey(r.Range) }
+
+// GetLowestPosition returns the lowest position that r reads.
+func (r *PageRequest) GetLowestPosition() int64 {
+	if r.Diff != nil {
+		return min(r.Position, r.Diff.FromPosition)
+	}
+	return r.Position
+}
+
+// GetRequiredPosition returns the position through which a replica must have applied and resolved the keys of r.
+func (r *PageRequest) GetRequiredPosition() int64 {
+	if r.Diff != nil {
+		return max(r.Position, r.Diff.FromPosition, r.Diff.CurrentPosition)
+	}
+	return r.Position
+}
+
+// OmitsRows reports whether the page is a digest or a count.
+func (r *PageRequest) OmitsRows() bool { return r.DigestOnly || r.CountOnly }
 
 // IsSingleKey reports whether the range can hold only one row.
 func (r *PageRequest) IsSingleKey() bool { return r.Range.IsSingleKey() }
@@ -56,11 +97,15 @@ func (m *Manager) GetPageBytes(request *PageRequest) int {
 
 // Page holds the first rows of a PageRequest: Rows, or Digest if DigestOnly is set.
 type Page struct {
-	Rows     []*cutlinev1.Row
-	Digest   record.Digest
-	RowCount uint64
-	// NextKey is the start of the next page, and is empty if Range is exhausted.
+	Rows []*cutlinev1.Row
+	// Differences replaces Rows if RangeOptions.Diff is set.
+	Differences []*cutlinev1.Difference
+	Digest      record.Digest
+	RowCount    uint64
+	// NextKey is defined by keyspace.Order, and is empty if Range is exhausted.
 	NextKey []byte
+	// ReachesLimit is set by a scan that ends with this page because of its limit.
+	ReachesLimit bool
 	// CostBytes is the size of the rows that were read, divided by digestPageFactor for a digest.
 	CostBytes int
 
@@ -120,18 +165,13 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			finish(nil, err)
 			return
 		}
-		var nextKey []byte
-		if len(owned.End) > 0 && request.Range.EndsAfter(owned.End) {
-			request.Range.End, nextKey = owned.End, owned.End
-		}
-		unresolvedKey, err := target.limitToResolvedKeys(&request)
-		if err != nil {
+		requested := request.Range
+		request.Range = requested.Intersect(owned)
+		if err := target.limitToResolvedKeys(&request); err != nil {
 			finish(nil, err)
 			return
 		}
-		if unresolvedKey != nil {
-			nextKey = unresolvedKey
-		}
+		nextKey := request.Order.FindNextKey(requested, request.Range)
 		if request.UsesCurrentDeadlines {
 			// The log does not yet show an outage that continues, as that of a mirror without its voters.
 			now, _ := m.config.Clock.GetClusterTime()
@@ -152,7 +192,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 }
 
 func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
-	if !request.Range.IsEmpty() && !owned.Contains(request.Range.Start) {
+	if !request.Range.IsEmpty() && !owned.Contains(request.GetFirstKey()) {
 		return newUnavailableError("cell %d does not own the start of %v", r.id, request.Range)
 	}
 	return nil
@@ -163,6 +203,11 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 	owned := r.descriptor.Load().keys
 	if err := r.checkPageStart(request, owned); err != nil {
 		return err
+	}
+	if request.Diff != nil {
+		if err := r.checkDiffRequest(*request, owned); err != nil {
+			return err
+		}
 	}
 	if !r.manager.GetRetention().IsRetained(owned.Intersect(request.Range), request.Position) {
 		return newExpiredError(request)
@@ -175,49 +220,65 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 }
 
 func (m *Manager) readViewPage(view *history.View, request *PageRequest) (*Page, error) {
-	return readPage(view, request, m.GetPageBytes(request))
+	pageBytes := m.GetPageBytes(request)
+	maxExaminedBytes := digestPageFactor * cmp.Or(request.WorkBytes, pageBytes)
+	if request.Diff != nil {
+		return readDifferences(view, request, pageBytes, maxExaminedBytes)
+	}
+	return readPage(view, request, pageBytes, maxExaminedBytes)
 }
 
-func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, error) {
-	if request.DigestOnly {
-		pageBytes *= digestPageFactor
-	}
+func readPage(view *history.View, request *PageRequest, pageBytes, maxExaminedBytes int) (*Page, error) {
 	page := &Page{}
 	var rows *cell.RowBuffer
-	if request.DigestOnly || request.Range.IsSingleKey() {
+	if request.OmitsRows() || request.Range.IsSingleKey() {
 		rows = new(cell.RowBuffer)
 	} else {
 		rows = rowBufferPool.Get().(*cell.RowBuffer)
 		page.buffer = rows
 	}
-	byteCount := 0
-	err := view.Read(request.Range, request.Position, func(row *record.Record) bool {
-		if byteCount >= pageBytes {
-			page.NextKey = bytes.Clone(row.Key)
+	readRows := view.Read
+	if request.Order == keyspace.Descending {
+		readRows = view.ReadReverse
+	}
+	maxRowCount := uint64(cmp.Or(request.MaxRowCount, math.MaxInt))
+	heldBytes, examinedBytes := 0, 0
+	err := readRows(request.Range, request.Position, func(row *record.Record) bool {
+		if heldBytes >= pageBytes || examinedBytes >= maxExaminedBytes || page.RowCount == maxRowCount {
+			page.NextKey = request.Order.GetNextKey(row.Key)
 			return false
 		}
-		byteCount += cell.GetRowBytes(row)
+		examinedBytes += cell.GetRowBytes(row)
+		if request.KeysOnly {
+			row.Value = nil
+		}
+		if !request.OmitsRows() {
+			heldBytes += cell.GetRowBytes(row)
+		}
 		if row.Expiry.IsLeaseRecord() && !request.IncludesLeases {
 			return true
 		}
 		page.RowCount++
 		if request.DigestOnly {
 			page.Digest.AddRow(row.Key, row.Value, row.Revision)
-			return true
-		}
-		added := rows.AddRow(row)
-		added.Principal = row.Principal
-		if request.UsesCurrentDeadlines && added.ExpiresAt != 0 {
-			added.ExpiresAt = row.Expiry.Basis + request.skippedTime
+		} else if !request.CountOnly {
+			request.addRow(rows, row)
 		}
 		return true
 	})
 	page.Rows = rows.ListRows()
-	page.CostBytes = byteCount
-	if request.DigestOnly {
-		page.CostBytes /= digestPageFactor
-	}
+	page.CostBytes = max(heldBytes, examinedBytes/digestPageFactor)
 	return page, err
+}
+
+// addRow appends a copy of row to rows, and returns the copy.
+func (r *PageRequest) addRow(rows *cell.RowBuffer, row *record.Record) *cutlinev1.Row {
+	added := rows.AddRow(row)
+	added.Principal = row.Principal
+	if r.UsesCurrentDeadlines && added.ExpiresAt != 0 {
+		added.ExpiresAt = row.Expiry.Basis + r.skippedTime
+	}
+	return added
 }
 
 // convertPageError returns the error of a page read whose history read returned
@@ -236,6 +297,11 @@ func (r *replica) convertPageError(request *PageRequest, err error) error {
 }
 
 func newExpiredError(request *PageRequest) *cutlinev1.Error {
+	if request.Diff != nil && len(request.Diff.Writers) > 0 {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+			"the writers of %v after position %d are no longer retained", request.Range, request.GetLowestPosition())
+	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-		"position %d is older than the retained history of some keys of %v in cell %d, and is not pinned for them", request.Position, request.Range, request.Cell)
+		"position %d is older than the retained history of some keys of %v in cell %d, and is not pinned for them",
+		request.GetLowestPosition(), request.Range, request.Cell)
 }

@@ -16,18 +16,18 @@ import (
 // can stop sharing a read with those of other keys.
 const minInDoubtAge = 100 * time.Millisecond
 
-// limitToResolvedKeys ends the range of request before its first unresolved key, and returns that key or nil. It
-// fails if the range starts there.
-func (r *replica) limitToResolvedKeys(request *PageRequest) (nextKey []byte, _ error) {
-	key, homeKey, isFound := r.cell.FindUnresolvedKey(request.Range, request.Position)
+// limitToResolvedKeys ends the range of request before its first unresolved key. It fails if the range starts there.
+func (r *replica) limitToResolvedKeys(request *PageRequest) error {
+	unresolved, homeKey, isFound := r.cell.FindUnresolvedKeys(request.Range, request.Order, request.GetRequiredPosition())
 	if !isFound {
-		return nil, nil
+		return nil
 	}
-	if bytes.Compare(key, request.Range.Start) <= 0 {
-		return nil, apimodel.NewInDoubtError(r.manager.cluster.Load(), request.Range.Start, homeKey)
+	resolved, hasKeys := request.Order.SelectBefore(request.Range, unresolved)
+	if !hasKeys {
+		return apimodel.NewInDoubtError(r.manager.cluster.Load(), unresolved.Start, homeKey)
 	}
-	request.Range.End = bytes.Clone(key)
-	return request.Range.End, nil
+	request.Range = resolved
+	return nil
 }
 
 // findInDoubtKey returns the first of keys that has kept them at resolvedRevision for minInDoubtAge, or nil.

@@ -68,7 +68,7 @@ func (r *replica) findSnapshotRow(
 
 // readKeyPage returns nil unless findSnapshotRow answers request.
 func (r *replica) readKeyPage(request *PageRequest) *Page {
-	if !request.IsSingleKey() || request.DigestOnly {
+	if !request.IsSingleKey() || request.DigestOnly || request.RangeOptions != (RangeOptions{}) {
 		return nil
 	}
 	if request.IncludesLeases || request.UsesCurrentDeadlines {

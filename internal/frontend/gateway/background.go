@@ -60,6 +60,10 @@ func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSo
 		return
 	}
 	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request), 0)
+	if request.Diff != nil || request.KeysOnly {
+		// The limit of a slow link must not also bound the rows that are read and not sent.
+		request.WorkBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&replica.PageRequest{}), 0)
+	}
 	estimatedBytes := request.MaxBytes
 	if !request.IsContinuation {
 		estimatedBytes /= firstPageDivisor
@@ -86,7 +90,7 @@ func (g *Gateway) limitRemoteScanPage(
 	source directory.NodeID, request *replica.PageRequest, timeout time.Duration,
 ) (finishPage func(byteCount int)) {
 	roundTrip := g.getRemoteRoundTrip(source)
-	if roundTrip == 0 || request.DigestOnly || request.IsSingleKey() {
+	if roundTrip == 0 || request.OmitsRows() || request.IsSingleKey() {
 		return func(int) {}
 	}
 	stored, _ := g.scanWindows.LoadOrStore(source, new(flow.PageWindow))

@@ -73,7 +73,7 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	cell := owner.cell
 	if request.Cell = cell.ID; route.failureCount > 1 {
 		// Only the owner of the last key reveals a split within the range.
-		g.lookUpRoute(owner, getLastKey(request.Range.Intersect(cell.Range)))
+		g.lookUpRoute(owner, keyspace.Descending.GetFirstKey(request.Range.Intersect(cell.Range)))
 	}
 	var target directory.NodeID
 	switch {
@@ -125,18 +125,6 @@ func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 			done(decodeChangePage(response))
 		})
 	}
-}
-
-// getLastKey returns a key at or above every valid key of keys, and below its end.
-func getLastKey(keys keyspace.Range) []byte {
-	last := bytes.Clone(keys.End)
-	if index := len(last) - 1; index >= 0 {
-		if last[index] == 0 {
-			return last[:index]
-		}
-		last[index]--
-	}
-	return append(last, bytes.Repeat([]byte{0xff}, max(cutlinev1.MaxKeyBytes-len(last), 0))...)
 }
 
 func (g *Gateway) prefersLocalReplica(request *replica.ChangeRequest, route *ChangeRoute) bool {

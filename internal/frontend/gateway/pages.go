@@ -32,9 +32,10 @@ type pageRead struct {
 
 func (r *pageRead) startAttempt() {
 	g := r.gateway
-	target, owner := r.requiredNode, g.routes.Load().findRoute(r.request.Range.Start)
+	firstKey := r.request.GetFirstKey()
+	target, owner := r.requiredNode, g.routes.Load().findRoute(firstKey)
 	if r.request.Cell = owner.cell.ID; r.failureCount > 1 {
-		g.lookUpRoute(owner, r.request.Range.Start)
+		g.lookUpRoute(owner, firstKey)
 	}
 	readLocalPage := g.config.Replicas.ReadPage
 	if target == 0 {
@@ -95,7 +96,10 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 	if r.needsAdvance && errors.Is(err, replica.ErrNotApplied) {
 		// The result does not matter: the next attempts show whether the cell has advanced.
 		r.needsAdvance = false
-		advance := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: r.request.Range.Start, AfterRevision: r.request.Position}
+		advance := &cutlinev1.Operation{
+			Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: r.request.GetFirstKey(),
+			AfterRevision: r.request.GetRequiredPosition(),
+		}
 		g.executeOperation(advance, 0, remaining, func(*cutlinev1.Result) {})
 	}
 	r.rotateVoters()
@@ -108,7 +112,7 @@ func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]b
 		respond(nil, err)
 		return
 	}
-	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
+	request.Cell = g.routes.Load().findRoute(request.GetFirstKey()).cell.ID
 	g.readThrottledPage(request, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
 		switch {
 		case errors.Is(err, replica.ErrNotApplied):
@@ -127,13 +131,47 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
-	if request.IncludesLeases || request.UsesCurrentDeadlines {
+	hasOptions := request.RangeOptions != replica.RangeOptions{}
+	if request.IncludesLeases || request.UsesCurrentDeadlines || hasOptions {
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
-	if request.UsesCurrentDeadlines {
-		payload = codec.AppendBool(codec.AppendBool(payload, false), true)
+	if request.UsesCurrentDeadlines || hasOptions {
+		payload = codec.AppendBool(codec.AppendBool(payload, false), request.UsesCurrentDeadlines)
+	}
+	if hasOptions {
+		payload = appendRangeOptions(payload, request.RangeOptions)
 	}
 	return payload
+}
+
+func appendRangeOptions(payload []byte, options replica.RangeOptions) []byte {
+	for _, flag := range []bool{bool(options.Order), options.KeysOnly, options.CountOnly} {
+		payload = codec.AppendBool(payload, flag)
+	}
+	payload = codec.AppendBool(codec.AppendUint(payload, uint64(options.MaxRowCount)), options.Diff != nil)
+	if options.Diff == nil {
+		return payload
+	}
+	payload = codec.AppendInt(codec.AppendInt(payload, options.Diff.FromPosition), options.Diff.CurrentPosition)
+	payload = codec.AppendUint(payload, uint64(len(options.Diff.Writers)))
+	for _, writer := range options.Diff.Writers {
+		payload = codec.AppendUint(payload, uint64(writer))
+	}
+	return payload
+}
+
+func readRangeOptions(reader *codec.Reader) replica.RangeOptions {
+	options := replica.RangeOptions{
+		Order: keyspace.Order(reader.ReadBool()), KeysOnly: reader.ReadBool(), CountOnly: reader.ReadBool(),
+		MaxRowCount: int(reader.ReadUint()),
+	}
+	if reader.ReadBool() {
+		options.Diff = &replica.DiffOptions{FromPosition: reader.ReadInt(), CurrentPosition: reader.ReadInt()}
+		for range reader.ReadCount() {
+			options.Diff.Writers = append(options.Diff.Writers, uint32(reader.ReadUint()))
+		}
+	}
+	return options
 }
 
 func decodePageRequest(payload []byte) (replica.PageRequest, error) {
@@ -146,13 +184,20 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
 	_ = reader.HasMore() && reader.ReadBool() // v0.3 sets this hint for the pages of its etcd API.
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
+	if reader.HasMore() {
+		request.RangeOptions = readRangeOptions(reader)
+	}
 	return request, reader.Finish()
 }
 
 func encodePage(page *replica.Page) []byte {
 	payload := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, page.Digest[0]), page.Digest[1]), page.RowCount)
 	payload = codec.AppendUint(payload, uint64(page.CostBytes))
-	return appendSized(payload, &cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey})
+	payload = appendSized(payload, &cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey})
+	if len(page.Differences) > 0 {
+		payload = appendSized(payload, &cutlinev1.DiffResponse{Differences: page.Differences})
+	}
+	return payload
 }
 
 // decodePage returns replica.ErrNotApplied for an empty payload.
@@ -165,7 +210,13 @@ func decodePage(payload []byte) (*replica.Page, error) {
 	page.CostBytes = int(min(reader.ReadUint(), cutlinev1.MaxBatchBytes))
 	var rows cutlinev1.ScanResponse
 	// The rows reference payload, which belongs to the caller.
-	if err := errors.Join(rows.UnmarshalVTUnsafe(reader.ReadBytes()), reader.Finish()); err != nil {
+	err := rows.UnmarshalVTUnsafe(reader.ReadBytes())
+	if err == nil && reader.HasMore() {
+		var differences cutlinev1.DiffResponse
+		err = differences.UnmarshalVTUnsafe(reader.ReadBytes())
+		page.Differences = differences.Differences
+	}
+	if err := errors.Join(err, reader.Finish()); err != nil {
 		return nil, err
 	}
 	page.Rows, page.NextKey = rows.Rows, rows.NextKey

@@ -81,9 +81,9 @@ func (g *Gateway) listVoterNodes(key []byte) []directory.NodeID {
 // may have collected a snapshot that the voters keep for its pin.
 func (r *pageRead) retryExpiredRead() bool {
 	recovery := r.gateway.routes.Load().directory.RootRecovery
-	if r.requiredNode == 0 && recovery != nil && r.request.Position < recovery.LostThrough {
+	if r.requiredNode == 0 && recovery != nil && r.request.GetLowestPosition() < recovery.LostThrough {
 		isDown := func(node directory.NodeID) bool { return !r.gateway.config.Endpoint.IsLive(node) }
-		r.untriedNodes = slices.DeleteFunc(r.gateway.listVoterNodes(r.request.Range.Start), isDown)
+		r.untriedNodes = slices.DeleteFunc(r.gateway.listVoterNodes(r.request.GetFirstKey()), isDown)
 	}
 	if len(r.untriedNodes) == 0 {
 		return false

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // prefetchSegmentCount is the number of segments of which a scan holds one page each.
@@ -29,6 +31,10 @@ type Scan struct {
 	reader func(*replica.Page, error)
 	// deliveredBytes is the size of the page that the caller holds until its next ReadNext.
 	deliveredBytes int
+	// prefetchCount, unless it is 0, replaces prefetchSegmentCount.
+	prefetchCount int
+	// remainingRowCount is what a limit still permits. It is 0 without a limit.
+	remainingRowCount int
 }
 
 // segment is a part of a scan that has one cell and one position.
@@ -56,7 +62,7 @@ func (s *Scan) GetHighestPosition() (position int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, unread := range s.segments {
-		position = max(position, unread.request.Position)
+		position = max(position, unread.request.GetRequiredPosition())
 	}
 	return position
 }
@@ -66,22 +72,26 @@ func (s *Scan) GetHeldBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	heldBytes := s.deliveredBytes
-	for _, next := range s.segments[:min(prefetchSegmentCount, len(s.segments))] {
+	for _, next := range s.listPrefetchedSegments() {
 		heldBytes += getRowBytes(next.page)
 	}
 	return heldBytes
 }
 
+func (s *Scan) listPrefetchedSegments() []*segment {
+	return s.segments[:min(cmp.Or(s.prefetchCount, prefetchSegmentCount), len(s.segments))]
+}
+
 // getRowBytes returns 0 for a digest, and if page is nil.
 func getRowBytes(page *replica.Page) int {
-	if page == nil || len(page.Rows) == 0 {
+	if page == nil || len(page.Rows)+len(page.Differences) == 0 {
 		return 0
 	}
 	return page.CostBytes
 }
 
 // ReadNext passes the next page to done. Calls must not overlap. The last page has
-// no NextKey.
+// no NextKey, unless it ReachesLimit.
 func (s *Scan) ReadNext(done func(*replica.Page, error)) {
 	s.mutex.Lock()
 	s.reader = done
@@ -97,23 +107,22 @@ func (s *Scan) unlockAndAdvance() {
 		s.deliveredBytes = getRowBytes(page)
 		s.reader, deliver = nil, func() { reader(page, err) }
 	}
-	var requested []*segment
-	for _, next := range s.segments[:min(prefetchSegmentCount, len(s.segments))] {
-		if !next.isRequested {
-			next.isRequested, requested = true, append(requested, next)
+	var reads []*pageRead
+	for _, next := range s.listPrefetchedSegments() {
+		if next.isRequested {
+			continue
 		}
-	}
-	s.mutex.Unlock()
-	for _, next := range requested {
-		read := &pageRead{
-			gateway: s.gateway, request: next.request, requiredNode: next.requiredNode, needsAdvance: s.mayExceedReports,
-			deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
-		}
+		next.isRequested = true
+		read := s.newPageRead(next)
 		read.done = func(page *replica.Page, err error) {
 			s.mutex.Lock()
 			next.page, next.err = page, err
 			s.unlockAndAdvance()
 		}
+		reads = append(reads, read)
+	}
+	s.mutex.Unlock()
+	for _, read := range reads {
 		read.startAttempt()
 	}
 	if deliver != nil {
@@ -121,25 +130,56 @@ func (s *Scan) unlockAndAdvance() {
 	}
 }
 
+func (s *Scan) newPageRead(unread *segment) *pageRead {
+	read := &pageRead{
+		gateway: s.gateway, request: unread.request, requiredNode: unread.requiredNode, needsAdvance: s.mayExceedReports,
+		deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
+	}
+	read.request.MaxRowCount = s.remainingRowCount
+	return read
+}
+
 func (s *Scan) takePage() (*replica.Page, error) {
 	if len(s.segments) == 0 {
 		return &replica.Page{}, nil
 	}
 	first := s.segments[0]
-	page := first.page
+	page, order := first.page, first.request.Order
 	switch {
 	case first.err != nil:
 		return nil, first.err
 	case len(page.NextKey) > 0:
-		first.request.Range.Start = page.NextKey
+		first.request.Range = order.SelectUnread(first.request.Range, page.NextKey)
 		first.request.IsContinuation = true
+		first.request.MaxBytes = 0
 		first.page = nil
 		first.isRequested = false
 	default:
 		s.segments[0], s.segments = nil, s.segments[1:]
 		if len(s.segments) > 0 {
-			page.NextKey = s.segments[0].request.Range.Start
+			page.NextKey = order.GetFirstBound(s.segments[0].request.Range)
+		}
+		if s.remainingRowCount > 0 {
+			// A scan with a limit reads ahead only once its first cell has proved too small.
+			s.prefetchCount = prefetchSegmentCount
 		}
 	}
+	s.applyLimit(page, order)
 	return page, nil
+}
+
+// applyLimit counts the rows of page, and ends it and the scan at the limit. A prefetched page may exceed that.
+func (s *Scan) applyLimit(page *replica.Page, order keyspace.Order) {
+	if s.remainingRowCount == 0 {
+		return
+	}
+	if len(page.Rows) > s.remainingRowCount {
+		page.NextKey = order.GetNextKey(page.Rows[s.remainingRowCount].Key)
+		page.Rows = page.Rows[:s.remainingRowCount]
+	}
+	s.remainingRowCount -= len(page.Rows)
+	if s.remainingRowCount == 0 {
+		page.ReachesLimit = true
+		s.segments = nil
+	}
 }

@@ -6,9 +6,10 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// pageResponse is a ScanResponse or a DigestResponse.
+// pageResponse is a response of a method that reads snapshots in pages.
 type pageResponse interface {
 	GetNextKey() []byte
 	SizeVT() int
@@ -18,16 +19,17 @@ type pageResponse interface {
 type pageSender struct {
 	stream grpc.ServerStream
 	caller *access.Caller
-	// nextKey is the start of the keys that no response has covered yet.
+	// nextKey is the first bound of the keys that no response has covered yet.
 	nextKey []byte
 }
 
-func (s *storeService) newPageSender(stream grpc.ServerStream, request *cutlinev1.ScanRequest) *pageSender {
-	nextKey := apimodel.ConvertRange(request.Range).Start
+func (s *Server) newPageSender(stream grpc.ServerStream, keys *cutlinev1.KeyRange, order keyspace.Order) *pageSender {
+	// An empty next_key would end the stream, so an absent bound becomes one that excludes no key.
+	nextKey := order.GetFirstBound(apimodel.ConvertRange(keys))
 	if len(nextKey) == 0 {
-		nextKey = []byte{0} // This is the lowest key. An empty next_key would end the stream.
+		nextKey = keyspace.GetSuccessor(order.GetFirstKey(keyspace.Range{}))
 	}
-	return &pageSender{stream: stream, caller: s.server.getCaller(stream.Context()), nextKey: nextKey}
+	return &pageSender{stream: stream, caller: s.getCaller(stream.Context()), nextKey: nextKey}
 }
 
 // sendPage charges the size of response, but at least minBytes, and then sends it. Meanwhile it repeats heartbeat,

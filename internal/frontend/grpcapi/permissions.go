@@ -32,6 +32,13 @@ var permissions = map[string]permission{
 	cutlinev1.Store_Scan_FullMethodName:   pagedRead,
 	cutlinev1.Store_Digest_FullMethodName: pagedRead,
 
+	cutlinev1.Ranges_ListRange_FullMethodName:  requireRange(access.Read, (*cutlinev1.ListRangeRequest).GetRange),
+	cutlinev1.Ranges_ScanRange_FullMethodName:  pagedRead,
+	cutlinev1.Ranges_CountRange_FullMethodName: pagedRead,
+	cutlinev1.Ranges_Diff_FullMethodName:       pagedRead,
+	// Each write of a revert is also checked and charged as an operation.
+	cutlinev1.Ranges_Revert_FullMethodName: {check: require(checkRevert).check, chargesResponses: true},
+
 	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
 	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
 
@@ -165,7 +172,7 @@ var (
 	anyGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
 
 	// pagedRead suits a method whose handler sends its responses through a pageSender.
-	pagedRead = permission{check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, chargesResponses: true}
+	pagedRead = permission{check: requireRange(access.Read, pagedRequest.GetRange).check, chargesResponses: true}
 
 	anyWriteGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyWriteGrant() }}
 )

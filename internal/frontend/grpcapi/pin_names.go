@@ -134,10 +134,27 @@ func (c *checkedCall) resolvePin(namesakes []*cutlinev1.Pin, name string, keys k
 	return pin, nil
 }
 
-// resolveSnapshotPin replaces the name of a pin in the snapshot of request by its full name.
+// resolveSnapshotPin replaces the name of a pin in each snapshot of request by its full name.
 func (c *checkedCall) resolveSnapshotPin(request any) *cutlinev1.Error {
-	selecting, hasSnapshot := request.(interface{ GetSnapshot() *cutlinev1.Snapshot })
-	if !hasSnapshot || selecting.GetSnapshot().GetPin() == "" {
+	var snapshots []*cutlinev1.Snapshot
+	switch typed := request.(type) {
+	case interface{ GetSnapshot() *cutlinev1.Snapshot }:
+		snapshots = append(snapshots, typed.GetSnapshot())
+	case *cutlinev1.DiffRequest:
+		snapshots = append(snapshots, typed.From, typed.To)
+	case *cutlinev1.RevertRequest:
+		snapshots = append(snapshots, typed.From, typed.To)
+	}
+	for _, snapshot := range snapshots {
+		if failure := c.qualifyPin(snapshot, request); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func (c *checkedCall) qualifyPin(snapshot *cutlinev1.Snapshot, request any) *cutlinev1.Error {
+	if snapshot.GetPin() == "" {
 		return nil
 	}
 	var keys keyspace.Range
@@ -147,9 +164,9 @@ func (c *checkedCall) resolveSnapshotPin(request any) *cutlinev1.Error {
 	case interface{ GetKey() []byte }:
 		keys = keyspace.NewKeyRange(typed.GetKey())
 	}
-	pin, failure := c.fetchPin(selecting.GetSnapshot().GetPin(), keys)
+	pin, failure := c.fetchPin(snapshot.GetPin(), keys)
 	if failure == nil {
-		selecting.GetSnapshot().Selector = &cutlinev1.Snapshot_Pin{Pin: pin.Name}
+		snapshot.Selector = &cutlinev1.Snapshot_Pin{Pin: pin.Name}
 	}
 	return failure
 }

@@ -31,7 +31,7 @@ const (
 
 // isRowRead reports whether method is refused before its handler runs, while its connection is above the limit.
 func isRowRead(method string) bool {
-	return method == cutlinev1.Store_Get_FullMethodName || method == cutlinev1.Store_List_FullMethodName ||
+	return method == cutlinev1.Store_Get_FullMethodName || isListMethod(method) ||
 		method == etcdpb.KV_Range_FullMethodName
 }
 

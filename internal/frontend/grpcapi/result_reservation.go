@@ -20,9 +20,13 @@ type resultReservation struct {
 
 type resultReservationKey struct{}
 
+func isListMethod(method string) bool {
+	return method == cutlinev1.Store_List_FullMethodName || method == cutlinev1.Ranges_ListRange_FullMethodName
+}
+
 // newResultReservation returns nil for a method that has none.
 func newResultReservation(ctx context.Context, method string) (context.Context, *resultReservation) {
-	if method != cutlinev1.Store_Get_FullMethodName && method != cutlinev1.Store_List_FullMethodName {
+	if method != cutlinev1.Store_Get_FullMethodName && !isListMethod(method) {
 		return ctx, nil
 	}
 	reservation := &resultReservation{account: getConnectionAccount(ctx), method: method}

@@ -11,23 +11,40 @@ import (
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
 func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
-	sender := s.newPageSender(stream, request)
-	return s.readPages(stream.Context(), request, false, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+	scan, err := s.openScan(stream.Context(), request, false)
+	if err != nil {
+		return err
+	}
+	if opened, isScan := scan.(*gateway.Scan); isScan && request.CurrentDeadlines {
+		opened.UseCurrentDeadlines()
+	}
+	return s.server.sendRows(scan, s.server.newPageSender(stream, request.Range, keyspace.Ascending))
+}
+
+func (s *Server) sendRows(scan pageReader, sender *pageSender) error {
+	snapshot := scan.GetSnapshot()
+	return s.readPages(sender.stream.Context(), scan, func(page *replica.Page) error {
 		defer page.ReleaseRows() // Send encodes the rows before it returns.
 		heartbeat := &cutlinev1.ScanResponse{NextKey: sender.nextKey, Snapshot: snapshot}
-		return sender.sendPage(&cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot}, heartbeat, 0)
+		response := &cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot}
+		return sender.sendPage(response, heartbeat, 0)
 	})
 }
 
 func (s *storeService) Digest(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error {
+	scan, err := s.openScan(stream.Context(), request, true)
+	if err != nil {
+		return err
+	}
 	var digest record.Digest
 	var rowCount uint64
-	sender := s.newPageSender(stream, request)
-	return s.readPages(stream.Context(), request, true, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+	sender, snapshot := s.server.newPageSender(stream, request.Range, keyspace.Ascending), scan.GetSnapshot()
+	return s.server.readPages(stream.Context(), scan, func(page *replica.Page) error {
 		heartbeat := &cutlinev1.DigestResponse{Digest: digest.GetBytes(), RowCount: rowCount, NextKey: sender.nextKey, Snapshot: snapshot}
 		digest.Merge(page.Digest)
 		rowCount += page.RowCount
@@ -36,30 +53,44 @@ func (s *storeService) Digest(request *cutlinev1.ScanRequest, stream grpc.Server
 	})
 }
 
-// readPages passes each page of request to sendPage, whose blocking paces the scan.
-func (s *storeService) readPages(
-	ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool, sendPage func(*replica.Page, *cutlinev1.Snapshot) error,
-) error {
-	scan, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(pageReader, error)) {
-		setScanHeader(ctx, backend, request)
+func (s *storeService) openScan(ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool) (pageReader, error) {
+	return openPages(ctx, s.server, request, func(backend *storeBackend, done func(pageReader, error)) {
 		backend.openScan(request, digestOnly, done)
 	})
-	if err != nil {
-		return err
+}
+
+// pagedRequest is the request of a method that reads snapshots in pages.
+type pagedRequest interface {
+	GetRange() *cutlinev1.KeyRange
+	GetReplica() string
+}
+
+// openPages runs openReader, and sets the response headers of request.
+func openPages[Reader pageReader](
+	ctx context.Context, s *Server, request pagedRequest, openReader backendCall[Reader],
+) (Reader, error) {
+	scan, err := awaitRead(ctx, s, func(backend *storeBackend, done func(Reader, error)) {
+		setScanHeader(ctx, backend, request)
+		openReader(backend, done)
+	})
+	if err == nil {
+		position := strconv.FormatInt(scan.GetHighestPosition(), 10)
+		// It fails only if the stream has ended.
+		_ = grpc.SetHeader(ctx, metadata.Pairs(cutlinev1.PositionHeader, position))
 	}
-	if opened, isScan := scan.(*gateway.Scan); isScan && request.CurrentDeadlines {
-		opened.UseCurrentDeadlines()
-	}
-	position := strconv.FormatInt(scan.GetHighestPosition(), 10)
-	_ = grpc.SetHeader(ctx, metadata.Pairs(cutlinev1.PositionHeader, position)) // It fails only if the stream has ended.
-	s.server.openScans.Store(scan, nil)
-	defer s.server.openScans.Delete(scan)
+	return scan, err
+}
+
+// readPages passes each page of scan to sendPage, whose blocking paces the scan.
+func (s *Server) readPages(ctx context.Context, scan pageReader, sendPage func(*replica.Page) error) error {
+	s.openScans.Store(scan, nil)
+	defer s.openScans.Delete(scan)
 	for {
-		page, err := awaitRead(ctx, s.server, func(_ *storeBackend, done func(*replica.Page, error)) { scan.ReadNext(done) })
+		page, err := awaitRead(ctx, s, func(_ *storeBackend, done func(*replica.Page, error)) { scan.ReadNext(done) })
 		if err != nil {
 			return err
 		}
-		if err := sendPage(page, scan.GetSnapshot()); err != nil || len(page.NextKey) == 0 {
+		if err := sendPage(page); err != nil || len(page.NextKey) == 0 || page.ReachesLimit {
 			return err
 		}
 	}
@@ -74,11 +105,11 @@ func (s *Server) GetScanPageBytes() (totalBytes int64) {
 }
 
 // setScanHeader tells the client which cluster answers request, and whether Bulk.LocateCells would help it.
-func setScanHeader(ctx context.Context, backend *storeBackend, request *cutlinev1.ScanRequest) {
+func setScanHeader(ctx context.Context, backend *storeBackend, request pagedRequest) {
 	if backend.cells == nil {
 		return
 	}
-	clusterID, isRelayed := backend.cells.DescribeScan(apimodel.ConvertRange(request.Range), request.Replica)
+	clusterID, isRelayed := backend.cells.DescribeScan(apimodel.ConvertRange(request.GetRange()), request.GetReplica())
 	header := metadata.Pairs(cutlinev1.ClusterIDHeader, clusterID)
 	if isRelayed {
 		header.Set(cutlinev1.RelayHeader, "true")

@@ -15,7 +15,7 @@ import (
 // compressScans is a stream interceptor that compresses the pages of Store.Scan for the clients on other
 // machines that accept it. It does not under TLS, where the size of a page would confirm a guess of a value in it.
 func (s *Server) compressScans(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
-	if s.guard != nil || call.FullMethod != cutlinev1.Store_Scan_FullMethodName || isLoopbackCall(stream.Context()) {
+	if s.guard != nil || !cutlinev1.IsCompressibleMethod(call.FullMethod) || isLoopbackCall(stream.Context()) {
 		return next(service, stream)
 	}
 	accepted := metadata.ValueFromIncomingContext(stream.Context(), cutlinev1.CompressionHeader)

@@ -108,6 +108,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterBulkServer(registrar, &bulkService{server: s})
 	cutlinev1.RegisterAccessServer(registrar, &accessService{server: s})
 	cutlinev1.RegisterNamespacesServer(registrar, &namespaceService{server: s})
+	cutlinev1.RegisterRangesServer(registrar, &rangeService{server: s})
 	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
 	etcdapi.Register(s.stopping, registrar, etcdBackend{s})

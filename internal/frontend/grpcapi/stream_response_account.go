@@ -16,10 +16,13 @@ import (
 // pages. This file counts the first two, and ends a stream that would add a response above the share of its connection.
 // It never waits, because a waiting stream would keep its pages.
 
-// scanMethods, watchMethods and Feed.Changes are the streaming methods that return rows. None has an effect.
+// scanMethods, watchMethods and Feed.Changes are the streaming methods that return rows. Only Ranges.Revert has an
+// effect, and it turns an error after a write into an unknown outcome.
 var (
 	scanMethods = []string{
 		cutlinev1.Store_Scan_FullMethodName, cutlinev1.Feed_History_FullMethodName, etcdpb.KV_RangeStream_FullMethodName,
+		cutlinev1.Ranges_ScanRange_FullMethodName, cutlinev1.Ranges_Diff_FullMethodName,
+		cutlinev1.Ranges_Revert_FullMethodName,
 	}
 	watchMethods = []string{
 		cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName,

@@ -118,6 +118,29 @@ func (a *Access) GetName(id uint32) (name string, isKnown bool) {
 	return "", false
 }
 
+// ListIDs returns the IDs for which GetName returns name, which has several after a recovery of the root. The empty
+// name has none.
+func (a *Access) ListIDs(name string) (ids []uint32) {
+	if name == "" {
+		return nil
+	}
+	if name == AdminPrincipalName {
+		ids = append(ids, AdminPrincipalID)
+	}
+	for index := range a.Principals {
+		if a.Principals[index].Name == name {
+			ids = append(ids, a.GetID(index))
+		}
+	}
+	for id, formerName := range a.FormerNames {
+		if formerName == name {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // CanAdminister reports whether p may change the grants on prefix.
 func (p *Principal) CanAdminister(prefix []byte) bool {
 	return slices.ContainsFunc(p.Grants, func(grant Grant) bool {

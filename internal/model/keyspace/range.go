@@ -6,6 +6,9 @@ import (
 	"fmt"
 )
 
+// MaxKeyBytes bounds the length of a key.
+const MaxKeyBytes = 4096
+
 // Range is the interval [Start, End). An empty End is unbounded, so the zero
 // Range holds every key.
 type Range struct {

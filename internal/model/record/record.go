@@ -9,6 +9,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -92,6 +93,16 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 		buffer = r.Expiry.AppendEncoding(buffer)
 	}
 	return append(buffer, r.Value...)
+}
+
+// HaveSameContent reports whether two live records of a key have the same value and lease, and either both or neither
+// has a TTL. nil stands for an absent key.
+func HaveSameContent(a, b *Record) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	hasSameExpiry := a.Expiry.Lease == b.Expiry.Lease && (a.Expiry.ExpiresAt == 0) == (b.Expiry.ExpiresAt == 0)
+	return hasSameExpiry && bytes.Equal(a.Value, b.Value)
 }
 
 // GetRevision returns the revision of a body that has at least FixedHeaderBytes.

@@ -31,6 +31,9 @@ type source interface {
 	readNextEntry(current *entry) (bool, error)
 	// mayContainKey returns false only if no entry has key, or with an error.
 	mayContainKey(key []byte) (bool, error)
+	// findKeyBefore returns a key below keys.End from which about spanBytes of entries precede that end. If keys has
+	// fewer, the result is at most keys.Start. It must precede the first seek.
+	findKeyBefore(keys keyspace.Range, spanBytes int) ([]byte, error)
 	// closeSource may be called more than once.
 	closeSource()
 }

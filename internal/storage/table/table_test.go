@@ -54,6 +54,14 @@ func checkScan(t *testing.T, table *Table, model map[string]*record.Record, keys
 	if rowCount != len(expected) {
 		t.Fatalf("scan of %v has %d rows, expected %d", keys, rowCount, len(expected))
 	}
+	for row := range table.ScanReverse(keys) {
+		if rowCount--; rowCount < 0 || !areEqual(row, model[expected[rowCount]]) {
+			t.Fatalf("reverse scan of %v: row %d with key %q differs from the model", keys, rowCount, row.Key)
+		}
+	}
+	if rowCount != 0 {
+		t.Fatalf("reverse scan of %v omits %d rows", keys, rowCount)
+	}
 }
 
 func TestTableMatchesModel(t *testing.T) {

@@ -189,10 +189,7 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 		Cut: options.Cut, AsOf: options.AsOf, Pin: options.Pin, Replica: options.Replica, Call: c.cluster.GetTimestamp(),
 	}
 	finish := func(err error) {
-		if read.Return, read.Outcome = c.cluster.GetTimestamp(), checker.ClassifyError(err); err != nil {
-			read.Rows, read.Error = nil, err.Error()
-		}
-		c.cluster.History.SnapshotReads = append(c.cluster.History.SnapshotReads, read)
+		c.recordSnapshotRead(read, err)
 		done(read)
 	}
 	recordPage := func(page *replica.Page) {
@@ -207,6 +204,17 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 		Range: &cutlinev1.KeyRange{Start: options.Keys.Start, End: options.Keys.End}, Snapshot: options.getSnapshot(),
 		Replica: options.Replica, TimeoutMs: uint32((serverTimeout + options.ExtraTimeout).Milliseconds()),
 	}, finish)
+}
+
+// recordSnapshotRead adds read, which has just ended with err, to the History.
+func (c *Client) recordSnapshotRead(read *checker.SnapshotRead, err error) {
+	read.Return = c.cluster.GetTimestamp()
+	read.Outcome = checker.ClassifyError(err)
+	if err != nil {
+		read.Rows = nil
+		read.Error = err.Error()
+	}
+	c.cluster.History.SnapshotReads = append(c.cluster.History.SnapshotReads, read)
 }
 
 // CreatePin pins target under name without a TTL. The record is nil unless err is.

@@ -128,6 +128,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.StartRetentionLoad()
 	c.StartTransferLoad()
 	c.StartBoundedLoad()
+	c.StartRangeQueryLoad()
 	i := newInjector(c)
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)

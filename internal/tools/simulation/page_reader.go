@@ -20,6 +20,13 @@ type pageReader struct {
 
 // readPages calls done after the last page of request, or after the first error.
 func (r pageReader) readPages(request *cutlinev1.ScanRequest, done func(error)) {
+	r.readScan(func(running *node.Node, respond func(*gateway.Scan, error)) {
+		running.Gateway.OpenScan(request, false, respond)
+	}, done)
+}
+
+// readScan is readPages for the scan of openScan.
+func (r pageReader) readScan(openScan func(*node.Node, func(*gateway.Scan, error)), done func(error)) {
 	opener := r.target.GetRunning()
 	var readPage func(*gateway.Scan, error)
 	readPage = func(scan *gateway.Scan, err error) {
@@ -32,14 +39,12 @@ func (r pageReader) readPages(request *cutlinev1.ScanRequest, done func(error)) 
 			if err == nil {
 				r.handlePage(page)
 			}
-			if err != nil || len(page.NextKey) == 0 {
+			if err != nil || len(page.NextKey) == 0 || page.ReachesLimit {
 				done(err)
 				return
 			}
 			r.target.cluster.Scheduler.Schedule(r.pageDelay, func() { readPage(scan, nil) })
 		})
 	}
-	Request(r.target, 2*r.timeout, func(running *node.Node, respond func(*gateway.Scan, error)) {
-		running.Gateway.OpenScan(request, false, respond)
-	}, readPage)
+	Request(r.target, 2*r.timeout, openScan, readPage)
 }

@@ -37,6 +37,8 @@ type workload struct {
 	targets                             []Target
 	pins                                []*checker.Pin
 	pinCount                            int
+	// rangeQueryCounts counts the results of StartRangeQueryLoad that were checked, by kind.
+	rangeQueryCounts map[string]int
 }
 
 // StartLoad starts clients in every region. Each waits meanDelay on average between requests.

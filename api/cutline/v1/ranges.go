@@ -1,0 +1,25 @@
+package cutlinev1
+
+// OperationListRange reads the part of a ListRangeRequest, its value, that lies in the cell of its key. The key is the
+// first one of the range, or in reverse the last. The result has a count in counter. The type is no part of the API.
+const OperationListRange OperationType = 60
+
+// maxListRangeBytes bounds the value of an OperationListRange, which holds up to three keys.
+const maxListRangeBytes = 4 * MaxKeyBytes
+
+func (o *Operation) validateListRange() *Error {
+	if len(o.Value) > maxListRangeBytes {
+		return newInvalid("the value of operation type %d has more than %d bytes", o.Type, maxListRangeBytes)
+	}
+	return ValidateBounds(o.Key, o.End)
+}
+
+// IsConflict reports whether a revert has left the key in another state than the requested one.
+func (o RevertOutcome) IsConflict() bool {
+	return o != RevertOutcome_REVERT_OUTCOME_REVERTED && o != RevertOutcome_REVERT_OUTCOME_UNCHANGED
+}
+
+// IsCompressibleMethod reports whether a node may compress the responses of the method with fullName.
+func IsCompressibleMethod(fullName string) bool {
+	return fullName == Store_Scan_FullMethodName || fullName == Ranges_ScanRange_FullMethodName
+}

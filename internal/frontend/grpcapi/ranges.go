@@ -1,0 +1,150 @@
+package grpcapi
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/revert"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// rangeService implements the Ranges service.
+type rangeService struct {
+	cutlinev1.UnimplementedRangesServer
+	server *Server
+}
+
+func (s *rangeService) ListRange(
+	ctx context.Context, request *cutlinev1.ListRangeRequest,
+) (*cutlinev1.ListRangeResponse, error) {
+	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.ListRangeResponse, error)) {
+		backend.cells.ListRange(request, getTimeout(ctx), done)
+	})
+}
+
+func (s *rangeService) ScanRange(
+	request *cutlinev1.ScanRangeRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse],
+) error {
+	scan, err := openPages(stream.Context(), s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
+		backend.cells.OpenRangeScan(request, done)
+	})
+	if err != nil {
+		return err
+	}
+	return s.server.sendRows(scan, s.server.newPageSender(stream, request.Range, keyspace.Order(request.Reverse)))
+}
+
+func (s *rangeService) CountRange(
+	request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.CountResponse],
+) error {
+	scan, err := openPages(stream.Context(), s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
+		backend.cells.OpenCount(request, done)
+	})
+	if err != nil {
+		return err
+	}
+	sender := s.server.newPageSender(stream, request.Range, keyspace.Ascending)
+	return s.server.readPages(stream.Context(), scan, func(page *replica.Page) error {
+		heartbeat := &cutlinev1.CountResponse{NextKey: sender.nextKey, Snapshot: scan.GetSnapshot()}
+		response := &cutlinev1.CountResponse{RowCount: page.RowCount, NextKey: page.NextKey, Snapshot: scan.GetSnapshot()}
+		return sender.sendPage(response, heartbeat, page.CostBytes)
+	})
+}
+
+func (s *rangeService) openDiff(
+	ctx context.Context, request *cutlinev1.DiffRequest, options gateway.DiffOptions,
+) (gateway.Diff, error) {
+	return openPages(ctx, s.server, request, func(backend *storeBackend, done func(gateway.Diff, error)) {
+		backend.cells.OpenDiff(request, options, done)
+	})
+}
+
+func (s *rangeService) Diff(
+	request *cutlinev1.DiffRequest, stream grpc.ServerStreamingServer[cutlinev1.DiffResponse],
+) error {
+	diff, err := s.openDiff(stream.Context(), request, gateway.DiffOptions{})
+	if err != nil {
+		return err
+	}
+	sender := s.server.newPageSender(stream, request.Range, keyspace.Ascending)
+	return s.server.readPages(stream.Context(), diff, func(page *replica.Page) error {
+		heartbeat := &cutlinev1.DiffResponse{NextKey: sender.nextKey, From: diff.From, To: diff.GetSnapshot()}
+		response := &cutlinev1.DiffResponse{
+			Differences: page.Differences, NextKey: page.NextKey, From: diff.From, To: diff.GetSnapshot(),
+		}
+		return sender.sendPage(response, heartbeat, page.CostBytes)
+	})
+}
+
+func (s *rangeService) Revert(
+	request *cutlinev1.RevertRequest, stream grpc.ServerStreamingServer[cutlinev1.RevertResponse],
+) error {
+	ctx := stream.Context()
+	backend, err := s.server.getCallBackend(ctx)
+	if err != nil {
+		return err
+	}
+	diff, err := s.openRevert(ctx, request, backend)
+	if err != nil {
+		return err
+	}
+	sender := s.server.newPageSender(stream, request.Range, keyspace.Ascending)
+	sendEntries := func(entries []*cutlinev1.RevertEntry, nextKey []byte) error {
+		heartbeat := &cutlinev1.RevertResponse{NextKey: sender.nextKey, From: diff.From, To: diff.GetSnapshot()}
+		response := &cutlinev1.RevertResponse{Entries: entries, NextKey: nextKey, From: diff.From, To: diff.GetSnapshot()}
+		return sender.sendPage(response, heartbeat, 0)
+	}
+	if err := sendEntries(nil, sender.nextKey); err != nil {
+		return err
+	}
+	reverter := revert.Reverter{
+		Backend: backend.keys, IsDryRun: request.DryRun, Timeout: cutlinev1.GetTimeout(request.TimeoutMs),
+	}
+	err = s.server.readPages(ctx, diff, func(page *replica.Page) error {
+		return reverter.RevertPage(ctx, page.Differences, page.NextKey, sendEntries)
+	})
+	if err != nil && reverter.MayHaveWritten() {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the revert is incomplete: %v", err)
+	}
+	return err
+}
+
+// openRevert checks the history of all keys, so that a snapshot that has expired for some of them changes none.
+func (s *rangeService) openRevert(
+	ctx context.Context, request *cutlinev1.RevertRequest, backend *storeBackend,
+) (gateway.Diff, error) {
+	if failure := revert.CheckRequest(request, apimodel.ConvertRange(request.Range)); failure != nil {
+		return gateway.Diff{}, failure
+	}
+	if failure := backend.cells.CheckRevision("after_revision", request.AfterRevision); failure != nil {
+		return gateway.Diff{}, failure
+	}
+	compared := &cutlinev1.DiffRequest{
+		Range: request.Range, From: request.From, To: request.To, TimeoutMs: request.TimeoutMs,
+	}
+	now := max(backend.cells.GetClusterTime(), request.AfterRevision)
+	if request.From.GetSelector() == nil {
+		compared.From = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: now}}
+	}
+	diff, err := s.openDiff(ctx, compared, gateway.DiffOptions{RevertTime: now, Principal: request.Principal})
+	if err != nil || request.DryRun {
+		return diff, err
+	}
+	return awaitRead(ctx, s.server, func(_ *storeBackend, done func(gateway.Diff, error)) {
+		diff.CheckHistory(func(err error) { done(diff, err) })
+	})
+}
+
+func checkRevert(call *checkedCall, request *cutlinev1.RevertRequest) *cutlinev1.Error {
+	level := access.Write
+	if request.DryRun {
+		level = access.Read
+	}
+	return call.CheckRange(level, apimodel.ConvertRange(request.Range))
+}

@@ -1,0 +1,248 @@
+// Package revert turns the differences between two snapshots into conditional writes.
+//
+// Each write requires the revision that its key has in the snapshot "from", so it replaces no later write. A key whose
+// condition fails is read: either an earlier run has reverted it, or it is a conflict. A revert therefore keeps no
+// state, and may be repeated with the same snapshots from any key.
+package revert
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+const (
+	// A round has twice as many operations as the previous one has completed, within these bounds.
+	minRoundSize = 64
+	maxRoundSize = cutlinev1.MaxBatchOperations
+	// refusalDelay follows a round with a refused operation.
+	refusalDelay = 20 * time.Millisecond
+
+	outcomePending = cutlinev1.RevertOutcome_REVERT_OUTCOME_UNSPECIFIED
+)
+
+// Backend executes operations with the rights of the caller. It has the contract of gateway.Gateway.
+type Backend interface {
+	GetClusterTime() int64
+	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+}
+
+// Reverter is one revert. It is not safe for concurrent use.
+type Reverter struct {
+	Backend  Backend
+	IsDryRun bool
+	// Timeout limits each operation, and the time without progress.
+	Timeout time.Duration
+
+	roundSize      int
+	mayHaveWritten bool
+}
+
+// task is the revert of one key.
+type task struct {
+	entry *cutlinev1.RevertEntry
+	// needsRead is set if the next operation is a get, and no write may follow.
+	needsRead bool
+	// failure is that of the last operation, if that has decided nothing.
+	failure *cutlinev1.Error
+}
+
+// MayHaveWritten reports whether any write of r may have taken effect.
+func (r *Reverter) MayHaveWritten() bool { return r.mayHaveWritten }
+
+// RevertPage reverts differences, which lead to the target state and are followed by nextKey. It passes their entries
+// to report in key order, each time with the key from which the revert would resume.
+func (r *Reverter) RevertPage(
+	ctx context.Context, differences []*cutlinev1.Difference, nextKey []byte,
+	report func(entries []*cutlinev1.RevertEntry, nextKey []byte) error,
+) error {
+	tasks := r.planTasks(differences)
+	for progressAt := time.Now(); ctx.Err() == nil; {
+		failure := r.runRound(tasks)
+		var entries []*cutlinev1.RevertEntry
+		for ; len(tasks) > 0 && tasks[0].entry.Outcome != outcomePending; tasks = tasks[1:] {
+			entries = append(entries, tasks[0].entry)
+		}
+		if len(tasks) == 0 {
+			return report(entries, nextKey)
+		}
+		if len(entries) > 0 {
+			if err := report(entries, tasks[0].entry.Difference.Key); err != nil {
+				return err
+			}
+			progressAt = time.Now()
+		}
+		if failure == nil {
+			continue
+		}
+		if failure.Code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || time.Since(progressAt) > r.Timeout {
+			return failure
+		}
+		time.Sleep(refusalDelay)
+	}
+	return ctx.Err()
+}
+
+// planTasks omits the rows of namespaces, which only the etcd API writes.
+func (r *Reverter) planTasks(differences []*cutlinev1.Difference) []task {
+	tasks := make([]task, 0, len(differences))
+	now := r.Backend.GetClusterTime()
+	for _, difference := range differences {
+		if !cutlinev1.IsNamespaceKey(difference.Key) {
+			entry := &cutlinev1.RevertEntry{Difference: difference, Outcome: findEarlyOutcome(difference, now)}
+			tasks = append(tasks, task{entry: entry, needsRead: r.IsDryRun || difference.IsWrittenLater})
+		}
+	}
+	return tasks
+}
+
+// findEarlyOutcome returns the outcome of a key that must not be written, or outcomePending.
+func findEarlyOutcome(difference *cutlinev1.Difference, now int64) cutlinev1.RevertOutcome {
+	deadline := difference.Row.GetExpiresAt()
+	hasExpired := deadline != 0 && deadline <= now
+	switch {
+	case hasExpired && difference.Previous == nil:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED
+	case difference.HasOtherWriter:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_OTHER_WRITER
+	case difference.Previous.GetLease() != 0 || difference.Row.GetLease() != 0:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_LEASED
+	case hasExpired:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_EXPIRED
+	default:
+		return outcomePending
+	}
+}
+
+// runRound executes one operation for each of the first pending tasks. Of their failures, it prefers to return one
+// that is not OVERLOADED.
+func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
+	tasks = tasks[:min(len(tasks), max(r.roundSize, minRoundSize))]
+	var operations []*cutlinev1.Operation
+	for index := range tasks {
+		if tasks[index].entry.Outcome == outcomePending {
+			operation := tasks[index].buildOperation()
+			operation.Id = uint64(index)
+			operation.TimeoutMs = uint32(r.Timeout.Milliseconds())
+			operations = append(operations, operation)
+		}
+	}
+	var running sync.WaitGroup
+	running.Add(len(operations))
+	if len(operations) > 0 {
+		r.Backend.Execute(operations, func(result *cutlinev1.Result) {
+			tasks[result.Id].handleResult(result, r.IsDryRun)
+			running.Done()
+		})
+	}
+	running.Wait()
+	completedCount := 0
+	for _, finished := range tasks {
+		code := finished.failure.GetCode()
+		if finished.entry.Revision != 0 || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+			r.mayHaveWritten = true
+		}
+		if finished.failure == nil {
+			completedCount++
+		} else if failure == nil || code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+			failure = finished.failure
+		}
+	}
+	if failure != nil {
+		r.roundSize = completedCount
+	} else {
+		r.roundSize = min(max(r.roundSize, 2*completedCount), maxRoundSize)
+	}
+	return failure
+}
+
+func (t *task) buildOperation() *cutlinev1.Operation {
+	difference := t.entry.Difference
+	if t.needsRead {
+		return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: difference.Key}
+	}
+	expectedRevision := difference.Previous.GetRevision()
+	if difference.Row.GetExpiresAt() != 0 {
+		return buildExpiringPut(difference, expectedRevision)
+	}
+	write := &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: difference.Key, Value: difference.Row.GetValue(),
+		IfRevision: &expectedRevision,
+	}
+	if difference.Row == nil {
+		write.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE
+	}
+	return write
+}
+
+// buildExpiringPut restores a row with its deadline, which only a transaction can set.
+func buildExpiringPut(difference *cutlinev1.Difference, expectedRevision int64) *cutlinev1.Operation {
+	put := &cutlinev1.TxnPut{Key: difference.Key, Value: difference.Row.Value, ExpiresAt: difference.Row.ExpiresAt}
+	request := &cutlinev1.TxnRequest{
+		Conditions: []*cutlinev1.TxnCondition{
+			{Key: difference.Key, Target: &cutlinev1.TxnCondition_Revision{Revision: expectedRevision}},
+		},
+		Success: []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Put{Put: put}}},
+	}
+	encoded, _ := request.MarshalVT() // It has no failing path.
+	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: difference.Key, Value: encoded}
+}
+
+// handleResult borrows result, which is that of buildOperation.
+func (t *task) handleResult(result *cutlinev1.Result, isDryRun bool) {
+	t.failure = nil
+	isConditionMet := result.Error.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+	if result.Error == nil && !t.needsRead && t.entry.Difference.Row.GetExpiresAt() != 0 {
+		response, _ := result.DecodeTxn() // After a malformed response, the read decides the outcome.
+		isConditionMet = response.GetSucceeded()
+	}
+	switch {
+	case !isConditionMet:
+		t.needsRead = true
+	case result.Error != nil:
+		t.failure = result.Error.CloneVT()
+	case t.needsRead:
+		t.entry.Outcome = classifyCurrentRow(t.entry.Difference, result.Row, isDryRun)
+	default:
+		t.entry.Outcome = cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED
+		t.entry.Revision = result.Revision
+	}
+}
+
+// classifyCurrentRow returns the outcome of a key that is not written. current is nil if the key is absent.
+func classifyCurrentRow(
+	difference *cutlinev1.Difference, current *cutlinev1.Row, isDryRun bool,
+) cutlinev1.RevertOutcome {
+	switch {
+	case record.HaveSameContent(convertRow(current), convertRow(difference.Row)):
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED
+	case isDryRun && !difference.IsWrittenLater && current.GetRevision() == difference.Previous.GetRevision():
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED
+	default:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_MODIFIED
+	}
+}
+
+func convertRow(row *cutlinev1.Row) *record.Record {
+	if row == nil {
+		return nil
+	}
+	return &record.Record{Value: row.Value, Expiry: record.Expiry{ExpiresAt: row.ExpiresAt, Lease: row.Lease}}
+}
+
+// CheckRequest returns an error for a request that no state of the cluster makes valid.
+func CheckRequest(request *cutlinev1.RevertRequest, keys keyspace.Range) *cutlinev1.Error {
+	const invalid = cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	switch {
+	case request.To.GetSelector() == nil:
+		return cutlinev1.Errorf(invalid, "to must name a cut, a time or a pin")
+	case !keys.IsEmpty() && keyspace.NewPrefixRange([]byte(cutlinev1.NamespaceKeyPrefix)).Includes(keys):
+		return cutlinev1.Errorf(invalid, "only the etcd API writes the keys with the prefix %q", cutlinev1.NamespaceKeyPrefix)
+	default:
+		return cutlinev1.CheckKnownFields(request)
+	}
+}
