@@ -17,6 +17,10 @@ const (
 	statusTimeout       = 4 * time.Second
 	cutTimeout          = time.Second
 	maxRecentCutCount   = 6
+	loadTimeout         = time.Second
+	// In a cluster of more than maxSampledNodeCount nodes, the page shows only the samples of its own node. Each viewed
+	// node would otherwise connect to all others.
+	maxSampledNodeCount = 32
 )
 
 //go:embed page
@@ -32,6 +36,7 @@ type observation struct {
 	// that of an earlier observation if cutError is set.
 	recentCuts []*cutlinev1.Cut
 	cutError   error
+	load       loadView
 }
 
 type statusPage struct {
@@ -81,6 +86,13 @@ func (p *statusPage) observeCluster() (observation, error) {
 	awaitCut := startCall(func(done func(*cutlinev1.Cut, error)) {
 		running.Root.GetCut(&cutlinev1.GetCutRequest{}, cutTimeout, done)
 	})
+	filter := new(cutlinev1.OperationFilter)
+	if len(running.GetDirectory().Nodes) > maxSampledNodeCount {
+		filter.Node = p.config.Identity.Name
+	}
+	awaitLoad := startCall(func(done func(*cutlinev1.GetTopLoadResponse, error)) {
+		running.GetTopLoad(&cutlinev1.GetTopLoadRequest{Filter: filter, Limit: maxHotCellCount}, loadTimeout, done)
+	})
 	status, err := startCall(func(done func(*cutlinev1.Status, error)) { running.Gateway.GetStatus(statusTimeout, done) })()
 	if err != nil {
 		return observation{}, err
@@ -90,7 +102,9 @@ func (p *statusPage) observeCluster() (observation, error) {
 	if err == nil && (len(cuts) == 0 || latest.Number > cuts[0].Number) {
 		cuts = append([]*cutlinev1.Cut{latest}, cuts[:min(len(cuts), maxRecentCutCount-1)]...)
 	}
-	p.last = observation{time: time.Now(), status: status, recentCuts: cuts, cutError: err}
+	load := loadView{OnlyNode: filter.Node}
+	load.Top, load.Failure = awaitLoad()
+	p.last = observation{time: time.Now(), status: status, recentCuts: cuts, cutError: err, load: load}
 	return p.last, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"html/template"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strconv"
@@ -37,8 +38,17 @@ type pageView struct {
 	Cells      table[*cellView]
 	Stragglers table[*cellView]
 	HotCells   []*cellView
+	Load       loadView
 	// HasCurrentCut is false if the lag of the cells is unknown, because no recent cut is reachable.
 	HasCurrentCut bool
+}
+
+// loadView holds the hot keys and principals. Top is nil after a Failure.
+type loadView struct {
+	Top     *cutlinev1.GetTopLoadResponse
+	Failure error
+	// OnlyNode is empty if all nodes were asked.
+	OnlyNode string
 }
 
 type table[Row any] struct {
@@ -90,7 +100,7 @@ func (c *cellView) IsUnknown() bool { return c.State == cutlinev1.CellState_CELL
 func (c *cellView) getWork() uint64 { return c.WritesPerS*readsPerWrite + c.ReadsPerS }
 
 func newPageView(self string, observed observation, showsAll bool) *pageView {
-	view := &pageView{Self: self, Time: observed.time, Status: observed.status}
+	view := &pageView{Self: self, Time: observed.time, Status: observed.status, Load: observed.load}
 	nodes, cells := view.buildRows(observed.status)
 	view.addCuts(observed, cells)
 	view.addRegions(nodes, cells)
@@ -241,6 +251,8 @@ func moveToFront[Row any](rows []Row, isMoved func(Row) bool) []Row {
 
 var pageFunctions = template.FuncMap{
 	"formatCount": formatCount, "formatBytes": formatBytes, "formatDuration": formatDuration, "formatRange": formatRange, "join": strings.Join,
+	"formatRate":          func(rate float64) string { return formatCount(uint64(math.Ceil(rate))) },
+	"quoteKey":            func(key []byte) string { return strconv.QuoteToGraphic(string(key)) },
 	"getUnreachableState": func() string { return cutlinev1.UnreachableState },
 	"formatTime":          func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format("15:04:05.000") },
 }

@@ -43,7 +43,7 @@ func (n *Node) startRecoveryService() {
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
-		SetHeldPins: n.rootService.SetHeldPins, InspectPins: n.InspectPins,
+		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
@@ -57,7 +57,15 @@ func (n *Node) startRecoveryService() {
 func (n *Node) Recover(
 	request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error),
 ) {
-	n.Recovery.Recover(request, timeout, done)
+	n.RecoverAs(0, request, timeout, done)
+}
+
+// RecoverAs is Recover, and names the principal with authorID in the audit log.
+func (n *Node) RecoverAs(
+	authorID uint32, request *cutlinev1.RecoverRequest, timeout time.Duration,
+	done func(*cutlinev1.RecoverResponse, error),
+) {
+	n.Recovery.Recover(authorID, request, timeout, done)
 }
 
 // followRecoveries fences the replicas of earlier epochs than those in current, and starts the epochs whose source

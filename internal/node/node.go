@@ -23,6 +23,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -143,6 +144,7 @@ type Node struct {
 	rootService *root.Service
 	aggregator  *aggregator.Aggregator
 	quotas      *quota.Service
+	traces      *tracing.Service
 	directory   atomic.Pointer[directory.Directory]
 	// initial is the directory that created the cluster; nil on a node that joined later.
 	initial   *directory.Directory
@@ -320,6 +322,10 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		BuildHealthReport: n.BuildHealthReport, RefreshDirectory: n.newDirectoryRefresh(),
 		StatusWorkers: executors.NewExecutor("status", 1),
 	}, n.GetDirectory())
+	n.traces = tracing.NewService(tracing.Config{
+		Endpoint: n.endpoint, Clock: n.clock, Recorders: n.Gateway.ListRecorders(), GetDirectory: n.GetDirectory,
+		Worker: executors.NewExecutor("tracing", 1),
+	})
 	n.Leases = n.newLeaseService()
 	n.Feeds = feed.NewHub(feed.Config{
 		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,

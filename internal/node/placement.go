@@ -58,8 +58,12 @@ func (n *Node) isEligible(id directory.NodeID) bool {
 }
 
 // DecommissionNode starts or cancels a decommissioning. done runs once, on any goroutine.
-func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
+func (n *Node) DecommissionNode(
+	authorID uint32, request *cutlinev1.DecommissionNodeRequest, timeout time.Duration,
+	done func(*cutlinev1.DecommissionNodeResponse, error),
+) {
 	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel, ChecksMirrors: true}}
+	change.AuthorID = authorID
 	n.changePlacement(change, timeout, func(result root.PlacementResult, err error) {
 		if err != nil {
 			done(nil, err)

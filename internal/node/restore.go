@@ -16,7 +16,10 @@ const (
 
 // UpdateRestore commits a step of the restore that creates the cluster. After the first and the last step it waits
 // until the reachable nodes have the result, but no step depends on a node. done runs once, on any goroutine.
-func (n *Node) UpdateRestore(request *cutlinev1.UpdateRestoreRequest, timeout time.Duration, done func(*cutlinev1.RestoreStatus, error)) {
+func (n *Node) UpdateRestore(
+	authorID uint32, request *cutlinev1.UpdateRestoreRequest, timeout time.Duration,
+	done func(*cutlinev1.RestoreStatus, error),
+) {
 	if err := n.checkRestoreRequest(request); err != nil {
 		done(nil, err)
 		return
@@ -27,7 +30,7 @@ func (n *Node) UpdateRestore(request *cutlinev1.UpdateRestoreRequest, timeout ti
 		Finishes: request.Step == cutlinev1.RestoreStep_RESTORE_STEP_FINISH,
 	}
 	deadline := n.clock.GetElapsed() + timeout
-	n.Root.ChangeRestore(change, timeout, func(version uint64, err error) {
+	n.Root.ChangeRestore(authorID, change, timeout, func(version uint64, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -14,8 +14,10 @@ func (c *Client) ChangeAccess(change state.AccessChange, timeout time.Duration, 
 }
 
 // ChangeRestore applies change, and returns the version of a directory that shows it.
-func (c *Client) ChangeRestore(change state.RestoreChange, timeout time.Duration, done func(version uint64, err error)) {
-	c.changeDirectory(state.Change{Restore: &change}, timeout, done)
+func (c *Client) ChangeRestore(
+	authorID uint32, change state.RestoreChange, timeout time.Duration, done func(version uint64, err error),
+) {
+	c.changeDirectory(state.Change{AuthorID: c.limitAuthor(authorID), Restore: &change}, timeout, done)
 }
 
 // ChangeNamespace applies change at most once, and returns the version of a directory that shows it.

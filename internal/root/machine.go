@@ -168,6 +168,7 @@ func (m *machine) Apply(data []byte) error {
 	}
 	if outcome.Result != nil {
 		m.finishCommits(outcome.Result)
+		m.logAuditedChange(outcome.Audited)
 	}
 	return nil
 }
@@ -265,6 +266,8 @@ func (m *machine) handleRequest(incoming *request) {
 		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
 	case callGetDirectoryVersion:
 		m.confirmRead(incoming, func() { incoming.sendBody(codec.AppendUint(nil, m.state.Directory.Version)) })
+	case callListAuditRecords:
+		m.confirmRead(incoming, func() { m.serveListAuditRecords(incoming, argument) })
 	case callSync:
 		m.serveSync(incoming, argument)
 	case callPrepare, callCommit:

@@ -127,7 +127,15 @@ func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, err
 // DeletePin removes the pin with name, or fails as NOT_FOUND. If expected is not nil, a pin with
 // another scope counts as absent, as it does for RenewPin and DeletePinSchedule.
 func (c *Client) DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
-	c.applyChange(validatePinName(name), state.Change{DeletePin: &name, ExpectedScope: c.limitScope(expected)}, timeout, done)
+	c.DeletePinAs(0, name, expected, timeout, done)
+}
+
+// DeletePinAs is DeletePin, and names the principal with authorID in the audit log.
+func (c *Client) DeletePinAs(
+	authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error),
+) {
+	change := state.Change{AuthorID: c.limitAuthor(authorID), DeletePin: &name, ExpectedScope: c.limitScope(expected)}
+	c.applyChange(validatePinName(name), change, timeout, done)
 }
 
 // limitScope omits the deleter while a root replica may not support it.
@@ -184,7 +192,15 @@ func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.Li
 
 // DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.
 func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
+	c.DeletePinScheduleAs(0, name, expected, timeout, done)
+}
+
+// DeletePinScheduleAs is DeletePinSchedule, and names the principal with authorID in the audit log.
+func (c *Client) DeletePinScheduleAs(
+	authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error),
+) {
 	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: c.limitScope(expected)}
+	change.AuthorID = c.limitAuthor(authorID)
 	c.applyChange(validateName("schedule", name, state.MaxScheduleNameBytes), change, timeout, done)
 }
 

@@ -43,6 +43,9 @@ const (
 	// callFeedTree is callFetchCuts for the subscription of a node at the top of the tree. A region has at most a few,
 	// and all its readers depend on them, so they have no budget that other readers could exhaust.
 	callFeedTree
+	// callListAuditRecords takes a ListAuditRecordsRequest, and returns its response. It needs
+	// directory.FeatureLevelAuditLog.
+	callListAuditRecords
 )
 
 func readsCuts(callType uint64) bool {

@@ -16,7 +16,15 @@ import (
 func (c *Client) RecoverCells(
 	recoveries []state.CellRecovery, timeout time.Duration, done func(*directory.Directory, error),
 ) {
-	startCall(c, nil, timeout, newChange(state.Change{RecoverCells: recoveries}), directory.Decode, done)
+	c.RecoverCellsAs(0, recoveries, timeout, done)
+}
+
+// RecoverCellsAs is RecoverCells, and names the principal with authorID in the audit log.
+func (c *Client) RecoverCellsAs(
+	authorID uint32, recoveries []state.CellRecovery, timeout time.Duration, done func(*directory.Directory, error),
+) {
+	change := state.Change{AuthorID: c.limitAuthor(authorID), RecoverCells: recoveries}
+	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
 }
 
 // GetCommittedDirectory returns the directory after every entry that the leader had proposed before this call. A
@@ -48,14 +56,18 @@ func (m *machine) BuildEpochEntries(
 	if stored := m.service.heldPins.Load(); stored != nil {
 		heldPins = *stored
 	}
-	return m.state.BuildEpochEntries(first, cluster, heldPins, uncommitted)
+	return m.state.BuildEpochEntries(first, cluster, heldPins, uncommitted, m.service.epochAuthorID.Load())
 }
 
 // GetDirectory returns the last directory that a local replica has applied, or nil.
 func (s *Service) GetDirectory() *directory.Directory { return s.cluster.Load() }
 
-// SetHeldPins passes the pins of the survivors to the next epoch that the local replica starts.
-func (s *Service) SetHeldPins(held []state.HeldPin) { s.heldPins.Store(&held) }
+// PrepareEpoch passes the pins of the survivors, and the principal of the recovery, to the next epoch that the local
+// replica starts.
+func (s *Service) PrepareEpoch(held []state.HeldPin, authorID uint32) {
+	s.heldPins.Store(&held)
+	s.epochAuthorID.Store(authorID)
+}
 
 // checkLostCuts returns an error if a recovery has skipped number, or if number precedes a restore.
 func (m *machine) checkLostCuts(number uint64) *cutlinev1.Error {

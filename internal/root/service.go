@@ -84,6 +84,7 @@ type Service struct {
 	// machine, so a node still relays summaries while it fetches a checkpoint.
 	cluster          atomic.Pointer[directory.Directory]
 	heldPins         atomic.Pointer[[]state.HeldPin]
+	epochAuthorID    atomic.Uint32
 	requestCount     atomic.Int64
 	directoryUpdates directory.UpdateIndex
 	summaryState

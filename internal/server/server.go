@@ -230,7 +230,7 @@ func (i *instance) runNode(
 			ready.Balancer.SetFrontEnd(streams)
 			api.SetStore(grpcapi.StoreBackend{
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
-				Placement: ready, Access: ready, Namespaces: ready,
+				Placement: ready, Access: ready, Namespaces: ready, Diagnostics: ready,
 			})
 			i.running.Store(&monitor.Running{
 				Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes, GetPeerTraffic: i.mesh.GetTraffic,

@@ -32,6 +32,8 @@ type call struct {
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
 	HeldPins     []state.HeldPin       `json:"held_pins,omitempty"`
+	// AuthorID is the principal that requested StartEpoch, or 0. Releases without an audit log ignore it.
+	AuthorID uint32 `json:"author_id,omitempty"`
 	// AbandonEpoch succeeds if the root replica has not started that epoch, and makes it refuse a delayed StartEpoch.
 	AbandonEpoch directory.Epoch `json:"abandon_epoch,omitempty"`
 }
@@ -154,7 +156,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		return
 	}
 	s.attemptedEpoch = epoch
-	s.config.SetHeldPins(request.HeldPins)
+	s.config.PrepareEpoch(request.HeldPins, request.AuthorID)
 	s.config.Clock.PermitStartAlone()
 	s.startRootEpoch(group, *request.StartEpoch, newest, done)
 }

@@ -50,8 +50,8 @@ type Config struct {
 	ListPending func() []Pending
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
-	// SetHeldPins is root.Service.SetHeldPins.
-	SetHeldPins func([]state.HeldPin)
+	// PrepareEpoch is root.Service.PrepareEpoch.
+	PrepareEpoch func(held []state.HeldPin, authorID uint32)
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -78,6 +78,7 @@ func New(config Config) *Service {
 // command is one call of Recover. It runs on Config.Loop.
 type command struct {
 	*Service
+	authorID uint32
 	request  *cutlinev1.RecoverRequest
 	deadline time.Duration
 	done     func(*cutlinev1.RecoverResponse, error)
@@ -87,15 +88,17 @@ type command struct {
 }
 
 // Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
-// any goroutine.
+// any goroutine. authorID is the principal for the audit log, or 0.
 func (s *Service) Recover(
-	request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error),
+	authorID uint32, request *cutlinev1.RecoverRequest, timeout time.Duration,
+	done func(*cutlinev1.RecoverResponse, error),
 ) {
 	if _, hasPrefix := request.Target.(*cutlinev1.RecoverRequest_Prefix); !hasPrefix && !request.GetRoot() {
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the request must set prefix or root"))
 		return
 	}
 	c := &command{Service: s, request: request, deadline: s.config.Clock.GetElapsed() + timeout, done: done}
+	c.authorID = authorID
 	c.survey = survey{cluster: s.config.GetDirectory(), reports: make(map[directory.NodeID]*nodeReport)}
 	s.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) })
 }
@@ -148,7 +151,7 @@ func (c *command) executePlan(planned *plan) {
 
 func (c *command) recoverCells(planned *plan, deadline time.Duration) {
 	timeout := deadline - c.config.Clock.GetElapsed()
-	c.config.Root.RecoverCells(planned.cells, timeout, func(current *directory.Directory, err error) {
+	c.config.Root.RecoverCellsAs(c.authorID, planned.cells, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			c.done(nil, err)
 			return
@@ -182,6 +185,7 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 			return
 		}
 		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
+		start.AuthorID = c.authorID
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {
 			c.done(planned.markStarting(), nil)

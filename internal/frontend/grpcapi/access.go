@@ -12,7 +12,10 @@ import (
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
-	UpdateRestore(request *cutlinev1.UpdateRestoreRequest, timeout time.Duration, done func(*cutlinev1.RestoreStatus, error))
+	UpdateRestore(
+		authorID uint32, request *cutlinev1.UpdateRestoreRequest, timeout time.Duration,
+		done func(*cutlinev1.RestoreStatus, error),
+	)
 }
 
 // accessService implements the Access service.

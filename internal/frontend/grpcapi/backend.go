@@ -32,13 +32,13 @@ type RootBackend interface {
 	)
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
 	FindPins(name string, timeout time.Duration, done func([]*cutlinev1.Pin, error))
-	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))
+	DeletePinAs(authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error))
 	RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	CreatePinScheduleAs(
 		principal uint32, request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error),
 	)
 	ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error))
-	DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error))
+	DeletePinScheduleAs(authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error))
 }
 
 // keyBackend is the part of the gateway that serves keys and status.
@@ -80,6 +80,7 @@ type storeBackend struct {
 	streams    *stream.Server
 	openScan   func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
+	diagnostics    DiagnosticsBackend
 	listBoundaries func(keys keyspace.Range) [][]byte
 	listRoutes     func() []*cutlinev1.KeyRoute
 }

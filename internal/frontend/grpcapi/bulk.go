@@ -93,6 +93,7 @@ func (b *bulkService) UpdateRestore(ctx context.Context, request *cutlinev1.Upda
 		return nil, failure
 	}
 	return awaitChange(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.RestoreStatus, error)) {
-		backend.access.UpdateRestore(request, getTimeout(ctx), done)
+		authorID := b.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.access.UpdateRestore(authorID, request, getTimeout(ctx), done)
 	})
 }

@@ -10,14 +10,15 @@ import (
 
 // StoreBackend serves the Store service.
 type StoreBackend struct {
-	Gateway    *gateway.Gateway
-	Streams    *stream.Server
-	Root       RootBackend
-	Feeds      *feed.Hub
-	Leases     *leases.Service
-	Placement  PlacementBackend
-	Access     AccessBackend
-	Namespaces NamespaceBackend
+	Gateway     *gateway.Gateway
+	Streams     *stream.Server
+	Root        RootBackend
+	Feeds       *feed.Hub
+	Leases      *leases.Service
+	Placement   PlacementBackend
+	Access      AccessBackend
+	Namespaces  NamespaceBackend
+	Diagnostics DiagnosticsBackend
 }
 
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
@@ -32,6 +33,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		placement:      backend.Placement,
 		access:         backend.Access,
 		namespaces:     backend.Namespaces,
+		diagnostics:    backend.Diagnostics,
 		listBoundaries: backend.Gateway.ListBoundaries,
 		listRoutes:     backend.Gateway.ListDirectRoutes,
 		streams:        backend.Streams,

@@ -93,6 +93,10 @@ var permissions = map[string]permission{
 	// The handler omits the namespaces that the caller may not read.
 	cutlinev1.Namespaces_ListNamespaces_FullMethodName: anyGrant,
 
+	cutlinev1.Diagnostics_ListAuditRecords_FullMethodName: require(checkListAuditRecords),
+	cutlinev1.Diagnostics_GetTopLoad_FullMethodName:       require(checkOperationQuery),
+	cutlinev1.Diagnostics_ListSlowRequests_FullMethodName: require(checkOperationQuery),
+
 	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
 	cutlinev1.Cluster_DescribeNode_FullMethodName: require(checkDescribeNode),
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),

@@ -71,7 +71,10 @@ func (s *storeService) ListPins(ctx context.Context, request *cutlinev1.ListPins
 
 func (s *storeService) DeletePin(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
-		backend.root.DeletePin(request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+		authorID := s.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.root.DeletePinAs(authorID, request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) {
+			done(&cutlinev1.DeletePinResponse{}, err)
+		})
 	})
 }
 
@@ -95,6 +98,9 @@ func (s *storeService) ListPinSchedules(ctx context.Context, _ *cutlinev1.ListPi
 
 func (s *storeService) DeletePinSchedule(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
-		backend.root.DeletePinSchedule(request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+		authorID := s.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.root.DeletePinScheduleAs(authorID, request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) {
+			done(&cutlinev1.DeletePinResponse{}, err)
+		})
 	})
 }

@@ -9,9 +9,15 @@ import (
 
 // PlacementBackend serves the Placement service. Its methods do not block, and call done once.
 type PlacementBackend interface {
-	DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error))
+	DecommissionNode(
+		authorID uint32, request *cutlinev1.DecommissionNodeRequest, timeout time.Duration,
+		done func(*cutlinev1.DecommissionNodeResponse, error),
+	)
 	CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error))
-	Recover(request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error))
+	RecoverAs(
+		authorID uint32, request *cutlinev1.RecoverRequest, timeout time.Duration,
+		done func(*cutlinev1.RecoverResponse, error),
+	)
 	SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	RequestMerge(key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error))
@@ -60,7 +66,8 @@ func (p *placementService) DeleteRule(ctx context.Context, request *cutlinev1.De
 
 func (p *placementService) DecommissionNode(ctx context.Context, request *cutlinev1.DecommissionNodeRequest) (*cutlinev1.DecommissionNodeResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.DecommissionNodeResponse, error)) {
-		backend.placement.DecommissionNode(request, getTimeout(ctx), done)
+		authorID := p.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.placement.DecommissionNode(authorID, request, getTimeout(ctx), done)
 	})
 }
 
@@ -74,6 +81,7 @@ func (p *placementService) Recover(
 	ctx context.Context, request *cutlinev1.RecoverRequest,
 ) (*cutlinev1.RecoverResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.RecoverResponse, error)) {
-		backend.placement.Recover(request, getTimeout(ctx), done)
+		authorID := p.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.placement.RecoverAs(authorID, request, getTimeout(ctx), done)
 	})
 }

@@ -111,6 +111,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterRangesServer(registrar, &rangeService{server: s})
 	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
+	cutlinev1.RegisterDiagnosticsServer(registrar, &diagnosticsService{server: s})
 	etcdapi.Register(s.stopping, registrar, etcdBackend{s})
 	healthv1.RegisterHealthServer(registrar, s.health)
 	registerReflection(s.grpcServer)

@@ -12,12 +12,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const (
 	// MaxKeyBytes is the length to which recorded keys are truncated.
-	MaxKeyBytes = 128
+	MaxKeyBytes = cutlinev1.MaxTracedKeyBytes
 	// Rates cover the last sampleWindow, or the last maxSampleCount samples of a loop if those are more recent.
 	sampleWindow   = 10 * time.Second
 	maxSampleCount = 8192

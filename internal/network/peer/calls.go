@@ -40,6 +40,9 @@ const (
 	MethodMerge
 	MethodMergeStep
 	MethodFindMerge
+	// MethodTopLoad and MethodSlowRequests need directory.FeatureLevelAuditLog.
+	MethodTopLoad
+	MethodSlowRequests
 	methodCount
 )
 

@@ -24,6 +24,9 @@ type Change struct {
 	ExpectedScope *PinScope `json:"expected_scope,omitempty"`
 	// CertificateIssuedAt is the issue time of the certificate that requested Join, or 0 without TLS.
 	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`
+	// AuthorID is the principal for the audit log if the operation has no such field, or 0. It needs
+	// directory.FeatureLevelAuditLog.
+	AuthorID uint32 `json:"author_id,omitempty"`
 
 	CreatePin        *PinRequest        `json:"create_pin,omitempty"`
 	DeletePin        *string            `json:"delete_pin,omitempty"`

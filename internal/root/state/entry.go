@@ -40,6 +40,8 @@ type Outcome struct {
 	Result *Result
 	// IsRecoveryBarrier is Change.IsRecoveryBarrier.
 	IsRecoveryBarrier bool
+	// Audited holds what the entry has added to the audit log.
+	Audited AuditedChange
 }
 
 // Apply applies a committed entry. Every entry also advances Time, and removes the
@@ -85,6 +87,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	if now != 0 {
 		s.recordRecoveryTime()
 		s.recordRetryBarrier()
+		s.Audit.setPendingTimes(s.Time)
 	}
 	switch {
 	case entryType == entryTimeGap:
@@ -94,13 +97,15 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		return Outcome{}, nil
 	case change != nil:
 		defer s.recordLayoutChanges(s.Directory)
-		previous, outcome := s.Latest, Outcome{IsRecoveryBarrier: change.IsRecoveryBarrier()}
-		if outcome.Result = s.applyChange(change); s.Latest != previous {
+		before := *s
+		outcome := Outcome{Result: s.applyChange(change), IsRecoveryBarrier: change.IsRecoveryBarrier()}
+		if s.Latest != before.Latest {
 			outcome.Cut = s.Latest
 		}
 		s.raiseFeatureLevel()
 		s.revokeCertificates()
 		s.startAccessEpoch()
+		outcome.Audited = s.auditChange(&before, change, outcome.Result, now != 0)
 		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(reported)}, nil

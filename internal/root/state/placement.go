@@ -9,7 +9,7 @@ import (
 
 // PlacementChange changes what the balancers act on. Exactly one of the fields from UpdateRule on is set.
 type PlacementChange struct {
-	// AuthorID is the principal that requested UpdateRule, or 0. It needs directory.FeatureLevelStrictApply.
+	// AuthorID is the principal that requested the change, or 0. It needs directory.FeatureLevelStrictApply.
 	AuthorID uint32 `json:"author_id,omitempty"`
 
 	UpdateRule *policy.RuleUpdate `json:"update_rule,omitempty"`

@@ -156,13 +156,13 @@ func (s *State) mergeLostChanges(lost *directory.LostChanges) {
 
 // BuildEpochEntries returns the entries that continue s in the epoch of first. s has applied the committed entries
 // of the source, and surveyed is the newest directory of any survivor, with the feature level that the epoch needs.
-// heldPins are those of the survivors.
+// heldPins are those of the survivors, and authorID is the principal that requested the recovery, or 0.
 //
 // Another leader may have replaced the uncommitted entries, and given their versions and IDs another meaning. Those
 // that change the directory therefore never enter the log. They count only if no survivor is ahead of s, and they
 // add no node, principal or grant. Their revocations always count.
 func (s *State) BuildEpochEntries(
-	first directory.Membership, surveyed *directory.Directory, heldPins []HeldPin, uncommitted [][]byte,
+	first directory.Membership, surveyed *directory.Directory, heldPins []HeldPin, uncommitted [][]byte, authorID uint32,
 ) (entries [][]byte) {
 	tentative := *s
 	for _, entry := range s.omitUnresolvedPins(uncommitted) {
@@ -197,7 +197,11 @@ func (s *State) BuildEpochEntries(
 	if newest.FeatureLevel >= directory.FeatureLevelExtendedState {
 		recovery.LostPins = s.selectLostPins(heldPins)
 	}
-	return append(entries, EncodeChangeEntry(0, &Change{RecoverRoot: recovery}))
+	change := &Change{RecoverRoot: recovery}
+	if newest.FeatureLevel >= directory.FeatureLevelAuditLog {
+		change.AuthorID = authorID
+	}
+	return append(entries, EncodeChangeEntry(0, change))
 }
 
 // isDirectoryChange reports whether entry, which is valid, is a change of anything but pins and retention. One

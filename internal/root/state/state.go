@@ -55,6 +55,8 @@ type State struct {
 	ArePinFloorsDue bool       `json:"are_pin_floors_due,omitempty"`
 	// Leads is sorted by key. It needs directory.FeatureLevelStrictApply.
 	Leads []PositionLead `json:"leads,omitempty"`
+	// Audit needs directory.FeatureLevelAuditLog.
+	Audit AuditLog `json:"audit,omitzero"`
 
 	Directory *directory.Directory `json:"-"`
 	// Latest is the newest cut, and Floor the oldest of Floors. Both start as a

@@ -165,6 +165,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	i.runCorrelatedFaults()
 	report := c.Finish(1)
 	c.requireNoLeaks()
+	c.requireAuditLog()
 	return RunResult{
 		Report: report, OperationCount: len(c.History.Operations), FaultCounts: i.counts,
 		CountsDuringFaults: countsDuringFaults, TraceHash: c.Scheduler.GetTraceHash(),

@@ -185,7 +185,7 @@ func (i *injector) changeRegion(region []*Node) bool {
 // DecommissionNode asks one node to decommission target.
 func (c *Client) DecommissionNode(target *Node, done func(error)) {
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.DecommissionNodeResponse, error)) {
-		running.DecommissionNode(&cutlinev1.DecommissionNodeRequest{Name: target.Identity.Name}, attemptTimeout, respond)
+		running.DecommissionNode(0, &cutlinev1.DecommissionNodeRequest{Name: target.Identity.Name}, attemptTimeout, respond)
 	}, func(_ *cutlinev1.DecommissionNodeResponse, err error) { done(err) })
 }
 

@@ -13,7 +13,7 @@ func (c *Cluster) completeRestore() {
 		request := &cutlinev1.UpdateRestoreRequest{Step: step, Attempt: "attempt", Backup: "backup"}
 		c.requireSuccess(Await(c, func(done func(error)) {
 			Request(c.Nodes[0], RecoveryTimeout, func(running *node.Node, respond func(*cutlinev1.RestoreStatus, error)) {
-				running.UpdateRestore(request, cutlinev1.DefaultTimeout, respond)
+				running.UpdateRestore(0, request, cutlinev1.DefaultTimeout, respond)
 			}, func(_ *cutlinev1.RestoreStatus, err error) { done(err) })
 		}))
 	}

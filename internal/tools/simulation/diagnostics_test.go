@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/node"
+)
+
+func TestRetriedChangeHasOneAuditRecord(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		s.StopLoad()
+		request := &cutlinev1.SetRuleRequest{Prefix: []byte(formatKey(s.cell, "a/")), RetentionMs: new(uint64(7_200_000))}
+		// The node repeats the change with its request ID, and then the client with a new one.
+		for range 2 {
+			call := s.setRuleWithLostResponse(s.findRemoteNode(), request)
+			s.waitForRuleCall(call)
+			s.requireSuccess(call.err)
+		}
+		restartNodes(s.Nodes...)
+		records := s.ListAuditRecords("rule", s.Nodes...)
+		s.require(len(records) == 1 && records[0].Settings == "retention=2h0m0s", "the records are %v", records)
+	})
+}
+
+func TestAuditLogNamesAuthorAndTimeOfRecoveries(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(rootID)
+		survivor := followers[0]
+		setGrant(s.Cluster, leader, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		s.partitionNodes(survivor)
+		s.requireSuccess(s.createPin("lost", Target{AsOf: s.GetTrueTime()}, leader))
+		lost := s.ListAuditRecords("", leader)
+		leader.Destroy()
+		followers[1].Destroy()
+		s.Scheduler.RunFor(10 * time.Second)
+
+		recoveryTime := s.GetTrueTime()
+		for _, request := range []*cutlinev1.RecoverRequest{newRootRecovery(), newPrefixRecovery("")} {
+			request.AcceptDataLoss = true
+			request.StoppedNodes = []string{leader.Identity.Name, followers[1].Identity.Name}
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+				finish := func(_ *cutlinev1.RecoverResponse, err error) { done(err) }
+				survivor.GetRunning().RecoverAs(directory.AdminPrincipalID, request, recoverTimeout, finish)
+			}))
+			s.Scheduler.RunFor(10 * time.Second)
+		}
+		records := s.ListAuditRecords("recovery", survivor)
+		s.require(len(records) == 1+len(s.Initial.Cells), "the records of the recoveries are %v", records)
+		for _, record := range records {
+			isNew := record.Number > lost[len(lost)-1].Number && record.Time > recoveryTime
+			s.require(isNew && record.Principal == "admin", "a recovery at %d has the record {%v}", recoveryTime, record)
+		}
+		s.require(len(s.ListAuditRecords("grant", survivor)) == 1, "the recovery has lost a replicated record")
+	})
+}
+
+func TestTopLoadAddsUpAllNodes(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(10 * time.Second)
+		hotKey := formatKey(s.cell, "hot")
+		for index, gateway := range s.Nodes {
+			for range 20 {
+				s.getKey(formatKey(s.cell, index), gateway)
+			}
+			// Two of the nodes forward these to the leader, which must not count them again.
+			for range 10 {
+				s.requireAcknowledged(s.putKey(hotKey, gateway))
+			}
+		}
+		getTopLoad := func() *cutlinev1.GetTopLoadResponse {
+			top, err := awaitRequest(s, s.Nodes[0], func(n *node.Node, respond func(*cutlinev1.GetTopLoadResponse, error)) {
+				n.GetTopLoad(&cutlinev1.GetTopLoadRequest{Limit: 1}, attemptTimeout/2, respond)
+			})
+			s.requireSuccess(err)
+			return top
+		}
+		top := getTopLoad()
+		s.require(len(top.Keys) == 1 && string(top.Keys[0].Key) == hotKey, "the top load is {%v}", top)
+		s.require(math.Abs(top.Keys[0].WritesPerS-3)+math.Abs(top.ReadsPerS-6) < 0.01, "the rates are {%v}", top)
+
+		s.Nodes[1].Kill()
+		unreachable := fmt.Sprint(getTopLoad().UnreachableNodes)
+		s.require(unreachable == "["+s.Nodes[1].Identity.Name+"]", "the unreachable nodes are %s", unreachable)
+	})
+}
+
+func TestSingleSlowWriteReachesLogAndHistogram(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		getSlowRequest := func(key string, recorder *Node) (*cutlinev1.SlowRequest, map[string]time.Duration) {
+			type response = cutlinev1.ListSlowRequestsResponse
+			filter := &cutlinev1.OperationFilter{Prefix: []byte(key), Node: recorder.Identity.Name}
+			listed, err := awaitRequest(s, followers[1], func(running *node.Node, respond func(*response, error)) {
+				running.ListSlowRequests(&cutlinev1.ListSlowRequestsRequest{Filter: filter}, attemptTimeout, respond)
+			})
+			s.require(len(listed.GetRequests()) == 1, "the slow requests of %q are {%v}, with error %v", key, listed, err)
+			stages := make(map[string]time.Duration)
+			for _, stage := range listed.Requests[0].Stages {
+				stages[stage.Stage] = time.Duration(stage.DurationUs) * time.Microsecond
+			}
+			return listed.Requests[0], stages
+		}
+		countSlowWrites := func() uint64 {
+			count, _, countsByBound := followers[0].GetRunning().Gateway.GetStatistics().Writes.GetTotals()
+			return count - countsByBound[0.128]
+		}
+
+		const stall = 200 * time.Millisecond
+		initialCount, key := countSlowWrites(), formatKey(s.cell, "stalled")
+		for _, follower := range followers {
+			follower.SetDiskStalled(true)
+			s.Scheduler.Schedule(stall, func() { follower.SetDiskStalled(false) })
+		}
+		s.requireAcknowledged(s.putKey(key, followers[0]))
+		slow, stages := getSlowRequest(key, followers[0])
+		s.require(stages["commit"] > stall*9/10 && slow.ForwardedTo == leader.Identity.Name, "the origin has {%v}", slow)
+		slow, _ = getSlowRequest(key, leader)
+		s.require(slow.ForwardedFrom == followers[0].Identity.Name && slow.Operation == "put", "the leader has {%v}", slow)
+		s.require(countSlowWrites() == initialCount+1, "the histogram has %d new slow writes", countSlowWrites()-initialCount)
+
+		s.waitForHealth()
+		leader, followers = s.getRoles(s.cell.ID)
+		s.partitionNodes(leader)
+		key = formatKey(s.cell, "retried")
+		s.requireAcknowledged(s.putKey(key, followers[0]))
+		slow, stages = getSlowRequest(key, followers[0])
+		s.require(stages["failed_attempts"] > stall/2 && slow.RetryCount > 0, "the retried write has {%v}", slow)
+	})
+}
