@@ -104,31 +104,32 @@ func (c *Cut) IterateSnapshotRanges(keys keyspace.Range) iter.Seq2[keyspace.Rang
 	}
 }
 
-// ListViews returns the reported positions of c, and those of its snapshot if any key is declared.
-func (c *Cut) ListViews() []Positions {
+// ListViews returns the reported positions of c, and those of its snapshot if any key is declared. They are 0
+// outside keys.
+func (c *Cut) ListViews(keys keyspace.Range) []Positions {
 	if len(c.CrossCellKeys) == 0 {
-		return []Positions{c.Positions}
+		return []Positions{c.Positions.Limit(keys)}
 	}
-	var snapshot Positions
-	for keys, position := range c.IterateSnapshotRanges(keyspace.Range{}) {
-		snapshot.appendRange(keys.Start, position)
-	}
-	return []Positions{c.Positions, snapshot}
+	snapshot := BuildPositions(keys, func(snapshot *Positions) {
+		for part, position := range c.IterateSnapshotRanges(keys) {
+			snapshot.appendRange(part.Intersect(keys).Start, position)
+		}
+	})
+	return []Positions{c.Positions.Limit(keys), snapshot}
 }
 
-// GetLowestPositions returns, for each key, the lowest position that it has in a view of c or of any later cut.
-func (c *Cut) GetLowestPositions() Positions {
-	if len(c.CrossCellKeys) == 0 {
-		return c.Positions
+// ExtendWithLowest is Extend with the lowest position that each key has in a view of source or of any later cut.
+func (p *Positions) ExtendWithLowest(source *Cut, keys keyspace.Range) {
+	if len(source.CrossCellKeys) == 0 {
+		p.Extend(source.Positions, keys)
+		return
 	}
-	var lowest Positions
-	for index, reported := range c.Positions.Values {
-		cellKeys := c.Positions.GetRange(index)
-		for keys, position := range c.IterateSnapshotRanges(cellKeys) {
-			lowest.appendRange(cellKeys.Intersect(keys).Start, min(reported, position))
+	for index, end := source.Positions.FindOverlap(keys); index < end; index++ {
+		cellKeys := source.Positions.GetRange(index).Intersect(keys)
+		for part, position := range source.IterateSnapshotRanges(cellKeys) {
+			p.appendRange(cellKeys.Intersect(part).Start, min(source.Positions.Values[index], position))
 		}
 	}
-	return lowest
 }
 
 // AppendTo appends the binary encoding of c to buffer.

@@ -135,11 +135,16 @@ func (p Positions) Limit(keys keyspace.Range) Positions {
 	if keys.Equal(keyspace.Range{}) {
 		return p
 	}
+	return BuildPositions(keys, func(limited *Positions) { limited.Extend(p, keys) })
+}
+
+// BuildPositions returns positions that are 0 outside keys. extend must add those of keys.
+func BuildPositions(keys keyspace.Range, extend func(*Positions)) Positions {
 	var limited Positions
 	if len(keys.Start) > 0 {
 		limited.appendRange(nil, 0)
 	}
-	if limited.Extend(p, keys); len(keys.End) > 0 {
+	if extend(&limited); len(keys.End) > 0 {
 		limited.appendRange(keys.End, 0)
 	}
 	return limited

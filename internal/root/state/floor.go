@@ -140,21 +140,20 @@ func (s *State) getFloorKeys(index int) keyspace.Range {
 	return keyspace.Range{Start: s.Floors[index].Start, End: s.Floors[index+1].Start}
 }
 
-func (s *State) buildFloorPositions() (positions cut.Positions) {
-	lowest := map[*cut.Cut]cut.Positions{}
-	for index, floor := range s.Floors {
-		if _, isKnown := lowest[floor.cut]; !isKnown {
-			lowest[floor.cut] = floor.cut.GetLowestPositions()
+func (s *State) buildFloorPositions(keys keyspace.Range) cut.Positions {
+	return cut.BuildPositions(keys, func(positions *cut.Positions) {
+		for index, floor := range s.Floors {
+			if shared := s.getFloorKeys(index).Intersect(keys); !shared.IsEmpty() {
+				positions.ExtendWithLowest(floor.cut, shared)
+			}
 		}
-		positions.Extend(lowest[floor.cut], s.getFloorKeys(index))
-	}
-	return positions
+	})
 }
 
 // BuildRetention returns the floors and the pins.
 func (s *State) BuildRetention() *cut.Retention {
 	retention := &cut.Retention{
-		RootIndex: s.Index, Floor: s.buildFloorPositions(),
+		RootIndex: s.Index, Floor: s.buildFloorPositions(keyspace.Range{}),
 		Summary: cut.RetentionSummary{DefaultWindow: s.GetDefaultWindow(s.Time), OldestCut: s.Floor.Header},
 	}
 	if retention.Summary.DefaultWindow < s.Directory.Retention {

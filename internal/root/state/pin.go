@@ -61,12 +61,12 @@ func (p *Pin) BuildMessage() *cutlinev1.Pin {
 
 // listViews returns the positions that p keeps: those of its time, or of each view of its cut.
 func (p *Pin) listViews() (kept []cut.Pin) {
-	views := []cut.Positions{cut.NewUniformPositions(p.AsOf)}
+	views := []cut.Positions{cut.NewUniformPositions(p.AsOf).Limit(p.Keys)}
 	if p.CutNumber != 0 {
-		views = p.cut.ListViews()
+		views = p.cut.ListViews(p.Keys)
 	}
 	for _, positions := range views {
-		kept = append(kept, cut.Pin{Name: p.Name, Positions: positions.Limit(p.Keys)})
+		kept = append(kept, cut.Pin{Name: p.Name, Positions: positions})
 	}
 	return kept
 }
@@ -291,9 +291,17 @@ func (s *State) checkRetained(pin *Pin) *cutlinev1.Error {
 	if pin.Keys.IsEmpty() {
 		return newInvalid("the range to pin holds no key")
 	}
-	retention := cut.Retention{Floor: s.buildFloorPositions()}
-	for index := range s.Pins {
-		if other := &s.Pins[index]; other.CutNumber == pin.CutNumber && other.AsOf == pin.AsOf {
+	retention := cut.Retention{Floor: s.buildFloorPositions(pin.Keys)}
+	// This runs on the loop that seals cuts, so it builds the views only of the pins that add keys.
+	var included []Pin
+	for _, other := range s.Pins {
+		if other.CutNumber != pin.CutNumber || other.AsOf != pin.AsOf {
+			continue
+		}
+		other.Keys = other.Keys.Intersect(pin.Keys)
+		coversOther := func(earlier Pin) bool { return earlier.cut == other.cut && earlier.Keys.Includes(other.Keys) }
+		if !other.Keys.IsEmpty() && !slices.ContainsFunc(included, coversOther) {
+			included = append(included, other)
 			retention.Pins = append(retention.Pins, other.listViews()...)
 		}
 	}
