@@ -107,10 +107,7 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.election.handleVoteRequest(m, now)
 	case raftpb.MsgPreVoteResp:
-		g.stepLibrary(m)
-		if m.Reject && g.election.mayFetchLog() {
-			g.election.requestLog(directory.ReplicaID(m.From), g.getLastEntry())
-		}
+		g.election.handlePreVoteResponse(m)
 	case raftpb.MsgTimeoutNow:
 		g.election.handleTransfer(m, now)
 	default:

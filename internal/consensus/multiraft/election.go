@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,9 +63,13 @@ type election struct {
 	campaignAt       time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
-	// silentLeader was forgotten after GroupOptions.SilenceTimeout, and delays no campaign. It is 0 once a
+	// silentLeader was forgotten while its node counted as live, and delays no campaign. It is 0 once a
 	// leader is known.
 	silentLeader directory.ReplicaID
+	// deferredTerm is the term of the last pre-vote for which this replica has postponed its own campaign.
+	deferredTerm uint64
+	// isCampaignAbandoned makes the replica ignore granted pre-votes until its next campaign.
+	isCampaignAbandoned bool
 	// transferTerm is the term of the last transfer. A replica that has voted for successor in it, or is that successor,
 	// starts no other before transferDeadline.
 	successor        directory.ReplicaID
@@ -250,6 +255,10 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 	if !g.admission.isElectable(candidateEntry) {
 		return
 	}
+	if request.Type == raftpb.MsgPreVote && e.isLeaderSilent() {
+		// The candidate has lost the leader too. The election then waits for the shorter of two timeouts.
+		e.silentLeader = g.leader
+	}
 	e.forgetLostLeader(now)
 	// The library sets Context only in the campaign of a transfer.
 	if request.Type == raftpb.MsgVote && len(request.Context) > 0 && request.Term > g.hardState.Term {
@@ -261,6 +270,38 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 	if isFirstPreVote && !candidateEntry.isAtLeast(g.getLastEntry()) {
 		e.campaignAt = min(e.campaignAt, now)
 		e.campaignIfDue(now)
+	} else if request.Type == raftpb.MsgPreVote && candidateEntry.isAtLeast(g.getLastEntry()) {
+		e.deferToCandidate(directory.ReplicaID(request.From), request.Term, now)
+	}
+}
+
+func (e *election) isLeaderSilent() bool {
+	g := e.group
+	return g.getRole() == roleFollower && !g.SpansRegions() && g.host.config.Endpoint.IsSilent(g.leader.GetNode())
+}
+
+// deferToCandidate follows the grant of a pre-vote for term. If a round trip exceeds campaignStagger, two voters would
+// otherwise grant each other's pre-votes, and then each vote for itself. If both have already asked, the later one of the
+// membership abandons its campaign. It defers once in a term, because candidate may be unable to win.
+func (e *election) deferToCandidate(candidate directory.ReplicaID, term uint64, now time.Duration) {
+	g := e.group
+	if g.getRole() != roleLeaderless || term <= max(e.deferredTerm, g.hardState.Term) || !g.isLive(candidate) {
+		return
+	}
+	e.deferredTerm = term
+	voters := g.membership.Load().ListVoters()
+	e.isCampaignAbandoned = slices.Index(voters, candidate) < slices.Index(voters, g.replicaID)
+	e.postponeCampaign(now)
+}
+
+// handlePreVoteResponse passes response to the library, unless it would continue an abandoned campaign.
+func (e *election) handlePreVoteResponse(response *raftpb.Message) {
+	g := e.group
+	if response.Reject || !e.isCampaignAbandoned {
+		g.stepLibrary(response)
+	}
+	if response.Reject && e.mayFetchLog() {
+		e.requestLog(directory.ReplicaID(response.From), g.getLastEntry())
 	}
 }
 
@@ -304,6 +345,7 @@ func (e *election) campaignIfDue(now time.Duration) {
 	// A campaign that the library declines is repeated like one that fails.
 	_ = g.node.Campaign()
 	e.campaignCount++
+	e.isCampaignAbandoned = false
 	e.postponeCampaign(now)
 	g.markDirty()
 }

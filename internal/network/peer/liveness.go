@@ -177,6 +177,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			tickCount = repeatedPingTickCount
 		}
 		watched.excuseSilence(ownDelay, now)
+		watched.expectMessage(timeout)
 		if watched.hasTimedOut(timeout, now) {
 			e.markDown(watched)
 		}

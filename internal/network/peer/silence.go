@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // Any message shows that its sender runs. If only pongs counted, a busy peer whose pongs are late
@@ -33,10 +34,14 @@ const (
 type silenceState struct {
 	// lastMessage describes the last message since the previous tick.
 	lastMessage atomic.Uint32
+	// silentFrom is the elapsed time from which IsSilent holds, or 0.
+	silentFrom atomic.Int64
 
 	// The remaining fields belong to Config.Loop.
 	lastMessageAt  time.Duration
 	silenceTimeout flow.SilenceTimeout
+	// heardAt is when the last unimpaired message arrived, or 0. excuseSilence does not change it.
+	heardAt time.Duration
 }
 
 // recordMessage is safe for concurrent use.
@@ -56,6 +61,8 @@ func (s *silenceState) applyMessages(previousTickAt time.Duration) {
 	switch s.lastMessage.Swap(messageNone) {
 	case messageNormal:
 		s.lastMessageAt = previousTickAt
+		s.heardAt = previousTickAt
+		s.silentFrom.Store(0)
 	case messageImpaired:
 		s.lastMessageAt = 0
 	}
@@ -67,8 +74,24 @@ func (s *peerState) excuseSilence(ownDelay, now time.Duration) {
 	s.lastMessageAt = min(now, s.lastMessageAt+ownDelay)
 }
 
+// expectMessage runs on each tick on which the peer owes an answer.
+func (s *silenceState) expectMessage(minTimeout time.Duration) {
+	if s.heardAt != 0 {
+		s.silentFrom.Store(int64(s.heardAt + minTimeout - tickJitter))
+	}
+}
+
 // hasTimedOut reports whether the peer is down. A peer with long round trips gets more than minTimeout.
 func (s *peerState) hasTimedOut(minTimeout, now time.Duration) bool {
 	timeout := s.silenceTimeout.GetTimeout(minTimeout, now) - tickJitter
 	return now-max(s.lastPongAt, s.lastMessageAt) > timeout || now-s.lastPongAt > timeout+maxPongDelay
+}
+
+// IsSilent reports whether a watched node has sent no unimpaired message for its shortest silence timeout.
+// Unlike IsLive, it allows neither for long round trips nor for the delays of this node, so it is evidence of a failure
+// only together with that of another node.
+func (e *Endpoint) IsSilent(node directory.NodeID) bool {
+	checked := e.getPeer(node)
+	silentFrom := time.Duration(checked.silentFrom.Load())
+	return silentFrom != 0 && e.config.Clock.GetElapsed() > silentFrom && checked.lastMessage.Load() != messageNormal
 }

@@ -31,3 +31,17 @@ func TestMessagesOfAStalledPeerDoNotKeepItLive(t *testing.T) {
 		t.Fatal("a peer with a stalled disk is live")
 	}
 }
+
+func TestPeerWithLongTimeoutIsSilentBeforeItIsDown(t *testing.T) {
+	scheduler, _, first, second := startPair()
+	scheduler.RunFor(time.Second)
+	if first.IsSilent(2) {
+		t.Fatal("a peer that answers pings is silent")
+	}
+	first.getPeer(2).silenceTimeout.RecordRoundTrip(time.Second, first.config.Clock.GetElapsed())
+	second.config.IsStalled = func() bool { return true }
+	scheduler.RunFor(regionalSilenceTimeout + tickInterval)
+	if !first.IsSilent(2) || !first.IsLive(2) {
+		t.Fatalf("IsSilent is %t and IsLive %t; expected both", first.IsSilent(2), first.IsLive(2))
+	}
+}

@@ -29,3 +29,16 @@ func TestStarvedNodeGivesUpAllLeadershipsOnCongestedNetwork(t *testing.T) {
 		checkAtMost(t, "the penalty of a healthy node", healthy.GetRunning().GetSpeedStatus().Penalty, 0)
 	}
 }
+
+func TestSilentLeaderIsReplacedWithVoteOfStarvedNode(t *testing.T) {
+	reserveClusterSlot(t)
+	c, traffic := startStarvedRegion(t, *firstSeed)
+	c.Scheduler.RunFor(time.Second)
+	silent := c.Nodes[0].GetProcess()
+	silent.Pause()
+	window := c.RunWindow(time.Second)
+	c.Scheduler.RunFor(2 * time.Second)
+	silent.Resume()
+	traffic.Stop()
+	checkAtMost(t, "the write outage", logWindow(t, "silent", traffic, window).LongestWriteOutage, 1300*time.Millisecond)
+}
