@@ -107,6 +107,7 @@ func (c *Client) retryLostAttempts(closed *connection, failure *cutlinev1.Error)
 		pending.endAttempt(false)
 		pending.lastFailure = failure
 		pending.releaseWindow()
+		pending.backlog.window.RecordFailover()
 		switch {
 		case c.isClosed:
 			c.abandonCall(pending, closedReason)

@@ -171,3 +171,24 @@ func TestCallsThatWaitInClientKeepRoutesActive(t *testing.T) {
 		t.Error("the routes have ended, although the rate of submissions is high")
 	}
 }
+
+func TestPingTimeoutGrowsWhileAllConnectionsAreSlow(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{
+		50 * time.Millisecond: pingTimeout, 600 * time.Millisecond: 1200 * time.Millisecond, time.Minute: maxCongestedTimeout,
+	} {
+		silent, busy := newReadyNode().endpoint.connection, newReadyNode().endpoint.connection
+		c := &Client{endpoints: []*endpoint{silent.endpoint, busy.endpoint}, random: processRandom}
+		c.getElapsed = func() time.Duration { return silent.pingAge }
+		busy.inFlight.count = 100
+		busy.recordLatency(latency)
+		silent.hasResponded = true
+		silent.isPinged = true
+		silent.cancel = func() {}
+		for !silent.isClosed {
+			c.checkLiveness(silent, busyTickInterval, silent.pingAge)
+		}
+		if silent.pingAge != expected {
+			t.Errorf("beside a latency of %v, the timeout is %v; expected %v", latency, silent.pingAge, expected)
+		}
+	}
+}

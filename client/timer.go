@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	idleClientPingInterval = 12 * time.Second
 	pingTimeout            = 700 * time.Millisecond
 	failoverTimeout        = 225 * time.Millisecond
+	// maxCongestedTimeout bounds the result of getCongestedTimeout.
+	maxCongestedTimeout = 2 * time.Second
 	// A busy Client asks a slow node after slowPingInterval whether it takes clients again.
 	slowPingInterval = 200 * time.Millisecond
 	connectTimeout   = 5 * time.Second
@@ -176,7 +179,8 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		if isNeeded && checked.pingAge > 2*checked.roundTrip && c.probeAlternative(checked, now) {
 			timeout = failoverTimeout
 		}
-		if timeout = (timeout + 2*checked.roundTrip) << min(checked.endpoint.silenceCount, 4); checked.pingAge >= timeout {
+		timeout = (timeout + 2*checked.roundTrip) << min(checked.endpoint.silenceCount, 4)
+		if timeout = max(timeout, c.getCongestedTimeout(checked)); checked.pingAge >= timeout {
 			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
@@ -189,6 +193,21 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 			c.sendPing(checked, now)
 		}
 	}
+}
+
+// getCongestedTimeout returns twice the latency of the fastest busy connection other than silent, or 0. If all are
+// slow, this machine or its network is overloaded. New connections and repeated attempts would add to that.
+func (c *Client) getCongestedTimeout(silent *connection) (timeout time.Duration) {
+	for _, target := range c.endpoints {
+		other := target.connection
+		if other == nil || other == silent {
+			continue
+		}
+		if other.inFlight.count > minRunningLimit && other.lastLatency > 0 {
+			timeout = min(cmp.Or(timeout, maxCongestedTimeout), 2*other.lastLatency)
+		}
+	}
+	return timeout
 }
 
 // recordSilence doubles the next liveness timeout of the endpoint of n.

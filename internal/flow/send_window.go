@@ -90,6 +90,19 @@ func (w *SendWindow) RecordOutage() {
 	w.wasFull = true
 }
 
+// RecordFailover states that a connection has lost its attempts. Their repetition is a finite burst, and the backlog
+// that the silent node has caused says nothing about the next one, so the evidence for shedding starts anew.
+func (w *SendWindow) RecordFailover() {
+	w.resetBacklogGrowth()
+	w.drainPeriodCount = max(w.drainPeriodCount, sustainedPeriodCount+drainFactor)
+}
+
+func (w *SendWindow) resetBacklogGrowth() {
+	w.excessCount = 0
+	w.growingPeriodCount = 0
+	w.totalServedCount = 0
+}
+
 // RecordOverload states that the node cannot take excessBytes of the used bytes. If that leaves no window,
 // nothing is sent for retryAfter.
 func (w *SendWindow) RecordOverload(excessBytes int, retryAfter, now time.Duration) {
@@ -137,11 +150,10 @@ func (w *SendWindow) AdvancePeriod(now time.Duration) {
 		w.growingPeriodCount++
 		w.totalServedCount += w.servedCount
 	} else {
-		w.excessCount = 0
-		w.growingPeriodCount = 0
-		w.totalServedCount = 0
+		w.resetBacklogGrowth()
 	}
-	isSustained := w.growingPeriodCount >= sustainedPeriodCount &&
+	// Without a refusal, only the window limits the rate, and it is still doubling.
+	isSustained := w.hasOverload && w.growingPeriodCount >= sustainedPeriodCount &&
 		w.excessCount*w.growingPeriodCount > sustainedPeriodCount*w.totalServedCount
 	switch {
 	case !isLimited:

@@ -31,3 +31,39 @@ func TestOutagePostponesSheddingByBoundedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingNeedsRefusalsAndWaitsAfterFailover(t *testing.T) {
+	// countPeriods returns the periods until a window sheds, if it serves a quarter of the requests.
+	const maxPeriodCount = 12
+	countPeriods := func(recordEvents func(window *SendWindow, period int)) (period int) {
+		var window SendWindow
+		window.AddUsedBytes(1 << 30)
+		window.RecordOutage()
+		for ; period < maxPeriodCount && !window.IsShedding(); period++ {
+			for range 100 {
+				window.RecordService(0)
+				for range 4 {
+					window.RecordSubmission()
+				}
+			}
+			window.CheckSpace(0)
+			recordEvents(&window, period)
+			window.AdvancePeriod(time.Duration(period) * sendPeriod)
+		}
+		return period
+	}
+	if count := countPeriods(func(*SendWindow, int) {}); count != maxPeriodCount {
+		t.Errorf("a window without refusals sheds after %d periods", count)
+	}
+	for failoverPeriod, expected := range map[int]int{-1: sustainedPeriodCount, 2: 10} {
+		count := countPeriods(func(window *SendWindow, period int) {
+			window.RecordOverload(1, 0, 0)
+			if period == failoverPeriod {
+				window.RecordFailover()
+			}
+		})
+		if count != expected {
+			t.Errorf("with failoverPeriod %d, it sheds after %d periods; expected %d", failoverPeriod, count, expected)
+		}
+	}
+}
