@@ -12,10 +12,13 @@ const (
 	maxCatchUpStall = time.Minute
 )
 
-// Return decides the Penalty of a node that has restarted. It is MaxPenalty until all replicas of the node have caught
-// up. It then falls by 1 in each step in which they keep up with the additional work. The zero value is a node that has
-// just started. It is not safe for concurrent use.
+// Return decides the Penalty of a node that was restarted or paused. It is MaxPenalty until all replicas of the node
+// have caught up. It then falls by 1 in each step in which they keep up with the additional work. The zero value is a
+// node that has just started. It is not safe for concurrent use.
 type Return struct {
+	// MayBeCurrent ends the penalty at the first step, if that finds no stale replica.
+	MayBeCurrent bool
+
 	// currentStepCount counts the steps without a stale replica.
 	currentStepCount int
 	// minStaleCount is the lowest number of stale replicas so far, which was reached at progressAt. It is valid if hasSample.
@@ -26,6 +29,9 @@ type Return struct {
 
 // UpdatePenalty returns the penalty of a node on which staleCount replicas lag behind their cells.
 func (r *Return) UpdatePenalty(staleCount int, now time.Duration) Penalty {
+	if r.MayBeCurrent && !r.hasSample && staleCount == 0 {
+		return 0
+	}
 	if !r.hasSample || staleCount < r.minStaleCount {
 		r.hasSample = true
 		r.minStaleCount = staleCount

@@ -11,13 +11,13 @@ import (
 // A replica is current if its position is younger than maxCurrentAge. That of an idle cell is up to 1 s old.
 const maxCurrentAge = 1500 * time.Millisecond
 
-// startCatchUp makes a restarted node decline leaderships and clients, and then take them back as flow.Return decides.
-// Meanwhile the node answers correctly, but its loops are saturated, and its reads wait for the replay or for a leader.
+// After a pause of all nodes, each replica is current again within pauseCheckDelay, because it has missed nothing.
+const pauseCheckDelay = 2 * flow.ReturnStepInterval
+
+// startCatchUp makes a node that was restarted or paused decline leaderships and clients, and then take them back as
+// flow.Return decides. Meanwhile the node answers correctly, but its loops are saturated, and its reads wait for the
+// replay or for a leader.
 func (n *Node) startCatchUp() {
-	if !n.isRestarted {
-		return
-	}
-	n.endpoint.SetReturnPenalty(flow.MaxPenalty)
 	var progress flow.Return
 	var updatePenalty func()
 	updatePenalty = func() {
@@ -29,7 +29,18 @@ func (n *Node) startCatchUp() {
 			n.config.Logger.Info("this node has caught up, and accepts its share of leaderships and clients")
 		}
 	}
-	n.controlLoop.Post(updatePenalty)
+	n.endpoint.SubscribePause(func() {
+		isUpdating := n.endpoint.GetReturnPenalty() > 0
+		progress = flow.Return{MayBeCurrent: !isUpdating}
+		n.endpoint.SetReturnPenalty(flow.MaxPenalty)
+		if !isUpdating {
+			n.controlLoop.PostAfter(pauseCheckDelay, updatePenalty)
+		}
+	})
+	if n.isRestarted {
+		n.endpoint.SetReturnPenalty(flow.MaxPenalty)
+		n.controlLoop.Post(updatePenalty)
+	}
 }
 
 // countStaleReplicas counts the voters of cells that have not yet applied what they had missed.

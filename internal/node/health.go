@@ -137,7 +137,7 @@ func (n *Node) CheckReplicas() error {
 		}
 	}
 	if n.endpoint.GetReturnPenalty() > 0 {
-		return errors.New("the node has restarted, and has not yet taken back all its leaderships and clients")
+		return errors.New("the node has restarted or paused, and has not yet taken back its leaderships and clients")
 	}
 	return nil
 }

@@ -69,6 +69,7 @@ type Endpoint struct {
 	subscribers   [kindCount]func(directory.NodeID, []byte)
 	ports         [roleCount][]*Port
 	lossListeners []func(directory.NodeID)
+	handlePause   func()
 	directory     atomic.Pointer[directory.Directory]
 	// peers is replaced, never modified, under peersMutex.
 	peers      atomic.Pointer[map[directory.NodeID]*peerState]
@@ -172,6 +173,10 @@ func (e *Endpoint) Subscribe(kind Kind, handler func(from directory.NodeID, payl
 func (e *Endpoint) SubscribeLoss(listener func(directory.NodeID)) {
 	e.lossListeners = append(e.lossListeners, listener)
 }
+
+// SubscribePause sets the function that runs on Config.Loop after that loop has not run for minPauseDuration. The peers
+// have then seen this node as down. It must precede Start.
+func (e *Endpoint) SubscribePause(listener func()) { e.handlePause = listener }
 
 // Send sends payload, which it does not retain, on a best-effort basis. A false
 // result guarantees that it will not be delivered.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	maxLoopDelaySample = 400 * time.Millisecond
 	// maxTickLateness does the same for one pause of the process.
 	maxTickLateness = 2 * tickInterval
+	// minPauseDuration exceeds each silence timeout.
+	minPauseDuration = 2 * time.Second
 )
 
 // loopDelayMeter measures how long a task waits for the slowest loop of this node. Pings cannot show that,
@@ -42,8 +45,10 @@ type loopDelayMeter struct {
 func (e *Endpoint) measureTickLateness(now time.Duration) {
 	meter := &e.speed.loopDelay
 	meter.tickCount++
-	if meter.tickDueAt != 0 {
-		meter.totalLateness += min(max(now-meter.tickDueAt, 0), maxTickLateness)
+	lateness := max(now-cmp.Or(meter.tickDueAt, now), 0)
+	meter.totalLateness += min(lateness, maxTickLateness)
+	if lateness >= minPauseDuration && e.handlePause != nil {
+		e.handlePause()
 	}
 	meter.tickDueAt = now + executor.GetAlignedDelay(e.config.Clock, tickInterval, 0)
 }

@@ -134,3 +134,30 @@ func TestColdStartBesideCellWithoutQuorum(t *testing.T) {
 		s.WaitUntil(failoverTimeout, "a node may stop", func() bool { return s.isSafeToStop(s.Nodes[0], s.Nodes[0]) })
 	})
 }
+
+func TestPausedNodeDeclinesClientsUntilItHasCaughtUp(t *testing.T) {
+	c := startLimitedCluster(t, 3, 6, Hardware{NetworkBytesPerSecond: 2 << 20})
+	paused := c.Nodes[0]
+	traffic := c.StartTraffic(TrafficConfig{Rate: 200, ValueBytes: 2 << 10, Gateways: c.Nodes[1:]})
+	pauseNodes := func(nodes ...*Node) {
+		for _, member := range nodes {
+			member.GetProcess().Pause()
+		}
+		c.Scheduler.RunFor(8 * time.Second)
+		for _, member := range nodes {
+			member.GetProcess().Resume()
+		}
+		c.Scheduler.RunFor(time.Second)
+	}
+	acceptsClients := func() bool { return !paused.GetRunning().Gateway.IsSlowForClient(0) }
+	pauseNodes(paused)
+	if acceptsClients() {
+		t.Error("the node accepts clients during its catch-up")
+	}
+	c.WaitUntil(RecoveryTimeout, "the node accepts clients", acceptsClients)
+	traffic.Stop()
+	pauseNodes(c.Nodes...)
+	if !acceptsClients() {
+		t.Error("the node declines clients after a pause of all nodes, in which it has missed nothing")
+	}
+}
