@@ -100,24 +100,6 @@ func (c *frameCarrier) handleMessage(message []byte) error {
 	return nil
 }
 
-// moveToAssignedLoop replaces the session, which has had no operation, by one on the assigned loop.
-func (c *frameCarrier) moveToAssignedLoop() {
-	if c.isClosed {
-		return
-	}
-	previous := c.session
-	isResponseDue := previous.isResponseDue
-	previous.closeSession()
-	c.stall.timer.Stop()
-	c.connection.Detach()
-	c.assigned.Post(func() {
-		c.attachSession(c.assigned.openSession(c, previous.caller, previous.number))
-		if isResponseDue {
-			c.session.requestResponse()
-		}
-	})
-}
-
 // HandleDrained implements socket.Handler.
 func (c *frameCarrier) HandleDrained() {
 	c.session.loop.markChanged(c.session)

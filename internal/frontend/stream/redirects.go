@@ -48,6 +48,15 @@ func (s *sessionSet) removeSession(removed *session) {
 	s.sessions.Remove(removed.meter.element)
 }
 
+// copyRate lets successor continue the measurement of previous.
+func (s *sessionSet) copyRate(successor, previous *session) {
+	s.rateMutex.Lock()
+	defer s.rateMutex.Unlock()
+	successor.meter.rate = previous.meter.rate
+	successor.meter.nextRedirectAt = previous.meter.nextRedirectAt
+	successor.meter.startedCount.Add(previous.meter.startedCount.Swap(0))
+}
+
 // listSessions returns the sessions in the order in which they were opened.
 func (s *sessionSet) listSessions() []*session {
 	s.listMutex.Lock()
@@ -59,7 +68,8 @@ func (s *sessionSet) listSessions() []*session {
 	return listed
 }
 
-// MeasureClients returns the operations per second on all streams since the previous call.
+// MeasureClients returns the operations per second on all streams since the previous call. It also migrates
+// streams between loops whose rates differ.
 func (s *Server) MeasureClients() (totalRate float64) {
 	set := &s.sessions
 	set.rateMutex.Lock()
@@ -67,12 +77,14 @@ func (s *Server) MeasureClients() (totalRate float64) {
 	now := s.config.GetElapsed()
 	seconds := max(now-set.measuredAt, time.Millisecond).Seconds()
 	set.measuredAt = now
-	for _, measured := range set.listSessions() {
+	sessions := set.listSessions()
+	for _, measured := range sessions {
 		meter := &measured.meter
 		rate := float64(meter.startedCount.Swap(0)) / seconds
 		meter.rate += (rate - meter.rate) / rateSampleCount
 		totalRate += rate
 	}
+	s.balanceLoops(sessions)
 	return totalRate
 }
 

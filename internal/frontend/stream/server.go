@@ -168,3 +168,11 @@ func (s *Server) releaseLoop(assigned *clientLoop) {
 	defer s.assignmentMutex.Unlock()
 	assigned.assignedCount--
 }
+
+// reassignLoop moves the assignment of one stream from source to target.
+func (s *Server) reassignLoop(source, target *clientLoop) {
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	source.assignedCount--
+	target.assignedCount++
+}

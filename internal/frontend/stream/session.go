@@ -50,11 +50,23 @@ type session struct {
 	number uint16
 	// isChanged is set while the session is in clientLoop.changed.
 	isChanged bool
+	isClosed  bool
+	// relay is set once the stream has migrated to another loop.
+	relay *resultRelay
+	streamState
+	// reserveInput is nil unless the requests are paused until it returns true.
+	reserveInput func() bool
+
+	heartbeatTimer executor.Timer
+	stopTrustWatch func() bool
+	meter          sessionMeter
+}
+
+// streamState is the part of a session that follows its stream to another loop.
+type streamState struct {
 	// isResponseDue forces the next response, even without results or beyond the window.
 	isResponseDue bool
 	isDraining    bool
-	isClosed      bool
-
 	// runningCount and runningBytes describe the operations without a result.
 	runningCount, runningBytes int
 	// chargedCount is this session's share of the pending operations of caller.
@@ -66,23 +78,21 @@ type session struct {
 	revocationCount, revokedRequestNumber uint64
 	// endError is set once no more requests are accepted. io.EOF is the normal end.
 	endError error
-	// reserveInput is nil unless the requests are paused until it returns true.
-	reserveInput func() bool
 	// redirect is an endpoint for the next response, or empty.
 	redirect string
 	// unsentClusterID is empty after the first response.
 	unsentClusterID string
-
-	heartbeatTimer executor.Timer
-	stopTrustWatch func() bool
-	meter          sessionMeter
 }
 
 // openSession returns a session that lasts until it calls endStream, or until closeSession.
 func (l *clientLoop) openSession(source carrier, caller *access.Caller, number uint16) *session {
-	s := &session{loop: l, carrier: source, caller: caller, number: number}
+	return l.resumeSession(source, caller, number, streamState{unsentClusterID: l.server.config.ClusterID})
+}
+
+// resumeSession is openSession for a stream that has state.
+func (l *clientLoop) resumeSession(source carrier, caller *access.Caller, number uint16, state streamState) *session {
+	s := &session{loop: l, carrier: source, caller: caller, number: number, streamState: state}
 	s.responses.nodeBytes = &l.server.unsentBytes
-	s.unsentClusterID = l.server.config.ClusterID
 	s.heartbeatTimer = l.NewTimer(s.requestResponse)
 	s.spacing.timer = l.NewTimer(func() { l.markChanged(s) })
 	if caller != nil {
@@ -168,6 +178,10 @@ func (s *session) startOperation(operation *cutlinev1.Operation) {
 
 // FinishOperation implements gateway.Receiver.
 func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
+	if s.relay != nil {
+		s.relay.forwardResult(tag, result)
+		return
+	}
 	s.releaseOperation(tag, result.Id)
 	if s.precedesRevocation(tag) {
 		// The session has not kept the keys of the operation, so only a retry can be checked.
