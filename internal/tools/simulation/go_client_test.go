@@ -17,6 +17,7 @@ func runGoClientFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	c := StartCluster(t, Config{Seed: seed})
 	c.StartLoad(randomLoadDelay)
 	clients := c.StartGoClientLoad()
+	rotateStreamsPeriodically(c)
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	c.Scheduler.RunFor(2 * time.Second)
 	for range MinFaultCount {
@@ -39,6 +40,16 @@ func runGoClientFaults(t *testing.T, seed uint64) (traceHash uint64) {
 		t.Fatalf("%d operations of Go clients succeeded; expected at least %d", successCount, MinOperationCount)
 	}
 	return c.Scheduler.GetTraceHash()
+}
+
+// rotateStreamsPeriodically migrates all streams to another client loop ten times a second.
+func rotateStreamsPeriodically(c *Cluster) {
+	for _, member := range c.Nodes {
+		if server := member.GetStreamServer(); server != nil {
+			server.RotateStreams()
+		}
+	}
+	c.Scheduler.Schedule(100*time.Millisecond, func() { rotateStreamsPeriodically(c) })
 }
 
 func injectStreamFault(c *Cluster, victim *GoClient) {
