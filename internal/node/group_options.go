@@ -23,6 +23,7 @@ func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
 		// could then propose nothing, and would keep the leadership from those that can.
 		RequiresClusterTime: true,
 		PublishesEntries:    true,
+		DialsReplicas:       true,
 		HoldsOutput:         true,
 		// The nodes for further voters join through the root.
 		AllowsSoleVoter: true,

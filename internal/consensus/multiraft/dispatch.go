@@ -27,6 +27,7 @@ func (g *Group) handleTick(now time.Duration) {
 		g.leadership.handleTick(now)
 	} else {
 		g.election.handleTick(now)
+		g.dialReplicas()
 	}
 	g.tickLag(now)
 	g.truncation.handleTick(now)

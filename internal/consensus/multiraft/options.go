@@ -13,6 +13,8 @@ type GroupOptions struct {
 	RequiresClusterTime bool
 	// HoldsOutput delays the messages and WAL writes that no commit waits for (held_output.go).
 	HoldsOutput bool
+	// DialsReplicas makes each voter keep a connection to every remote replica (Group.dialReplicas).
+	DialsReplicas bool
 	// PublishesEntries is set if an applied entry has effects outside its replica, even a fenced one. Such a
 	// replica therefore does not apply its uncommitted entries (fence.go).
 	PublishesEntries bool

@@ -15,6 +15,7 @@ type rootState struct {
 
 // maintainRoot does the work of the node that leads the root.
 func (s *Service) maintainRoot() {
+	s.slowMoves.observeMembership(s.config.GetDirectory().Root, s.config.Clock.GetElapsed())
 	group := s.config.Host.GetGroup(directory.RootGroupID)
 	if group == nil || !group.IsLeader() {
 		s.drainedVersions = nil

@@ -17,55 +17,19 @@ type rootSpaceState struct {
 	slowMoves             slowMoveBackoff
 }
 
-const (
-	// maxSkippedCheckCount is an hour, and backoffResetCheckCount is 10 minutes.
-	maxSkippedCheckCount   = 360
-	backoffResetCheckCount = 60
-	// The copies of such moves average at most copiedBytesPerCheck, which is 10 MB/s.
-	copiedBytesPerCheck = 100 << 20
-)
-
-// slowMoveBackoff spaces the moves of root replicas off slow nodes. A replica may itself be what saturates its node,
-// and would then move without end.
-type slowMoveBackoff struct {
-	// remainingCount checks are skipped now, and nextCount after the next move.
-	remainingCount, nextCount int64
-	healthyCheckCount         int
-}
-
-// recordCheck reports whether a replica may leave a slow node in this check.
-func (b *slowMoveBackoff) recordCheck(hasSlowMember bool) bool {
-	b.healthyCheckCount++
-	if hasSlowMember {
-		b.healthyCheckCount = 0
-	} else if b.healthyCheckCount >= backoffResetCheckCount {
-		b.nextCount = 0
-	}
-	if b.remainingCount > 0 {
-		b.remainingCount--
-		return false
-	}
-	return hasSlowMember
-}
-
-func (b *slowMoveBackoff) recordMove(replicaBytes int64) {
-	b.remainingCount = b.nextCount + replicaBytes/copiedBytesPerCheck
-	b.nextCount = min(2*b.nextCount+1, maxSkippedCheckCount)
-}
-
-// selectRootSources returns the members that are low on space, and otherwise the slow ones whose move is due.
-func (s *Service) selectRootSources(members []directory.NodeID, reports reportTable) (_ []directory.NodeID, areSlow bool) {
+// selectRootSources returns the members that are low on space, and otherwise the slow ones.
+func selectRootSources(members []directory.NodeID, reports reportTable) (_ []directory.NodeID, areSlow bool) {
 	var full, slow []directory.NodeID
 	for _, member := range members {
 		switch received := reports[member]; {
 		case received == nil:
 		case received.State.FreeDiskBytes < 0:
 			full = append(full, member)
-		case received.State.IsSlow:
+		case received.State.IsSlow && !received.HasLowPenalty:
 			slow = append(slow, member)
 		}
 	}
-	if s.slowMoves.recordCheck(len(slow) > 0) && len(full) == 0 {
+	if len(full) == 0 {
 		return slow, true
 	}
 	return full, false
@@ -82,7 +46,7 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 	s.isCheckingSpace = true
 	members := directory.ListNodes(current.ListReplicas())
 	s.collectReports(members, callTimeout, func(memberReports reportTable) {
-		sources, areSlow := s.selectRootSources(members, memberReports)
+		sources, areSlow := selectRootSources(members, memberReports)
 		var candidates []directory.NodeID
 		for _, source := range sources {
 			candidates = append(candidates, cluster.ListRegionNodes(cluster.GetNode(source).Region)...)
@@ -90,7 +54,8 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 		slices.Sort(candidates)
 		candidates = slices.DeleteFunc(slices.Compact(candidates), current.HasNode)
 		led, hasLeader := memberReports.indexLeaders()[directory.RootGroupID]
-		if !hasLeader || len(candidates) == 0 {
+		isDue := hasLeader && (!areSlow || s.slowMoves.permitsMove(led.CheckpointBytes, s.config.Clock.GetElapsed()))
+		if !isDue || len(candidates) == 0 {
 			s.isCheckingSpace = false
 			return
 		}
@@ -106,9 +71,6 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			for _, source := range sources {
 				voters, learners := placement.PlanRootSpaceMove(cluster, current, source, rootBytes, freeDiskBytes)
 				if voters != nil {
-					if areSlow {
-						s.slowMoves.recordMove(rootBytes)
-					}
 					s.moveRoot(group, current.Generation, voters, learners)
 					return
 				}

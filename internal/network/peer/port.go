@@ -82,6 +82,9 @@ func (p *Port) Reply(to Address, kind Kind, payload []byte) bool {
 	return e.config.Network.Send(to.Node, route, header, payload)
 }
 
+// Dial establishes the connection that Send uses for node, unless it exists.
+func (p *Port) Dial(node directory.NodeID) { p.Send(node, kindChannelProbe, nil) }
+
 // Flush writes the messages of this turn now, instead of at its end.
 func (p *Port) Flush() { p.endpoint.config.Network.Flush(p.loop) }
 

@@ -26,7 +26,7 @@ func IsReachable(peers Peers, node directory.NodeID) bool {
 // FindNearest returns the nearest reachable node that has a root replica and is
 // not in excluded, or 0. Retired nodes other than this one are skipped.
 // The order is: this node, the nodes of its
-// region with the preferred leader last, then the others by round-trip time. Liveness is
+// region with the preferred leader and joining replicas last, then the others by round-trip time. Liveness is
 // queried in that order and no further than necessary, because a query starts the
 // monitoring of a peer.
 func FindNearest(peers Peers, cluster *directory.Directory, excluded ...directory.NodeID) directory.NodeID {
@@ -36,9 +36,16 @@ func FindNearest(peers Peers, cluster *directory.Directory, excluded ...director
 	}
 	self := cluster.GetNode(peers.GetNodeID())
 	candidates := make([]candidate, 0, 8)
+	var joining []directory.ReplicaID
+	if cluster.Root.IsChanging() && !cluster.Root.IsJoint() {
+		joining = cluster.Root.ListJoining()
+	}
 	for index, replica := range cluster.Root.ListReplicas() {
 		switch node := cluster.GetNode(replica.GetNode()); {
 		case slices.Contains(excluded, node.ID):
+		case self != nil && node.Region == self.Region && !node.Retired && slices.Contains(joining, replica):
+			// It may still copy or replay the log, and would hold each request for a cut before it refuses.
+			candidates = append(candidates, candidate{node: node.ID, distance: 2 * time.Nanosecond})
 		case node == self:
 			// A retired node needs its own replica to be reinstated, if the others are retired or down.
 			return node.ID
