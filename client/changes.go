@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -62,6 +63,14 @@ type ChangesOptions struct {
 	Replica string
 	// AsReported ends each cut at its reported positions; see Snapshot.AsReported.
 	AsReported bool
+	// Partition limits the feed to a share of its keys.
+	Partition Partition
+}
+
+// Partition is one of Count disjoint shares of the keys, which are selected by a hash. Index is from 0 to Count - 1.
+// The zero value has all keys.
+type Partition struct {
+	Index, Count uint32
 }
 
 // ChangeBatch is a part of the change feed.
@@ -85,9 +94,14 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 			Range: keys.buildMessage(), FromCut: options.FromCut, ToCut: options.ToCut, ResumeToken: options.ResumeToken, Replica: options.Replica,
 			AsReported: options.AsReported,
 		}
+		if options.Partition != (Partition{}) {
+			request.Partition = &cutlinev1.FeedPartition{Index: options.Partition.Index, Count: options.Partition.Count}
+		}
 		hasYielded, isResuming := false, false
+		isPartitionIgnored := false
 		var completedCut uint64
-		err := ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
+		invalidBounds := cutlinev1.ValidateBounds(request.Range.Start, request.Range.End)
+		err := ConvertError(cmp.Or(invalidBounds, request.Partition.Validate()))
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
 				hasHeartbeats: true,
@@ -96,6 +110,10 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)
 				},
 				handleResponse: func(response *cutlinev1.ChangesResponse) (isProgress, isLast bool) {
+					if request.Partition != nil && response.Partition == nil {
+						isPartitionIgnored = true
+						return false, true
+					}
 					// A heartbeat keeps this attempt alive. As progress, it would let retries continue without end.
 					isHeartbeat := hasYielded && len(response.Cuts) == 0 && response.CompletedCut == completedCut
 					if isResuming || isHeartbeat {
@@ -106,6 +124,9 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 					return true, !yield(c.convertChangeBatch(response), nil) || options.ToCut != nil && response.CompletedCut == *options.ToCut
 				},
 			})
+		}
+		if isPartitionIgnored {
+			err = ConvertError(newUnavailable("the node runs a release without partitions of feeds; upgrade all nodes"))
 		}
 		if err != nil {
 			yield(ChangeBatch{}, err)

@@ -144,3 +144,14 @@ func TestQueuedWatchKeepsItsTurn(t *testing.T) {
 	}
 	t.Fatal("the watch has ended without progress")
 }
+
+// Like a node of v0.3, fakeFeed ignores the partition.
+func TestChangesRefusesNodeThatIgnoresPartition(t *testing.T) {
+	t.Parallel()
+	c := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{feed: new(fakeFeed)}).address}})
+	for _, err := range c.Changes(t.Context(), Prefix("key"), ChangesOptions{Partition: Partition{Count: 2}}) {
+		checkError(t, err, ErrRefused)
+		return
+	}
+	t.Fatal("the feed has ended without an error")
+}

@@ -15,57 +15,6 @@ import (
 	"github.com/muralto/cutline/client"
 )
 
-func newChangesCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "changes PREFIX",
-		Short:   "Print the writes of consecutive cuts, ordered by cut, revision and key",
-		Example: "  cutline changes policy/ --from-cut 88412 --to-cut 90000 --output json",
-		Args:    cobra.ExactArgs(1),
-	}
-	var feed client.ChangesOptions
-	addCutFlag := func(name, usage string, target **uint64) {
-		command.Flags().Func(name, usage, func(text string) error {
-			number, err := strconv.ParseUint(text, 10, 64)
-			if *target = &number; err != nil {
-				return newUsageError("cut number %q is not a non-negative integer", text)
-			}
-			return nil
-		})
-	}
-	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &feed.FromCut)
-	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &feed.ToCut)
-	skipsEmptyCuts := command.Flags().Bool("skip-empty-cuts", false, "in JSON, as in text, mark the end only of cuts that have writes")
-	addAsReportedFlag(command, &feed.AsReported)
-	addResumeTokenFlag(command, "from-cut", &feed.ResumeToken)
-	replica := addReplicaFlag(command)
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		feed.Replica = *replica
-		printer, isFirst := options.newChangePrinter(), true
-		printer.marksEmptyCuts = options.isJSON() && !*skipsEmptyCuts
-		for batch, err := range readAhead(ctx, func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
-			return store.Changes(ctx, client.Prefix(arguments[0]), feed)
-		}) {
-			if err != nil {
-				return printer.finishFeed(err, ctx.Err() != nil && feed.ToCut == nil)
-			}
-			if isFirst {
-				printer.completedCut, isFirst = batch.CompletedCut, false
-				printer.hasChanges = batch.Incomplete
-			}
-			for index := range batch.Changes {
-				printer.completeCuts(batch.Changes[index].Cut - 1)
-				printer.printChange(&batch.Changes[index])
-			}
-			printer.completeCuts(batch.CompletedCut)
-			if err := printer.flushLines(batch.ResumeToken); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return command
-}
-
 func newWatchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "watch PREFIX",

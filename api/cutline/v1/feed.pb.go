@@ -184,7 +184,11 @@ type ChangesRequest struct {
 	// The name of the node whose replicas must answer.
 	Replica string `protobuf:"bytes,5,opt,name=replica,proto3" json:"replica,omitempty"`
 	// See Snapshot.as_reported. A resume token is valid only with the same value.
-	AsReported    bool `protobuf:"varint,6,opt,name=as_reported,json=asReported,proto3" json:"as_reported,omitempty"`
+	AsReported bool `protobuf:"varint,6,opt,name=as_reported,json=asReported,proto3" json:"as_reported,omitempty"`
+	// If set, the stream has only the keys of this partition. A resume token is valid
+	// only with the same value. Nodes of v0.3 ignore it, so a client must require
+	// ChangesResponse.partition.
+	Partition     *FeedPartition `protobuf:"bytes,7,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +265,67 @@ func (x *ChangesRequest) GetAsReported() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetPartition() *FeedPartition {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+// FeedPartition holds the keys whose 64-bit XXH3 hash, modulo count, is index.
+type FeedPartition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// 1 to 1,024.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPartition) Reset() {
+	*x = FeedPartition{}
+	mi := &file_cutline_v1_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPartition) ProtoMessage() {}
+
+func (x *FeedPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPartition.ProtoReflect.Descriptor instead.
+func (*FeedPartition) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedPartition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FeedPartition) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // CutChanges holds consecutive writes that cut is the first to contain.
 type CutChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -272,7 +337,7 @@ type CutChanges struct {
 
 func (x *CutChanges) Reset() {
 	*x = CutChanges{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[2]
+	mi := &file_cutline_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +349,7 @@ func (x *CutChanges) String() string {
 func (*CutChanges) ProtoMessage() {}
 
 func (x *CutChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[2]
+	mi := &file_cutline_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +362,7 @@ func (x *CutChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutChanges.ProtoReflect.Descriptor instead.
 func (*CutChanges) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CutChanges) GetCut() uint64 {
@@ -321,15 +386,18 @@ type ChangesResponse struct {
 	// Marks the end of every cut through this one.
 	CompletedCut uint64 `protobuf:"varint,2,opt,name=completed_cut,json=completedCut,proto3" json:"completed_cut,omitempty"`
 	ResumeToken  []byte `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
-	// Some writes of the cut after completed_cut were delivered, possibly before a resumption.
-	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Some writes of the cut after completed_cut were delivered, possibly before a resumption
+	// or only to other partitions.
+	Incomplete bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// That of the request.
+	Partition     *FeedPartition `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[3]
+	mi := &file_cutline_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +409,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[3]
+	mi := &file_cutline_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +422,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangesResponse) GetCuts() []*CutChanges {
@@ -385,6 +453,13 @@ func (x *ChangesResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *ChangesResponse) GetPartition() *FeedPartition {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []*StartWatch          `protobuf:"bytes,1,rep,name=start,proto3" json:"start,omitempty"`
@@ -396,7 +471,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[4]
+	mi := &file_cutline_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +483,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[4]
+	mi := &file_cutline_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +496,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchRequest) GetStart() []*StartWatch {
@@ -461,7 +536,7 @@ type StartWatch struct {
 
 func (x *StartWatch) Reset() {
 	*x = StartWatch{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[5]
+	mi := &file_cutline_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +548,7 @@ func (x *StartWatch) String() string {
 func (*StartWatch) ProtoMessage() {}
 
 func (x *StartWatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[5]
+	mi := &file_cutline_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +561,7 @@ func (x *StartWatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartWatch.ProtoReflect.Descriptor instead.
 func (*StartWatch) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartWatch) GetId() uint64 {
@@ -566,7 +641,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[6]
+	mi := &file_cutline_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +653,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[6]
+	mi := &file_cutline_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +666,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchUpdate) GetId() uint64 {
@@ -665,7 +740,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[7]
+	mi := &file_cutline_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +752,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[7]
+	mi := &file_cutline_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +765,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchResponse) GetUpdates() []*WatchUpdate {
@@ -727,7 +802,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[8]
+	mi := &file_cutline_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +814,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[8]
+	mi := &file_cutline_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +827,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -788,7 +863,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_cutline_v1_feed_proto_msgTypes[9]
+	mi := &file_cutline_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +875,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_feed_proto_msgTypes[9]
+	mi := &file_cutline_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +888,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryResponse) GetChanges() []*Change {
@@ -852,7 +927,7 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\x05lease\x18\v \x01(\x03R\x05lease\x12\x18\n" +
 	"\aexpired\x18\f \x01(\bR\aexpired\x12\x1f\n" +
 	"\vrestored_by\x18\r \x01(\tR\n" +
-	"restoredBy\"\xee\x01\n" +
+	"restoredBy\"\xa7\x02\n" +
 	"\x0eChangesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\bfrom_cut\x18\x02 \x01(\x04H\x00R\afromCut\x88\x01\x01\x12\x1a\n" +
@@ -860,20 +935,25 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\fresume_token\x18\x04 \x01(\fR\vresumeToken\x12\x18\n" +
 	"\areplica\x18\x05 \x01(\tR\areplica\x12\x1f\n" +
 	"\vas_reported\x18\x06 \x01(\bR\n" +
-	"asReportedB\v\n" +
+	"asReported\x127\n" +
+	"\tpartition\x18\a \x01(\v2\x19.cutline.v1.FeedPartitionR\tpartitionB\v\n" +
 	"\t_from_cutB\t\n" +
-	"\a_to_cut\"L\n" +
+	"\a_to_cut\";\n" +
+	"\rFeedPartition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"L\n" +
 	"\n" +
 	"CutChanges\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12,\n" +
-	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\"\xa5\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\"\xde\x01\n" +
 	"\x0fChangesResponse\x12*\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x16.cutline.v1.CutChangesR\x04cuts\x12#\n" +
 	"\rcompleted_cut\x18\x02 \x01(\x04R\fcompletedCut\x12!\n" +
 	"\fresume_token\x18\x03 \x01(\fR\vresumeToken\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"T\n" +
+	"incomplete\x127\n" +
+	"\tpartition\x18\x05 \x01(\v2\x19.cutline.v1.FeedPartitionR\tpartition\"T\n" +
 	"\fWatchRequest\x12,\n" +
 	"\x05start\x18\x01 \x03(\v2\x16.cutline.v1.StartWatchR\x05start\x12\x16\n" +
 	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\"\x80\x02\n" +
@@ -928,46 +1008,49 @@ func file_cutline_v1_feed_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_feed_proto_rawDescData
 }
 
-var file_cutline_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cutline_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cutline_v1_feed_proto_goTypes = []any{
 	(*Change)(nil),          // 0: cutline.v1.Change
 	(*ChangesRequest)(nil),  // 1: cutline.v1.ChangesRequest
-	(*CutChanges)(nil),      // 2: cutline.v1.CutChanges
-	(*ChangesResponse)(nil), // 3: cutline.v1.ChangesResponse
-	(*WatchRequest)(nil),    // 4: cutline.v1.WatchRequest
-	(*StartWatch)(nil),      // 5: cutline.v1.StartWatch
-	(*WatchUpdate)(nil),     // 6: cutline.v1.WatchUpdate
-	(*WatchResponse)(nil),   // 7: cutline.v1.WatchResponse
-	(*HistoryRequest)(nil),  // 8: cutline.v1.HistoryRequest
-	(*HistoryResponse)(nil), // 9: cutline.v1.HistoryResponse
-	(*Row)(nil),             // 10: cutline.v1.Row
-	(*KeyRange)(nil),        // 11: cutline.v1.KeyRange
-	(*RangePosition)(nil),   // 12: cutline.v1.RangePosition
-	(*Error)(nil),           // 13: cutline.v1.Error
+	(*FeedPartition)(nil),   // 2: cutline.v1.FeedPartition
+	(*CutChanges)(nil),      // 3: cutline.v1.CutChanges
+	(*ChangesResponse)(nil), // 4: cutline.v1.ChangesResponse
+	(*WatchRequest)(nil),    // 5: cutline.v1.WatchRequest
+	(*StartWatch)(nil),      // 6: cutline.v1.StartWatch
+	(*WatchUpdate)(nil),     // 7: cutline.v1.WatchUpdate
+	(*WatchResponse)(nil),   // 8: cutline.v1.WatchResponse
+	(*HistoryRequest)(nil),  // 9: cutline.v1.HistoryRequest
+	(*HistoryResponse)(nil), // 10: cutline.v1.HistoryResponse
+	(*Row)(nil),             // 11: cutline.v1.Row
+	(*KeyRange)(nil),        // 12: cutline.v1.KeyRange
+	(*RangePosition)(nil),   // 13: cutline.v1.RangePosition
+	(*Error)(nil),           // 14: cutline.v1.Error
 }
 var file_cutline_v1_feed_proto_depIdxs = []int32{
-	10, // 0: cutline.v1.Change.previous:type_name -> cutline.v1.Row
-	11, // 1: cutline.v1.ChangesRequest.range:type_name -> cutline.v1.KeyRange
-	0,  // 2: cutline.v1.CutChanges.changes:type_name -> cutline.v1.Change
-	2,  // 3: cutline.v1.ChangesResponse.cuts:type_name -> cutline.v1.CutChanges
-	5,  // 4: cutline.v1.WatchRequest.start:type_name -> cutline.v1.StartWatch
-	11, // 5: cutline.v1.StartWatch.range:type_name -> cutline.v1.KeyRange
-	0,  // 6: cutline.v1.WatchUpdate.changes:type_name -> cutline.v1.Change
-	12, // 7: cutline.v1.WatchUpdate.lagging:type_name -> cutline.v1.RangePosition
-	13, // 8: cutline.v1.WatchUpdate.error:type_name -> cutline.v1.Error
-	6,  // 9: cutline.v1.WatchResponse.updates:type_name -> cutline.v1.WatchUpdate
-	0,  // 10: cutline.v1.HistoryResponse.changes:type_name -> cutline.v1.Change
-	1,  // 11: cutline.v1.Feed.Changes:input_type -> cutline.v1.ChangesRequest
-	4,  // 12: cutline.v1.Feed.Watch:input_type -> cutline.v1.WatchRequest
-	8,  // 13: cutline.v1.Feed.History:input_type -> cutline.v1.HistoryRequest
-	3,  // 14: cutline.v1.Feed.Changes:output_type -> cutline.v1.ChangesResponse
-	7,  // 15: cutline.v1.Feed.Watch:output_type -> cutline.v1.WatchResponse
-	9,  // 16: cutline.v1.Feed.History:output_type -> cutline.v1.HistoryResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 0: cutline.v1.Change.previous:type_name -> cutline.v1.Row
+	12, // 1: cutline.v1.ChangesRequest.range:type_name -> cutline.v1.KeyRange
+	2,  // 2: cutline.v1.ChangesRequest.partition:type_name -> cutline.v1.FeedPartition
+	0,  // 3: cutline.v1.CutChanges.changes:type_name -> cutline.v1.Change
+	3,  // 4: cutline.v1.ChangesResponse.cuts:type_name -> cutline.v1.CutChanges
+	2,  // 5: cutline.v1.ChangesResponse.partition:type_name -> cutline.v1.FeedPartition
+	6,  // 6: cutline.v1.WatchRequest.start:type_name -> cutline.v1.StartWatch
+	12, // 7: cutline.v1.StartWatch.range:type_name -> cutline.v1.KeyRange
+	0,  // 8: cutline.v1.WatchUpdate.changes:type_name -> cutline.v1.Change
+	13, // 9: cutline.v1.WatchUpdate.lagging:type_name -> cutline.v1.RangePosition
+	14, // 10: cutline.v1.WatchUpdate.error:type_name -> cutline.v1.Error
+	7,  // 11: cutline.v1.WatchResponse.updates:type_name -> cutline.v1.WatchUpdate
+	0,  // 12: cutline.v1.HistoryResponse.changes:type_name -> cutline.v1.Change
+	1,  // 13: cutline.v1.Feed.Changes:input_type -> cutline.v1.ChangesRequest
+	5,  // 14: cutline.v1.Feed.Watch:input_type -> cutline.v1.WatchRequest
+	9,  // 15: cutline.v1.Feed.History:input_type -> cutline.v1.HistoryRequest
+	4,  // 16: cutline.v1.Feed.Changes:output_type -> cutline.v1.ChangesResponse
+	8,  // 17: cutline.v1.Feed.Watch:output_type -> cutline.v1.WatchResponse
+	10, // 18: cutline.v1.Feed.History:output_type -> cutline.v1.HistoryResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_feed_proto_init() }
@@ -977,14 +1060,14 @@ func file_cutline_v1_feed_proto_init() {
 	}
 	file_cutline_v1_cutline_proto_init()
 	file_cutline_v1_feed_proto_msgTypes[1].OneofWrappers = []any{}
-	file_cutline_v1_feed_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cutline_v1_feed_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_feed_proto_rawDesc), len(file_cutline_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

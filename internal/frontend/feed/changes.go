@@ -33,6 +33,8 @@ type ChangeFeed struct {
 	tokens tokenCodec
 	// asReported selects the view of each cut.
 	asReported bool
+	// partition is nil for all keys.
+	partition *cutlinev1.FeedPartition
 
 	// completedCut is the last cut that was delivered completely, and lastCut the last to deliver.
 	completedCut, lastCut uint64
@@ -100,6 +102,9 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 		kind = reportedChangesToken
 	}
 	f.tokens = newTokenCodec(kind, hub.config.GetDirectory(), f.keys)
+	if err := f.setPartition(request.Partition); err != nil {
+		return err
+	}
 	firstCut, positions := request.FromCut, []rangePosition(nil)
 	if len(request.ResumeToken) > 0 {
 		var token []byte
@@ -333,6 +338,7 @@ func (f *ChangeFeed) sendResponse() bool {
 	response.Incomplete = f.isMidCut
 	f.state.isDirty = f.state.isDirty || !f.hasResponded || dueErr != nil
 	f.hasResponded, f.hasSentHeartbeat, f.isHeartbeatDue = true, isUnchanged, false
+	f.removeOtherPartitions(response)
 	f.reader(response, nil)
 	return true
 }

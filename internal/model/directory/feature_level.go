@@ -91,7 +91,8 @@ const (
 	// FeatureLevelRangeQueries adds the peer requests for reverse pages, counts and differences between snapshots.
 	FeatureLevelRangeQueries
 
-	// FeatureLevelAuditLog adds the root's record of administrative changes.
+	// FeatureLevelAuditLog adds the root's record of administrative changes, the peer requests for samples and slow
+	// requests, and the partitions of feeds.
 	FeatureLevelAuditLog
 
 	// SupportedFeatureLevel is the level of this release.

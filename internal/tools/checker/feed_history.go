@@ -48,6 +48,8 @@ type Feed struct {
 	// Start and End bound the keys as in a SnapshotRead.
 	Start ByteString `json:"start"`
 	End   ByteString `json:"end"`
+	// Partition, if set, limits the keys of a FeedChanges.
+	Partition *cutlinev1.FeedPartition `json:"partition,omitempty"`
 	// A FeedChanges has FromCut, and the History must hold an observation of it with ranges. A
 	// watch has FromRevision, unless it started at the current time.
 	FromCut      uint64    `json:"from_cut,omitempty"`

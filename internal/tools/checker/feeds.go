@@ -103,7 +103,9 @@ func (c *feedChecker) indexKeys() {
 	slices.SortStableFunc(c.reads, func(a, b positionedRead) int { return cmp.Compare(a.position, b.position) })
 }
 
-func (f *Feed) containsKey(key ByteString) bool { return key >= f.Start && isBelowEnd(key, f.End) }
+func (f *Feed) containsKey(key ByteString) bool {
+	return key >= f.Start && isBelowEnd(key, f.End) && (f.Partition == nil || f.Partition.ContainsKey([]byte(key)))
+}
 
 func compareChanges(a, b *Change) int {
 	return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Key, b.Key))

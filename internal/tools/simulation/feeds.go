@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/feed"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -152,7 +153,10 @@ func (r *FeedReader) openStream(running *node.Node, respond func(feedStream, err
 	keys := &cutlinev1.KeyRange{Start: []byte(record.Start), End: []byte(record.End)}
 	switch record.Kind {
 	case checker.FeedChanges:
-		changes := running.Feeds.OpenChanges(&cutlinev1.ChangesRequest{Range: keys, FromCut: &record.FromCut, ResumeToken: r.resumeToken, Replica: record.Replica})
+		changes := running.Feeds.OpenChanges(&cutlinev1.ChangesRequest{
+			Range: keys, FromCut: &record.FromCut, ResumeToken: r.resumeToken, Replica: record.Replica,
+			Partition: record.Partition,
+		})
 		respond(feedStream{close: changes.Close, readNext: convertResponses(changes.ReadNext, convertChangesResponse)}, nil)
 	case checker.FeedHistory:
 		request := &cutlinev1.HistoryRequest{Key: keys.Start, Replica: record.Replica}
@@ -280,6 +284,9 @@ func (c *Client) startRandomFeeds(record *checker.Feed, done func()) {
 	if record.Kind != checker.FeedHistory && c.random.IntN(3) == 0 {
 		records = append(records, new(*record), new(*record))
 		nodes = []*Node{chooseElement(c.random, nodes)}
+		if record.Kind == checker.FeedChanges && c.cluster.Initial.FeatureLevel >= directory.FeatureLevelAuditLog {
+			records[2].Partition = &cutlinev1.FeedPartition{Index: uint32(record.FromCut % 2), Count: 2}
+		}
 	}
 	runningCount := len(records)
 	for _, started := range records {

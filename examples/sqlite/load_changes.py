@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Loads the writes to a prefix into SQLite, each exactly once, however often this program is killed.
+
+    load_changes.py usage.db usage/ --partition 0/4 --from-cut 88412
+
+It needs `cutline` on PATH, which reads CUTLINE_ENDPOINTS and the other variables of a client. Run one process for
+each partition; they may share a database.
+
+Each transaction stores whole cuts and the number of the last one, and a restart continues after that cut.
+`cutline changes --checkpoint` cannot do that here, because it does not know what the reader of its pipe has committed.
+"""
+
+import argparse
+import base64
+import json
+import sqlite3
+import subprocess
+import sys
+import time
+
+COMMIT_INTERVAL_SECONDS = 0.2
+
+# Writes wait in a temporary table, which SQLite spills to disk, so a cut may exceed the memory.
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS progress (prefix, partition, cut, PRIMARY KEY (prefix, partition));
+CREATE TABLE IF NOT EXISTS changes (cut, revision, type, key, value, principal);
+CREATE TEMPORARY TABLE pending AS SELECT * FROM changes LIMIT 0;
+"""
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("database")
+    parser.add_argument("prefix")
+    parser.add_argument("--partition", default="0/1", metavar="I/N")
+    parser.add_argument("--from-cut", type=int, default=0, help="where the first run starts (default: the first write)")
+    parser.add_argument("--to-cut", type=int, help="the last cut (default: do not end)")
+    return parser.parse_args()
+
+
+def get_text_or_bytes(change, name):
+    return change[name] if name in change else base64.b64decode(change[name + "_base64"])
+
+
+def load_progress(database, arguments):
+    """Returns the last committed cut of the partition."""
+    feed = (arguments.prefix, arguments.partition)
+    with database:
+        database.execute("INSERT OR IGNORE INTO progress VALUES (?, ?, ?)", (*feed, arguments.from_cut))
+        cuts = dict(database.execute("SELECT partition, cut FROM progress WHERE prefix = ?", (arguments.prefix,)))
+        if len({partition.partition("/")[2] for partition in cuts}) > 1:
+            sys.exit(f"the partitions {sorted(cuts)} have different counts, so they would repeat writes")
+    return cuts[arguments.partition]
+
+
+def commit_cuts(database, arguments, committed_cut, last_cut):
+    """Moves the pending writes through last_cut to the table changes."""
+    with database:
+        update = database.execute(
+            "UPDATE progress SET cut = ? WHERE prefix = ? AND partition = ? AND cut = ?",
+            (last_cut, arguments.prefix, arguments.partition, committed_cut),
+        )
+        if update.rowcount != 1:
+            sys.exit(f"another process is loading partition {arguments.partition}")
+        database.execute("INSERT INTO changes SELECT * FROM pending WHERE cut <= ?", (last_cut,))
+        database.execute("DELETE FROM pending")
+
+
+def main():
+    arguments = parse_arguments()
+    database = sqlite3.connect(arguments.database, timeout=60)
+    database.executescript(SCHEMA)
+    committed_cut = completed_cut = load_progress(database, arguments)
+    command = ["cutline", "changes", "--output=json", f"--partition={arguments.partition}", f"--from-cut={committed_cut}"]
+    if arguments.to_cut is not None:
+        command.append(f"--to-cut={arguments.to_cut}")
+
+    next_commit_time = 0
+    with subprocess.Popen([*command, "--", arguments.prefix], stdout=subprocess.PIPE) as feed:
+        for line in feed.stdout:
+            change = json.loads(line)
+            if change["type"] != "end_of_cut":
+                key, value = get_text_or_bytes(change, "key"), get_text_or_bytes(change, "value")
+                row = (change["cut"], change["revision"], change["type"], key, value, change["principal"])
+                database.execute("INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?)", row)
+                continue
+            completed_cut = change["cut"]
+            if time.monotonic() >= next_commit_time:
+                commit_cuts(database, arguments, committed_cut, completed_cut)
+                committed_cut = completed_cut
+                next_commit_time = time.monotonic() + COMMIT_INTERVAL_SECONDS
+    commit_cuts(database, arguments, committed_cut, completed_cut)
+    return feed.returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())

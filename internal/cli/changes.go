@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+const checkpointInterval = time.Second
+
+// changesCommand holds the flags of changes.
+type changesCommand struct {
+	options        *globalOptions
+	feed           client.ChangesOptions
+	bounds         *keyBounds
+	checkpointKey  string
+	skipsEmptyCuts bool
+}
+
+func newChangesCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "changes PREFIX",
+		Short: "Print the writes of consecutive cuts, ordered by cut, revision and key",
+		Example: "  cutline changes policy/ --from-cut 88412 --to-cut 90000 --output json\n" +
+			"  cutline changes vm/ --partition 0/4 --checkpoint exports/vm/0 --output json >>vm-0.jsonl",
+		Args: cobra.ExactArgs(1),
+	}
+	c, flags := &changesCommand{options: options, bounds: addKeyBounds(command)}, command.Flags()
+	addCutFlag := func(name, usage string, target **uint64) {
+		flags.Func(name, usage, func(text string) error {
+			number, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return newUsageError("cut number %q is not a non-negative integer", text)
+			}
+			*target = &number
+			return nil
+		})
+	}
+	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &c.feed.FromCut)
+	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &c.feed.ToCut)
+	flags.BoolVar(&c.skipsEmptyCuts, "skip-empty-cuts", false,
+		"in JSON, as in text, mark the end only of cuts that have writes")
+	flags.Func("partition", "print only partition `I/N` of the keys, by their hash; I is 0 to N-1", c.setPartition)
+	flags.Func("checkpoint", "save the last printed cut in `KEY` each second, and start after it", func(key string) error {
+		c.checkpointKey = key
+		return client.ConvertError(cutlinev1.ValidateKey([]byte(key)))
+	})
+	addAsReportedFlag(command, &c.feed.AsReported)
+	addResumeTokenFlag(command, "from-cut", &c.feed.ResumeToken)
+	command.MarkFlagsMutuallyExclusive("resume-token", "checkpoint")
+	replica := addReplicaFlag(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		c.feed.Replica = *replica
+		keys, err := c.bounds.selectKeys(arguments[0])
+		if err != nil {
+			return err
+		}
+		if c.checkpointKey != "" {
+			return c.printWithCheckpoint(ctx, store, keys)
+		}
+		open := func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] { return store.Changes(ctx, keys, c.feed) }
+		return c.printBatches(ctx, open, func(uint64) error { return nil })
+	})
+	return command
+}
+
+func (c *changesCommand) setPartition(text string) error {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.ParseUint(indexText, 10, 32)
+	count, countErr := strconv.ParseUint(countText, 10, 32)
+	if cmp.Or(indexErr, countErr) != nil || index >= count || count > cutlinev1.MaxPartitionCount {
+		return fmt.Errorf("it must be I/N, with N from 1 to %d and I from 0 to N-1", cutlinev1.MaxPartitionCount)
+	}
+	c.feed.Partition = client.Partition{Index: uint32(index), Count: uint32(count)}
+	return nil
+}
+
+// printBatches calls handleFlush after it has written each batch.
+func (c *changesCommand) printBatches(
+	ctx context.Context, open func(context.Context) iter.Seq2[client.ChangeBatch, error],
+	handleFlush func(completedCut uint64) error,
+) error {
+	printer, isFirst := c.options.newChangePrinter(), true
+	printer.marksEmptyCuts = c.options.isJSON() && !c.skipsEmptyCuts
+	for batch, err := range readAhead(ctx, open) {
+		if err != nil {
+			return printer.finishFeed(err, ctx.Err() != nil && c.feed.ToCut == nil)
+		}
+		if isFirst {
+			isFirst = false
+			printer.completedCut = batch.CompletedCut
+			printer.hasChanges = batch.Incomplete
+			c.printStart(printer.writer, batch.CompletedCut)
+		}
+		for index := range batch.Changes {
+			printer.completeCuts(batch.Changes[index].Cut - 1)
+			printer.printChange(&batch.Changes[index])
+		}
+		printer.completeCuts(batch.CompletedCut)
+		if c.checkpointKey != "" {
+			batch.ResumeToken = nil
+		}
+		if err := printer.flushLines(batch.ResumeToken); err != nil {
+			return err
+		}
+		if err := handleFlush(batch.CompletedCut); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// printStart tells the reader of an appended file which of the preceding lines will be repeated. If a kill has left a
+// partial line there, it is joined with this one instead of with a write.
+func (c *changesCommand) printStart(writer io.Writer, completedCut uint64) {
+	switch {
+	case c.checkpointKey == "":
+	case c.options.isJSON():
+		fmt.Fprintf(writer, `{"type":"start","cut":%d}`+"\n", completedCut)
+	default:
+		fmt.Fprintf(writer, "%d\tstart after cut\n", completedCut)
+	}
+}
+
+func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.Client, keys client.Range) error {
+	feed, err := store.OpenCheckpointedFeed(ctx, c.checkpointKey, keys, c.feed)
+	if err != nil {
+		return err
+	}
+	// unsavedCut is nil unless a batch was printed after savedAt.
+	var unsavedCut *uint64
+	savedAt := time.Now()
+	saveCheckpoint := func() error {
+		completedCut := *unsavedCut
+		unsavedCut = nil
+		defer func() { savedAt = time.Now() }()
+		// The checkpoint must not outlast its lines in a power loss.
+		if err := syncRegularFile(c.options.stdout); err != nil {
+			return err
+		}
+		// The last one follows an interrupt.
+		return feed.SaveCheckpoint(context.WithoutCancel(ctx), completedCut)
+	}
+	err = c.printBatches(ctx, feed.Changes, func(completedCut uint64) error {
+		unsavedCut = &completedCut
+		if time.Since(savedAt) < checkpointInterval {
+			return nil
+		}
+		return saveCheckpoint()
+	})
+	if unsavedCut != nil {
+		return errors.Join(err, saveCheckpoint())
+	}
+	return err
+}
+
+// syncRegularFile does nothing for a pipe or a terminal.
+func syncRegularFile(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	information, err := file.Stat()
+	if err != nil || !information.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
