@@ -70,7 +70,9 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 		if c.checkpointKey != "" {
 			return c.printWithCheckpoint(ctx, store, keys)
 		}
-		open := func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] { return store.Changes(ctx, keys, c.feed) }
+		open := func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
+			return store.Changes(ctx, keys, c.feed)
+		}
 		return c.printBatches(ctx, open, func(uint64) error { return nil })
 	})
 	return command

@@ -20,8 +20,8 @@ const (
 )
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Remove a node, or check that it can stop"}
-	command.AddCommand(newDecommissionCommand(options), newCheckStopCommand(options))
+	command := &cobra.Command{Use: "node", Short: "Remove a node, or check that it is ready or can stop"}
+	command.AddCommand(newDecommissionCommand(options), newCheckStopCommand(options), newProbeCommand(options))
 	return command
 }
 
