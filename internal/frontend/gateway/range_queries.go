@@ -15,9 +15,9 @@ import (
 
 const (
 	// A count or a diff needs one small page from most cells, so it reads sparseSegmentCount of them at once.
-	sparseSegmentCount = 32
-	// firstDiffPageBytes keeps those pages within the memory of a scan.
-	firstDiffPageBytes = prefetchSegmentCount * cutlinev1.PageBytes / sparseSegmentCount
+	sparseSegmentCount = 16
+	// firstDiffPageBytes keeps those pages within the memory of a scan. Until its turn, a segment holds up to two.
+	firstDiffPageBytes = prefetchSegmentCount * cutlinev1.PageBytes / sparseSegmentCount / 2
 )
 
 var errRangeQueryLevel = cutlinev1.Errorf(codeUnavailable,

@@ -42,6 +42,8 @@ type segment struct {
 	request      replica.PageRequest
 	requiredNode directory.NodeID
 	isRequested  bool
+	// partial combines the pages that precede the pending request, and have not been delivered. It may be nil.
+	partial *replica.Page
 	// page or err is set once the request has ended.
 	page *replica.Page
 	err  error
@@ -73,7 +75,7 @@ func (s *Scan) GetHeldBytes() int {
 	defer s.mutex.Unlock()
 	heldBytes := s.deliveredBytes
 	for _, next := range s.listPrefetchedSegments() {
-		heldBytes += getRowBytes(next.page)
+		heldBytes += getRowBytes(next.page) + getRowBytes(next.partial)
 	}
 	return heldBytes
 }
@@ -84,10 +86,14 @@ func (s *Scan) listPrefetchedSegments() []*segment {
 
 // getRowBytes returns 0 for a digest, and if page is nil.
 func getRowBytes(page *replica.Page) int {
-	if page == nil || len(page.Rows)+len(page.Differences) == 0 {
+	switch {
+	case page == nil:
 		return 0
+	case len(page.Rows) > 0:
+		return page.CostBytes
+	default:
+		return (&cutlinev1.DiffResponse{Differences: page.Differences}).SizeVT()
 	}
-	return page.CostBytes
 }
 
 // ReadNext passes the next page to done. Calls must not overlap. The last page has
@@ -116,7 +122,7 @@ func (s *Scan) unlockAndAdvance() {
 		read := s.newPageRead(next)
 		read.done = func(page *replica.Page, err error) {
 			s.mutex.Lock()
-			next.page, next.err = page, err
+			s.storePage(next, page, err)
 			s.unlockAndAdvance()
 		}
 		reads = append(reads, read)
@@ -136,7 +142,31 @@ func (s *Scan) newPageRead(unread *segment) *pageRead {
 		deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
 	}
 	read.request.MaxRowCount = s.remainingRowCount
+	if unread.partial != nil {
+		read.request.Range.Start = unread.partial.NextKey
+		read.request.IsContinuation = true
+	}
 	return read
+}
+
+// storePage ends the request of target. A segment of a count or a diff goes on reading before its turn while its
+// result is small. Otherwise only the first page of each cell would be read in parallel.
+func (s *Scan) storePage(target *segment, page *replica.Page, err error) {
+	if partial := target.partial; err == nil && partial != nil {
+		page.Differences = append(partial.Differences, page.Differences...)
+		page.RowCount += partial.RowCount
+		page.CostBytes += partial.CostBytes
+	}
+	isSparse := target.request.CountOnly || target.request.Diff != nil
+	mayContinue := err == nil && isSparse && len(page.NextKey) > 0
+	if mayContinue && target != s.segments[0] && getRowBytes(page) < firstDiffPageBytes {
+		target.partial = page
+		target.isRequested = false
+		return
+	}
+	target.partial = nil
+	target.page = page
+	target.err = err
 }
 
 func (s *Scan) takePage() (*replica.Page, error) {
