@@ -1,9 +1,26 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// A step deletes the first keys that remain in its range, so concurrent steps with the same start delete consecutive
+// batches, in ascending order. Their number grows while they do not queue behind each other, which would also delay
+// the other requests of their node.
+const (
+	maxDeletionStepCount = 256
+	// baseDeletionStepCount steps run at any delay, so that a busy node does not serialize them.
+	baseDeletionStepCount = 8
+	// A step with fewer keys has reached the end of its cell.
+	fullDeletionStepKeyCount = 256
+	// A step is queued if it takes this much longer than 3/2 of the fastest one.
+	deletionQueueDelay = 4 * time.Millisecond
 )
 
 // DeleteRange deletes any number of keys in ascending order, in steps of about 256, and returns their
@@ -17,24 +34,93 @@ func (c *Client) DeleteRange(
 	keys Range,
 	reportProgress func(int64),
 ) (deletedCount int64, err error) {
-	for start := []byte(keys.Start); ; {
-		result, err := c.executeOperation(ctx, &cutlinev1.Operation{
-			Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, Key: start, End: []byte(keys.End),
-		})
-		if err != nil && deletedCount > 0 {
-			detail := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"stopped after at least %d keys; repeat the request to delete the rest: %v", deletedCount, err)
-			return deletedCount, &Error{Detail: detail, cause: ctx.Err()}
-		} else if err != nil {
-			return deletedCount, err
+	deletion := rangeDeletion{start: []byte(keys.Start), window: 1}
+	finished := make(chan deletionStep)
+	for runningCount := 0; ; runningCount-- {
+		for ; runningCount < deletion.window && !deletion.isComplete && deletion.err == nil; runningCount++ {
+			step := deletionStep{start: deletion.start, window: deletion.window}
+			go func() { finished <- c.runDeletionStep(ctx, step, keys.End) }()
 		}
-		deletedCount += result.Counter
-		if reportProgress != nil {
-			reportProgress(deletedCount)
+		if runningCount == 0 {
+			return deletion.deletedCount, deletion.buildError(ctx)
 		}
-		if len(result.NextKey) == 0 {
-			return deletedCount, nil
+		step := <-finished
+		deletion.finishStep(step)
+		if reportProgress != nil && step.err == nil {
+			reportProgress(deletion.deletedCount)
 		}
-		start = result.NextKey
 	}
+}
+
+// deletionStep is one DELETE_RANGE.
+type deletionStep struct {
+	start []byte
+	// window is that of the call at the start of the step.
+	window   int
+	result   *cutlinev1.Result
+	err      error
+	duration time.Duration
+}
+
+func (c *Client) runDeletionStep(ctx context.Context, step deletionStep, end string) deletionStep {
+	startedAt := c.getElapsed()
+	step.result, step.err = c.executeOperation(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, Key: step.start, End: []byte(end),
+	})
+	step.duration = c.getElapsed() - startedAt
+	return step
+}
+
+// rangeDeletion is the progress of one DeleteRange.
+type rangeDeletion struct {
+	// Some step has passed every key below start, or with isComplete every key.
+	start        []byte
+	isComplete   bool
+	deletedCount int64
+	err          error
+	// window is the number of steps that may run at once.
+	window int
+	// minDuration is that of the fastest step since the last one within baseDeletionStepCount.
+	minDuration time.Duration
+}
+
+func (d *rangeDeletion) finishStep(step deletionStep) {
+	switch code := cutlinev1.FindError(step.err).GetCode(); {
+	case step.err == nil:
+		d.deletedCount += step.result.Counter
+		d.isComplete = d.isComplete || len(step.result.NextKey) == 0
+		if bytes.Compare(step.result.NextKey, d.start) > 0 {
+			d.start = step.result.NextKey
+		}
+		d.adjustWindow(step)
+	case code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && step.window > 1:
+		// The other steps may have used the rate limit of the caller.
+		d.window = 1
+	case errors.Is(step.err, ErrOutcomeUnknown):
+		d.err = step.err
+	default:
+		d.err = cmp.Or(d.err, step.err)
+	}
+}
+
+// adjustWindow also follows the deletion into a more distant cell: its steps appear queued until the window is at its base.
+func (d *rangeDeletion) adjustWindow(step deletionStep) {
+	if step.window <= baseDeletionStepCount || step.duration < d.minDuration {
+		d.minDuration = step.duration
+	}
+	isQueued := step.duration > d.minDuration+d.minDuration/2+deletionQueueDelay
+	if isQueued && d.window >= baseDeletionStepCount || step.result.Counter < fullDeletionStepKeyCount {
+		d.window = max(d.window-1, 1)
+	} else {
+		d.window = min(d.window+1, maxDeletionStepCount)
+	}
+}
+
+func (d *rangeDeletion) buildError(ctx context.Context) error {
+	if d.err == nil || d.deletedCount == 0 {
+		return d.err
+	}
+	detail := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"stopped after at least %d keys; repeat the request to delete the rest: %v", d.deletedCount, d.err)
+	return &Error{Detail: detail, cause: ctx.Err()}
 }

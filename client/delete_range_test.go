@@ -32,3 +32,21 @@ func TestDeleteRangeDeniesNoEffectThatItHad(t *testing.T) {
 		}
 	}
 }
+
+func TestDeleteRangeRepeatsOnlyOverloadedStepsThatRanConcurrently(t *testing.T) {
+	deletion := rangeDeletion{window: 1}
+	for _, nextKey := range []string{"c", "b"} {
+		result := &cutlinev1.Result{Counter: fullDeletionStepKeyCount, NextKey: []byte(nextKey)}
+		deletion.finishStep(deletionStep{window: deletion.window, result: result})
+	}
+	if string(deletion.start) != "c" || deletion.window != 3 {
+		t.Fatalf("after two full steps whose results were reordered, the deletion is %+v", deletion)
+	}
+	overload := ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "the rate limit is exceeded"))
+	for _, expected := range []error{nil, overload} {
+		deletion.finishStep(deletionStep{window: deletion.window, err: overload})
+		if !errors.Is(deletion.err, expected) || deletion.window != 1 {
+			t.Fatalf("the deletion is %+v; expected the error %v", deletion, expected)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -343,4 +344,60 @@ func TestEarlierReleaseRefusesRangeQueriesUntilUpgraded(t *testing.T) {
 	upgradeNode(c.listNames()[1])
 	upgradeNode(c.listNames()[2])
 	admin.requireOutput("revert p/ --to-pin first --timeout 30s", 0, "reverted|delete|p/b||2")
+}
+
+func TestRevertAndDeletePrefixSurviveKills(t *testing.T) {
+	t.Parallel()
+	const rowCount = 30_000
+	c := startCluster(t, devcluster.Config{})
+	ctx, keys := t.Context(), client.Prefix("p/")
+	var input strings.Builder
+	var expected []string
+	for index := range rowCount {
+		fmt.Fprintf(&input, `{"key":"p/%05d","value":"%d"}`+"\n", index, index)
+		expected = append(expected, fmt.Sprintf("p/%05d=%d", index, index))
+	}
+	path := filepath.Join(t.TempDir(), "rows.jsonl")
+	requireNoError(t, os.WriteFile(path, []byte(input.String()), 0o600))
+	principal{c.client, c, c.GetAdminFiles()}.runCommandLines("put p0 kept", "cell split p/2", "import "+path)
+	complete := client.AsOf(c.readHighestRevision(keys))
+	var killed string
+	killLeader := func() {
+		for _, cell := range c.getStatus().Cells {
+			if string(cell.Start) == "p/2" {
+				killed = cell.Leader
+			}
+		}
+		c.killNodes(killed)
+	}
+	deletedCount, err := c.client.DeleteRange(ctx, keys, func(deletedCount int64) {
+		if killed == "" && deletedCount > 2*rowCount/3 {
+			killLeader()
+		}
+	})
+	requireNoError(t, err)
+	requireEqual(t, "the deleted count", deletedCount, rowCount)
+	requireSequence(t, "the list", c.client.List(ctx, client.Range{}, 0), formatKeyValue, []string{"p0=kept"})
+	c.restartNodes(killed)
+	c.waitUntilReplicated()
+
+	// The first node runs the revert until it is killed.
+	var reported []string
+	requireNoError(t, c.newClient().Revert(ctx, &client.Revert{Keys: keys, To: complete}, func(entry client.RevertEntry) error {
+		requireEqual(t, "the conflict of "+entry.Key, entry.Outcome.IsConflict(), false)
+		reported = append(reported, formatKeyValue(*entry.Row))
+		if len(reported) == rowCount/10 {
+			c.killNodes(c.listNames()[0])
+		}
+		return nil
+	}))
+	requireEqual(t, "whether each key was reported once", slices.Equal(reported, expected), true)
+	requireSequence(t, "the list after the revert", c.client.List(ctx, keys, 0), formatKeyValue, expected)
+}
+
+// readHighestRevision returns a revision at or above that of every acknowledged write to keys.
+func (c *testCluster) readHighestRevision(keys client.Range) int64 {
+	_, err := c.client.CountRows(c.t.Context(), keys, nil)
+	requireNoError(c.t, err)
+	return c.client.GetHighestRevision()
 }

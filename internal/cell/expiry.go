@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 // deletionBatchSize bounds the time for which the other cells of an event loop wait for a deletion.
@@ -71,8 +73,11 @@ func (c *Cell) deleteRange(write *command, observer Observer) Outcome {
 	if lock, isLocked := c.endDeletionBeforeLock(requested, &batch, result); isLocked {
 		return c.reportLock(lock)
 	}
-	for _, key := range batch.keys {
-		c.deleteKey(key, write.principal, false, observer)
+	for keys := range slices.Chunk(batch.keys, table.PrefetchBatchSize) {
+		c.table.PrefetchDeletions(keys)
+		for _, key := range keys {
+			c.deleteKey(key, write.principal, false, observer)
+		}
 	}
 	result.Counter = int64(len(batch.keys))
 	return c.storeResult(write, result)

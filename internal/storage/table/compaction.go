@@ -24,6 +24,19 @@ func (t *Table) compactIDs() {
 	records.unusedIDs = records.unusedIDs[:keptCount]
 }
 
+// PrefetchDeletions loads the hash slots that deleting keys changes: theirs, and those of the records that compactIDs
+// then moves.
+func (t *Table) PrefetchDeletions(keys [][]byte) {
+	movedID := t.records.getLastID()
+	for _, key := range keys {
+		t.hashed.PrefetchSlots(t.hashKey(key))
+		if slot := t.records.findSlot(movedID); slot != nil {
+			t.hashed.PrefetchSlots(t.hashKey(decodeKey(slot)))
+		}
+		movedID = max(movedID, 1) - 1
+	}
+}
+
 // replaceIndexedID makes both indexes refer to the record with previousID by nextID.
 func (t *Table) replaceIndexedID(previousID, nextID recordID) {
 	key := t.records.getKey(previousID)
