@@ -14,6 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/simulation"
 )
@@ -69,6 +70,7 @@ type region struct {
 	parser      *frames.Parser
 	resultCount int
 	decoded     cutlinev1.ResponseBuffer
+	otherMemory [2 << 20]byte
 }
 
 func startRegion(b *testing.B) *region {
@@ -125,6 +127,14 @@ func (r *region) handleResponse(message []byte) error {
 	return err
 }
 
+// evictCaches stands for the sockets and the writes of a turn, after which a real loop finds little in the caches of
+// its core.
+func (r *region) evictCaches() {
+	for offset := 0; offset < len(r.otherMemory); offset += cpucache.LineBytes {
+		r.otherMemory[offset]++
+	}
+}
+
 func (r *region) parseResponses(b *testing.B) {
 	if _, err := r.parser.Parse(r.responses); err != nil {
 		b.Fatal(err)
@@ -158,6 +168,7 @@ func (r *region) measureReads(b *testing.B, connectionCount, batchCount int, tem
 	var input []byte
 	readCount := connectionCount * batchCount
 	for first := 0; b.Loop(); first = (first + connectionCount) % len(requests) {
+		r.evictCaches()
 		// The kernel, too, leaves a request in the CPU cache.
 		input = input[:0]
 		for _, request := range requests[first : first+connectionCount] {
@@ -184,12 +195,13 @@ func (r *region) measureReads(b *testing.B, connectionCount, batchCount int, tem
 
 func BenchmarkReads(b *testing.B) {
 	r := startRegion(b)
+	fmt.Println("loaded-keys:", keyCount)
 	get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET}
 	list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Limit: listRowCount, End: []byte("r01")}
 	getAtCut := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET}
 	getAtCut.Value = r.encodeLatestCut(b)
 	b.Run("gets/small-requests", func(b *testing.B) { r.measureReads(b, 100, 6, get) })
 	b.Run("gets/large-requests", func(b *testing.B) { r.measureReads(b, 32, 125, get) })
-	b.Run("lists", func(b *testing.B) { r.measureReads(b, 4, 1, list) })
+	b.Run("lists", func(b *testing.B) { r.measureReads(b, 20, 1, list) })
 	b.Run("gets-at-cut", func(b *testing.B) { r.measureReads(b, 32, 125, getAtCut) })
 }
