@@ -121,7 +121,18 @@ func (r *fieldReader) readAnyField() bool {
 // each can get an error, but not an unbounded number.
 func SplitBatchRequest(operations [][]byte, message []byte) (_ [][]byte, responseLimit uint64, err error) {
 	reader, count := fieldReader{data: message}, 0
-	for reader.readField() {
+	for {
+		// Most operations have a length of one byte. This loop keeps its position in a register.
+		data := reader.data
+		for ; count < maxDecodedOperations && startsWithShortField(data, elementTag); count++ {
+			end := 2 + int(data[1])
+			operations = append(operations, data[2:end:end])
+			data = data[end:]
+		}
+		reader.data = data
+		if !reader.readField() {
+			break
+		}
 		if reader.tag == responseLimitTag {
 			responseLimit = reader.integer
 		}
@@ -138,6 +149,40 @@ func SplitBatchRequest(operations [][]byte, message []byte) (_ [][]byte, respons
 	return operations, responseLimit, reader.err
 }
 
+// startsWithShortField reports whether data starts with tag, a length of one byte, and that many bytes.
+func startsWithShortField(data []byte, tag uint64) bool {
+	return len(data) >= 2 && uint64(data[0]) == tag && data[1] < 0x80 && int(data[1]) <= len(data)-2
+}
+
+// cutVarintField returns 0 and data unless data starts with tag and a varint of at most nine bytes.
+func cutVarintField(data []byte, tag uint64) (value uint64, remainder []byte) {
+	if len(data) > 0 && uint64(data[0]) == tag {
+		for index := 1; index < min(len(data), binary.MaxVarintLen64); index++ {
+			value |= uint64(data[index]&0x7f) << (7 * (index - 1) & 63)
+			if data[index] < 0x80 {
+				return value, data[index+1:]
+			}
+		}
+	}
+	return 0, data
+}
+
+// decodeUsualFields sets the fields of a get, as far as message starts with them in the order of their numbers, and
+// returns the remainder. o must be zero.
+func (o *Operation) decodeUsualFields(message []byte) []byte {
+	o.Id, message = cutVarintField(message, 1<<3|varintField)
+	operationType, message := cutVarintField(message, 2<<3|varintField)
+	o.Type = OperationType(operationType)
+	if startsWithShortField(message, 3<<3|bytesField) {
+		end := 2 + int(message[1])
+		o.Key = message[2:end:end]
+		message = message[end:]
+	}
+	timeoutMs, message := cutVarintField(message, 14<<3|varintField)
+	o.TimeoutMs = uint32(timeoutMs)
+	return message
+}
+
 // OperationBuffer is a reusable Operation, with the memory of its optional fields.
 type OperationBuffer struct {
 	Operation                    Operation
@@ -147,6 +192,10 @@ type OperationBuffer struct {
 // Decode replaces Operation by the one in message, which it then references.
 func (b *OperationBuffer) Decode(message []byte) error {
 	b.Operation = Operation{}
+	message = b.Operation.decodeUsualFields(message)
+	if len(message) == 0 {
+		return nil
+	}
 	o, reader := &b.Operation, fieldReader{data: message}
 	for field := message; reader.readField(); field = reader.data {
 		switch reader.tag {
