@@ -10,8 +10,13 @@ import (
 // A result has three revisions of eight bytes each, which the generated code sizes twice and writes byte by byte. This
 // file produces the same bytes in one forward pass, with one store for each revision.
 
-// wordBytes is the size of that store.
-const wordBytes = 8
+const (
+	// wordBytes is the size of that store.
+	wordBytes      = 8
+	wordFieldBytes = 1 + wordBytes
+	// The result of a get with a value of up to maxShortValueBytes has fewer than 1<<14 bytes.
+	maxShortValueBytes = 1<<14 - 128
+)
 
 // AppendResult appends result to buffer, an encoded BatchResponse.
 func AppendResult(buffer []byte, result *Result) []byte {
@@ -19,6 +24,9 @@ func AppendResult(buffer []byte, result *Result) []byte {
 		buffer = reserveElement(buffer, result.SizeVT())
 		_, _ = result.MarshalToSizedBufferVT(buffer) // It has no failing path.
 		return buffer
+	}
+	if isUsualGetResult(result) {
+		return appendUsualGetResult(buffer, result)
 	}
 	counter := protowire.EncodeZigZag(result.Counter)
 	size := getVarintFieldSize(result.Id) + getVarintFieldSize(uint64(result.Revision)) + getVarintFieldSize(counter) +
@@ -52,9 +60,68 @@ func AppendResult(buffer []byte, result *Result) []byte {
 	return buffer[:offset]
 }
 
+// isUsualGetResult reports whether result, which has no error, has only an ID, a revision and a usual row without a key.
+func isUsualGetResult(result *Result) bool {
+	if result.Row == nil || len(result.Row.Key)|len(result.Rows)|len(result.NextKey) != 0 || result.Counter != 0 {
+		return false
+	}
+	return result.Id != 0 && isWordVarint(uint64(result.Revision)) && isUsualRow(result.Row)
+}
+
+func appendUsualGetResult(buffer []byte, result *Result) []byte {
+	rowSize := getUsualRowSize(result.Row)
+	size := 1 + protowire.SizeVarint(result.Id) + wordFieldBytes + getShortHeaderSize(rowSize) + rowSize
+	offset := len(buffer)
+	buffer = slices.Grow(buffer, getShortHeaderSize(size)+size)
+	buffer = buffer[:cap(buffer)]
+	offset = putShortHeader(buffer, offset, elementTag, size)
+	offset = putField(buffer, offset, 1<<3|varintField, result.Id)
+	offset = putWordField(buffer, offset, 3<<3|varintField, encodeWordVarint(uint64(result.Revision)))
+	offset = putShortHeader(buffer, offset, 4<<3|bytesField, rowSize)
+	return buffer[:putUsualRow(buffer, offset, result.Row)]
+}
+
+// isUsualRow reports whether the fields of row, other than its key, are a short value, two revisions and a version.
+func isUsualRow(row *Row) bool {
+	otherFields := row.SourceRevision | row.ExpiresAt | row.Lease | int64(row.Principal) | int64(len(row.unknownFields))
+	if otherFields != 0 || uint(len(row.Value)-1) >= maxShortValueBytes {
+		return false
+	}
+	return row.Version != 0 && isWordVarint(uint64(row.Revision)) && isWordVarint(uint64(row.CreateRevision))
+}
+
+// getUsualRowSize and putUsualRow omit the key.
+func getUsualRowSize(row *Row) int {
+	return getShortHeaderSize(len(row.Value)) + len(row.Value) + 2*wordFieldBytes + 1 + protowire.SizeVarint(row.Version)
+}
+
+func putUsualRow(buffer []byte, offset int, row *Row) int {
+	offset = putShortHeader(buffer, offset, 2<<3|bytesField, len(row.Value))
+	offset += copy(buffer[offset:], row.Value)
+	offset = putWordField(buffer, offset, 3<<3|varintField, encodeWordVarint(uint64(row.Revision)))
+	offset = putWordField(buffer, offset, 4<<3|varintField, encodeWordVarint(uint64(row.CreateRevision)))
+	return putField(buffer, offset, 5<<3|varintField, row.Version)
+}
+
+// getShortHeaderSize returns the size of a tag and of length, which is below 1<<14. It has no branch, because the
+// lengths of many workloads lie on both sides of 128, and the processor would mispredict it.
+func getShortHeaderSize(length int) int { return 2 + (length+1<<14-0x80)>>14 }
+
+// putShortHeader writes tag and length, which is above 0 and below 1<<14. It may overwrite the next byte.
+func putShortHeader(buffer []byte, offset int, tag uint64, length int) int {
+	size := getShortHeaderSize(length)
+	buffer[offset+2] = byte(length >> 7)
+	buffer[offset+1] = byte(length | (size-2)<<7)
+	buffer[offset] = byte(tag)
+	return offset + size
+}
+
 func getRowSize(row *Row) int {
 	if row == nil {
 		return 0
+	}
+	if isUsualRow(row) {
+		return getBytesFieldSize(row.Key) + getUsualRowSize(row)
 	}
 	return getBytesFieldSize(row.Key) + getBytesFieldSize(row.Value) + getVarintFieldSize(uint64(row.Revision)) +
 		getVarintFieldSize(uint64(row.CreateRevision)) + getVarintFieldSize(row.Version) +
@@ -69,6 +136,9 @@ func putRow(buffer []byte, offset int, row *Row) int {
 	}
 	if len(row.Key) > 0 {
 		offset = putBytesField(buffer, offset, 1<<3|bytesField, row.Key)
+	}
+	if isUsualRow(row) {
+		return putUsualRow(buffer, offset, row)
 	}
 	if len(row.Value) > 0 {
 		offset = putBytesField(buffer, offset, 2<<3|bytesField, row.Value)
@@ -113,6 +183,9 @@ func putVarintField(buffer []byte, offset int, tag, value uint64) int {
 	if value == 0 {
 		return offset
 	}
+	if isWordVarint(value) {
+		return putWordField(buffer, offset, tag, encodeWordVarint(value))
+	}
 	return putField(buffer, offset, tag, value)
 }
 
@@ -125,19 +198,27 @@ func putBytesField(buffer []byte, offset int, tag uint64, content []byte) int {
 func putField(buffer []byte, offset int, tag, value uint64) int {
 	buffer[offset] = byte(tag)
 	offset++
-	if !isWordVarint(value) {
-		for ; value >= 0x80; value >>= 7 {
-			buffer[offset] = byte(value) | 0x80
-			offset++
-		}
-		buffer[offset] = byte(value)
-		return offset + 1
+	for ; value >= 0x80; value >>= 7 {
+		buffer[offset] = byte(value) | 0x80
+		offset++
 	}
-	// Three steps spread the groups of 7 bits over the bytes of word.
+	buffer[offset] = byte(value)
+	return offset + 1
+}
+
+// putWordField writes tag and a result of encodeWordVarint.
+func putWordField(buffer []byte, offset int, tag, word uint64) int {
+	field := buffer[offset : offset+wordFieldBytes : offset+wordFieldBytes]
+	field[0] = byte(tag)
+	binary.LittleEndian.PutUint64(field[1:], word)
+	return offset + wordFieldBytes
+}
+
+// encodeWordVarint requires isWordVarint(value). Three steps spread its groups of 7 bits over the bytes of the result.
+func encodeWordVarint(value uint64) uint64 {
 	word := value&0x000000000fffffff | value&0x00fffffff0000000<<4
 	word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
 	word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
 	const continuationBits = 0x0080808080808080
-	binary.LittleEndian.PutUint64(buffer[offset:offset+wordBytes], word|continuationBits)
-	return offset + wordBytes
+	return word | continuationBits
 }

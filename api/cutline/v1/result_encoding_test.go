@@ -55,6 +55,34 @@ func TestAppendResultMatchesGeneratedEncoder(t *testing.T) {
 	}
 }
 
+// Random fields rarely form a usual row, so this test starts with one, and changes at most one field.
+func TestUsualResultsMatchGeneratedEncoder(t *testing.T) {
+	const revision = 1_800_000_000_000_000
+	random := rand.New(rand.NewPCG(3, 4))
+	value := bytes.Repeat([]byte{0xa5}, 1<<14+100)
+	for iteration := range 4 * len(value) {
+		row := &Row{Value: value[:iteration/4], Revision: revision + 1, CreateRevision: revision}
+		row.Version = random.Uint64() >> random.IntN(65)
+		result := &Result{Id: random.Uint64() >> random.IntN(65), Revision: revision + 2, Row: row}
+		if iteration%4 < 2 {
+			changed := []protoreflect.Message{result.ProtoReflect(), row.ProtoReflect()}[iteration%4]
+			source, fields := changed.New(), changed.Descriptor().Fields()
+			fillRandomFields(t, random, source)
+			field := fields.Get(random.IntN(fields.Len()))
+			changed.Clear(field)
+			changed.SetUnknown(source.GetUnknown())
+			if source.Has(field) {
+				changed.Set(field, source.Get(field))
+			}
+		}
+		actual := AppendResult(nil, result)
+		expected, err := (&BatchResponse{Results: []*Result{result}}).MarshalVT()
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("{%v} is encoded as %x, expected %x with error %v", result, actual, expected, err)
+		}
+	}
+}
+
 func BenchmarkAppendResultOfGet(b *testing.B) {
 	const revision = 1_800_000_000_000_000
 	row := &Row{Value: make([]byte, 128), Revision: revision, CreateRevision: revision, Version: 3}
