@@ -99,9 +99,27 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		read := &batch[index]
 		read.Done.Prefetch(&r.memory)
 		cpucache.AddSlice(&r.memory, read.Key, cpucache.LineBytes)
-		if index == 0 || read.queue != batch[index-1].queue {
-			cpucache.AddPrefix(&r.memory, read.queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
-			read.queue.cell.PrefetchHeader(&r.memory)
+	}
+	r.lockAndPrefetch(batch, mayWait)
+	for index := range batch {
+		if read := &batch[index]; !read.queue.isLocked {
+			r.contended = append(r.contended, *read)
+		} else if !r.deferTxn(read) {
+			read.queue.releaseRead(&read.Read)
+			if result := r.evaluateRead(read); !result.Error.IsKeyLocked() || !r.waitForLock(*read) {
+				read.Done.FinishRead(result, read.claim)
+			}
+		}
+	}
+	unlockCells(batch)
+}
+
+// lockAndPrefetch calls lockCell for each cell of batch, and prefetches the records of those that it has locked.
+func (r *Reader) lockAndPrefetch(batch []confirmedRead, mayWait bool) {
+	for index := range batch {
+		if queue := batch[index].queue; index == 0 || queue != batch[index-1].queue {
+			cpucache.AddPrefix(&r.memory, queue.target, unsafe.Offsetof(replica{}.isClosed)+1)
+			queue.cell.PrefetchHeader(&r.memory)
 		}
 	}
 	r.memory.PrefetchRanges()
@@ -120,16 +138,9 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		}
 	}
 	r.prefetcher.LoadBatch()
-	for index := range batch {
-		if read := &batch[index]; !read.queue.isLocked {
-			r.contended = append(r.contended, *read)
-		} else if !r.deferTxn(read) {
-			read.queue.releaseRead(&read.Read)
-			if result := r.evaluateRead(read); !result.Error.IsKeyLocked() || !r.waitForLock(*read) {
-				read.Done.FinishRead(result, read.claim)
-			}
-		}
-	}
+}
+
+func unlockCells(batch []confirmedRead) {
 	for index := range batch {
 		if queue := batch[index].queue; queue.isLocked {
 			queue.isLocked = false

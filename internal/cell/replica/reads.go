@@ -72,6 +72,8 @@ type Reader struct {
 	confirmCallback multiraft.ReadCallback
 
 	txns txnReads
+	// snapshotKeys holds the arguments of AddSnapshotKey.
+	snapshotKeys []confirmedRead
 
 	// Scratch space of evaluateReads.
 	spareConfirmed []uint32

@@ -5,6 +5,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -14,6 +15,27 @@ type SnapshotRowBuffer struct {
 	row     cutlinev1.Row
 	version record.Record
 	content []byte
+}
+
+// AddSnapshotKey announces a FindSnapshotRow. key must not change until PrefetchSnapshotKeys.
+func (r *Reader) AddSnapshotKey(cellID directory.GroupID, key []byte) {
+	if queue := r.findQueue(cellID); queue != nil {
+		r.snapshotKeys = append(r.snapshotKeys, confirmedRead{})
+		added := &r.snapshotKeys[len(r.snapshotKeys)-1]
+		added.queue = queue
+		added.Key = key
+	}
+}
+
+// PrefetchSnapshotKeys loads the live records of the added keys into the CPU cache, so that their misses overlap.
+// It affects no result, and waits for no lock. It must not run within a ReadHandler.
+func (r *Reader) PrefetchSnapshotKeys() {
+	if len(r.snapshotKeys) > 0 {
+		r.lockAndPrefetch(r.snapshotKeys, false)
+		unlockCells(r.snapshotKeys)
+		clear(r.snapshotKeys)
+		r.snapshotKeys = r.snapshotKeys[:0]
+	}
 }
 
 // FindSnapshotRow answers request, whose range is a single key, from memory and on the calling goroutine. row has no

@@ -42,12 +42,17 @@ func (f *FrontEnd) routeUpcomingOperations() {
 	var routeIndexes [keyspace.SearchBatchSize]int
 	f.routes.rangeIndex.FindRanges(keys[:len(operations)], &routeIndexes)
 	lookahead.routes = lookahead.routeStorage[:len(operations)]
-	for index := range operations {
+	for index, operation := range operations {
 		found := &f.routes.routes[routeIndexes[index]]
 		lookahead.routes[index] = found
-		if found.hasLocalMember {
+		switch {
+		case !found.hasLocalMember:
+		case operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET:
+			f.reader.AddSnapshotKey(found.cellID, operation.Key)
+		default:
 			f.reader.PrefetchCell(&lookahead.memory, found.cellID)
 		}
 	}
 	lookahead.memory.PrefetchRanges()
+	f.reader.PrefetchSnapshotKeys()
 }
