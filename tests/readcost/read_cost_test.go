@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
@@ -37,6 +39,14 @@ func chooseKey(random *rand.Rand) []byte {
 	const prime = 2_654_435_761
 	rank := int(math.Pow(random.Float64(), 5) * keyCount)
 	return formatKey(rank * prime % (keyCount - listRowCount))
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(used.Nano())
 }
 
 // connection is a socket.Stream without a network.
@@ -182,9 +192,9 @@ func (r *region) measureReads(b *testing.B, connectionCount, batchCount int, tem
 		})
 		var duration time.Duration
 		for r.resultCount = 0; r.resultCount < readCount; r.parseResponses(b) {
-			startedAt := time.Now()
+			startedAt := getCPUTime(b)
 			r.Scheduler.RunFor(time.Millisecond)
-			duration += time.Since(startedAt)
+			duration += getCPUTime(b) - startedAt
 		}
 		durations = append(durations, duration)
 	}
