@@ -198,6 +198,10 @@ func (r *Reader) allocateSlot() uint32 {
 		r.slots = append(r.slots, readSlot{})
 		r.claims = append(r.claims, multiraft.LeaderClaim{})
 	}
+	const prefetchDistance = 4
+	if later := r.usedSlots.PeekIndex(prefetchDistance); int(later) < len(r.slots) {
+		cpucache.PrefetchValueForWrite(&r.slots[later])
+	}
 	return slotIndex
 }
 

@@ -18,8 +18,8 @@ const (
 	codeUnknown     = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 
 	callOverheadBytes = 1 << 10
-	// A key of up to shortKeyBytes is stored in its call.
-	shortKeyBytes = 128
+	// A key of up to shortKeyBytes is stored in its call. With its index in the freeList, a call fills five cache lines.
+	shortKeyBytes = 5*cpucache.LineBytes - unsafe.Sizeof(indexedValue[callState]{})
 )
 
 // callScope is how much of an operation's handling falls to this node. The values

@@ -46,7 +46,7 @@ func (l *freeList[T]) takeValue() *T {
 		}
 		l.blocks = append(l.blocks, block)
 	}
-	if later := index + sparePrefetchDistance; int(later/blockLength) < len(l.blocks) {
+	if later := l.indexes.PeekIndex(sparePrefetchDistance); int(later/blockLength) < len(l.blocks) {
 		cpucache.PrefetchValueForWrite(&l.blocks[later/blockLength][later%blockLength])
 	}
 	return &l.blocks[index/blockLength][index%blockLength].value

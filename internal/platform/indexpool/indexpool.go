@@ -33,6 +33,22 @@ func (p *Pool) TakeIndex() uint32 {
 	return uint32(64*wordIndex + bits.TrailingZeros64(^word))
 }
 
+// PeekIndex returns the result of the TakeIndex that follows skippedCount others, unless an index is released first.
+func (p *Pool) PeekIndex(skippedCount int) uint32 {
+	for wordIndex := p.firstWord; wordIndex < len(p.words); wordIndex++ {
+		free := ^p.words[wordIndex]
+		if freeCount := bits.OnesCount64(free); freeCount <= skippedCount {
+			skippedCount -= freeCount
+			continue
+		}
+		for range skippedCount {
+			free &= free - 1
+		}
+		return uint32(64*wordIndex + bits.TrailingZeros64(free))
+	}
+	return uint32(64*len(p.words) + skippedCount)
+}
+
 // ReleaseIndex removes index, which must be in use.
 func (p *Pool) ReleaseIndex(index uint32) {
 	wordIndex, bit := int(index/64), uint64(1)<<(index%64)
