@@ -41,6 +41,8 @@ type Confirmer struct {
 	claims []pendingClaim
 	polls  termPolls
 
+	// replies is scratch space of handleReplies.
+	replies   []readReply
 	memory    cpucache.Batch
 	prober    prober
 	responder probeResponder
@@ -68,6 +70,19 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	port.Subscribe(peer.KindReadReplies, c.handleReplies)
 	h.confirmers = append(h.confirmers, c)
 	return c
+}
+
+// PrefetchGroupIndex loads what PrefetchGroup reads for any group into the CPU cache.
+func (c *Confirmer) PrefetchGroupIndex() { c.trackers.PrefetchCache() }
+
+// FindLeader returns the leader that the local replica of the group with id has published, without an access to that
+// replica. It returns 0 if none is known, or if c has not observed the latest status.
+func (c *Confirmer) FindLeader(id directory.GroupID) directory.NodeID {
+	tracker := c.trackers.GetValue(id)
+	if tracker == nil || tracker.statusVersion != c.host.statusVersion.Load() || tracker.admission != admissionGranted {
+		return 0
+	}
+	return tracker.leaderNode
 }
 
 // PrefetchGroup adds to batch what ConfirmReadWith accesses for the group with id.
@@ -146,12 +161,9 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 	}
 	c.scheduleAdvance()
 	c.decidableRound = max(c.decidableRound, round)
+	c.decodeReplies(reader, from.Node)
 	defer c.memory.PrefetchRanges()
-	for reader.HasMore() {
-		reply := decodeReadReply(reader, from.Node)
-		if reader.Err() != nil {
-			return
-		}
+	for _, reply := range c.replies {
 		if tracker := c.trackers.GetValue(reply.group); tracker != nil {
 			tracker.handleReply(&reply, round)
 			tracker.prefetchIndexes(&c.memory)
@@ -160,6 +172,25 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 			poll.handleReply(reply, round)
 		}
 	}
+}
+
+// decodeReplies sets c.replies to those of node before the first malformed one, and prefetches their trackers.
+func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID) {
+	c.replies = c.replies[:0]
+	for reader.HasMore() {
+		reply := decodeReadReply(reader, node)
+		if reader.Err() != nil {
+			break
+		}
+		c.replies = append(c.replies, reply)
+	}
+	if len(c.replies) >= idmap.MinPrefetchedLookups {
+		c.PrefetchGroupIndex()
+	}
+	for index := range c.replies {
+		c.PrefetchGroup(&c.memory, c.replies[index].group)
+	}
+	c.memory.PrefetchRanges()
 }
 
 func (c *Confirmer) handleTick() {

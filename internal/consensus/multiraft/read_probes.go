@@ -101,10 +101,15 @@ func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
 	self := host.config.Endpoint.GetNodeID()
 	r.probes = r.probes[:0]
 	for reader.HasMore() {
-		r.addProbe(decodeReadProbe(reader, self), statusVersion)
+		r.probes = append(r.probes, receivedProbe{})
+		r.probes[len(r.probes)-1].reply.readProbe = decodeReadProbe(reader, self)
 	}
 	if reader.Err() != nil {
 		return nil
+	}
+	r.prefetchGroups()
+	for index := range r.probes {
+		r.answerProbe(&r.probes[index], statusVersion)
 	}
 	r.memory.PrefetchRanges()
 	r.message = codec.AppendUint(r.message[:0], round)
@@ -125,8 +130,21 @@ func (r *probeResponder) dropRemovedGroups(host *Host) {
 	}
 }
 
-// addProbe appends the answer to probe to r.probes.
-func (r *probeResponder) addProbe(probe readProbe, statusVersion uint64) {
+func (r *probeResponder) prefetchGroups() {
+	if len(r.probes) >= idmap.MinPrefetchedLookups {
+		r.groups.PrefetchCache()
+	}
+	for index := range r.probes {
+		if known := r.groups.GetValue(r.probes[index].reply.group); known != nil {
+			cpucache.AddValue(&r.memory, known)
+		}
+	}
+	r.memory.PrefetchRanges()
+}
+
+// answerProbe completes received, which has only its readProbe.
+func (r *probeResponder) answerProbe(received *receivedProbe, statusVersion uint64) {
+	probe := received.reply.readProbe
 	known := r.groups.GetValue(probe.group)
 	if known == nil {
 		if g := (*r.hostGroups)[probe.group]; g != nil {
@@ -138,13 +156,12 @@ func (r *probeResponder) addProbe(probe readProbe, statusVersion uint64) {
 		known.answer = buildAnswer(readProbe{group: probe.group, recipient: known.group.replicaID}, known.status)
 	}
 	if known == nil || known.answer.reply.readProbe != probe || known.admission != admissionGranted {
-		r.probes = append(r.probes, receivedProbe{reply: readReply{readProbe: probe}})
 		return
 	}
 	if status := known.answer.leaderStatus; status != nil {
 		cpucache.AddValue(&r.memory, status)
 	}
-	r.probes = append(r.probes, known.answer)
+	*received = known.answer
 }
 
 func buildAnswer(probe readProbe, status *readStatus) receivedProbe {

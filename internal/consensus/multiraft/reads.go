@@ -51,6 +51,7 @@ type readTracker struct {
 	// A quorum has answered quorumRound or a later one. The leader had leaderCommit when it answered leaderRound.
 	quorumRound, leaderRound, leaderCommit uint64
 	generation                             uint32
+	leaderNode                             directory.NodeID
 	isLeader                               bool
 	// needsOneReply is set if this replica and any one of voters are a quorum.
 	needsOneReply bool
@@ -94,6 +95,7 @@ func (t *readTracker) discardReplies(sender *prober) {
 	t.generation = membership.Generation
 	t.quorumRound = 0
 	t.leaderRound = 0
+	t.leaderNode = leader.GetNode()
 	t.isLeader = leader == self
 	t.needsOneReply = len(membership.Voters) <= 3 && isSimpleVoter(membership, self)
 	t.voters = t.voterStorage[:0]

@@ -17,7 +17,7 @@ const (
 	// Without a request, only the first watchedCandidateCount are pinged. After a pause of this node no pong is recent,
 	// and pings to all candidates of all regions would prolong its overload.
 	watchedCandidateCount = 2
-	pairedWatchInterval  = time.Second
+	pairedWatchInterval   = time.Second
 )
 
 // routingTable holds a route for each cell of a directory.
@@ -161,7 +161,9 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
 	isLocalBehind := false
-	if group := g.config.Host.GetGroup(c.route.cellID); group != nil && group.GetLeader() != 0 {
+	if known := f.confirmer.FindLeader(c.route.cellID); known != 0 && !isRead {
+		leader = known
+	} else if group := g.config.Host.GetGroup(c.route.cellID); group != nil && group.GetLeader() != 0 {
 		isLocalBehind = group.IsBehind()
 		if isRead && c.failureCount == 0 && (!isLocalBehind || !group.AdmitBypass(f.confirmer)) {
 			return g.self, scopeReplica

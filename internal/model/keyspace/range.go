@@ -35,12 +35,18 @@ func NewKeyRange(key []byte) Range { return Range{Start: key, End: GetSuccessor(
 func GetSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
 // Contains reports whether key lies in r.
-func (r Range) Contains(key []byte) bool {
-	return bytes.Compare(key, r.Start) >= 0 && r.EndsAfter(key)
+func (r Range) Contains(key []byte) bool { return isInRange(key, r.Start, r.End) }
+
+// isInRange keeps its arguments in registers. A Range would be copied across pending stores, which stalls the
+// processor.
+func isInRange(key, start, end []byte) bool {
+	return bytes.Compare(key, start) >= 0 && isBelowEnd(key, end)
 }
 
+func isBelowEnd(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
+
 // EndsAfter reports whether key is below the end of r.
-func (r Range) EndsAfter(key []byte) bool { return len(r.End) == 0 || bytes.Compare(key, r.End) < 0 }
+func (r Range) EndsAfter(key []byte) bool { return isBelowEnd(key, r.End) }
 
 // IsEmpty reports whether r holds no key.
 func (r Range) IsEmpty() bool { return !r.EndsAfter(r.Start) }
