@@ -11,7 +11,7 @@ import (
 // long as a read of a View at most.
 const maxIndexedVersionCount = 512
 
-// hashEntryBytes is the size of an entry of newestByHash at the lowest load of a map, 7/16.
+// hashEntryBytes is the size of an entry of listsByHash at the lowest load of a map, 7/16.
 const hashEntryBytes = 40
 
 // LookupResult is the result of FindRecentVersion.
@@ -35,10 +35,18 @@ type versionIndex struct {
 	// size is that of the indexed prefix, and next the address after it.
 	size int
 	next address
-	// newestByHash maps the hash of a key to the index of its last element of versions.
-	newestByHash map[uint64]uint32
+	// listsByHash has the hashes of the indexed keys.
+	listsByHash map[uint64]versionList
 	// versions[0] ends every list.
 	versions []indexedVersion
+}
+
+// versionList holds indexes in versionIndex.versions, or 0.
+type versionList struct {
+	newest uint32
+	// lastPassed is the oldest version above the position of an earlier search. Many gets have the same position, and
+	// their searches start there instead of passing all later versions of a hot key again.
+	lastPassed uint32
 }
 
 // indexedVersion is an element of the list of a key's versions, which descend by revision. jump makes it a
@@ -108,7 +116,7 @@ func (s *segment) getVersionIndexBytes() int {
 	index := &s.index.byKey
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	return cap(index.versions)*int(unsafe.Sizeof(indexedVersion{})) + len(index.newestByHash)*hashEntryBytes
+	return cap(index.versions)*int(unsafe.Sizeof(indexedVersion{})) + len(index.listsByHash)*hashEntryBytes
 }
 
 // findVersion returns a found of depth 0 if prefix has no version at or below position for hash.
@@ -123,21 +131,30 @@ func (i *versionIndex) findVersion(
 		}
 		i.addNextVersion(prefix)
 	}
-	newestIndex := i.newestByHash[hash]
-	current := &i.versions[newestIndex]
-	for current.depth > 0 && current.revision > position {
-		if skipped := &i.versions[current.jump]; skipped.revision > position {
-			current = skipped
+	list := i.listsByHash[hash]
+	currentIndex := list.newest
+	if list.lastPassed != 0 && i.versions[list.lastPassed].revision > position {
+		currentIndex = list.lastPassed
+	}
+	passedIndex := list.lastPassed
+	for currentIndex != 0 && i.versions[currentIndex].revision > position {
+		passedIndex = currentIndex
+		if passed := &i.versions[passedIndex]; i.versions[passed.jump].revision > position {
+			currentIndex = passed.jump
 		} else {
-			current = &i.versions[current.previous]
+			currentIndex = passed.previous
 		}
 	}
-	return *current, newestIndex != 0, true
+	if passedIndex != list.lastPassed {
+		list.lastPassed = passedIndex
+		i.listsByHash[hash] = list
+	}
+	return i.versions[currentIndex], list.newest != 0, true
 }
 
 func (i *versionIndex) addNextVersion(prefix *segment) {
 	if i.size == 0 {
-		i.newestByHash = make(map[uint64]uint32)
+		i.listsByHash = make(map[uint64]versionList)
 		i.versions = make([]indexedVersion, 1)
 	}
 	if len(prefix.getBytes(i.next)) == 0 {
@@ -145,7 +162,8 @@ func (i *versionIndex) addNextVersion(prefix *segment) {
 	}
 	version := prefix.getEntry(i.next)
 	hash := maphash.Bytes(keyHashSeed, version.key)
-	previousIndex := i.newestByHash[hash]
+	list := i.listsByHash[hash]
+	previousIndex := list.newest
 	previous := i.versions[previousIndex]
 	added := indexedVersion{
 		revision: version.revision, location: i.next, previous: previousIndex, jump: previousIndex,
@@ -154,7 +172,8 @@ func (i *versionIndex) addNextVersion(prefix *segment) {
 	if skipped := i.versions[previous.jump]; previous.depth-skipped.depth == skipped.depth-i.versions[skipped.jump].depth {
 		added.jump = skipped.jump
 	}
-	i.newestByHash[hash] = uint32(len(i.versions))
+	list.newest = uint32(len(i.versions))
+	i.listsByHash[hash] = list
 	i.versions = append(i.versions, added)
 	size := entryHeaderBytes + len(version.key) + len(version.body)
 	i.size += size
