@@ -29,3 +29,25 @@ func TestPoolTakesLowestFreeIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestPeekIndexPredictsTakeIndex(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		var pool Pool
+		usedCount := random.IntN(300)
+		for range usedCount {
+			pool.TakeIndex()
+		}
+		for _, index := range random.Perm(usedCount)[:random.IntN(usedCount/8+1)] {
+			pool.ReleaseIndex(uint32(index))
+		}
+		skippedCount := random.IntN(80)
+		peeked := pool.PeekIndex(skippedCount)
+		for range skippedCount {
+			pool.TakeIndex()
+		}
+		if taken := pool.TakeIndex(); taken != peeked {
+			t.Fatalf("PeekIndex(%d) is %d, expected %d", skippedCount, peeked, taken)
+		}
+	}
+}
