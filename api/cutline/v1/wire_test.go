@@ -73,6 +73,13 @@ func fuzzDecoder(f *testing.F, seed []byte, expected proto.Message, decode func(
 
 func FuzzDecodeRequest(f *testing.F) {
 	var buffer OperationBuffer
+	// These gets lie on both sides of each limit of decodeUsualFields and startsWithShortField.
+	for _, id := range []uint64{0, 127, 128, 1<<63 - 1, 1 << 63} {
+		for _, keyBytes := range []int{0, 118, 119, 127, 128} {
+			get := &Operation{Id: id, Type: OperationType_OPERATION_TYPE_GET, Key: make([]byte, keyBytes), TimeoutMs: 5000}
+			f.Add(AppendOperation(AppendResponseLimit(AppendOperation(nil, get), 1), get))
+		}
+	}
 	fuzzDecoder(f, AppendResponseLimit(AppendOperation(nil, fullOperation), 3), new(BatchRequest), func(data []byte) (proto.Message, error) {
 		request := new(BatchRequest)
 		elements, responseLimit, err := SplitBatchRequest(nil, data)
