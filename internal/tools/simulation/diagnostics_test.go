@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,5 +134,35 @@ func TestSingleSlowWriteReachesLogAndHistogram(t *testing.T) {
 		s.requireAcknowledged(s.putKey(key, followers[0]))
 		slow, stages = getSlowRequest(key, followers[0])
 		s.require(stages["failed_attempts"] > stall/2 && slow.RetryCount > 0, "the retried write has {%v}", slow)
+	})
+}
+
+func TestAuditLogFollowsUpgradeAndDecommission(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{NodesPerRegion: 4, HasInitialFeatureLevel: true}}, func(s *scenario) {
+		s.StopLoad()
+		type page = cutlinev1.ListAuditRecordsResponse
+		_, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*page, error)) {
+			running.ListAuditRecords(new(cutlinev1.ListAuditRecordsRequest), attemptTimeout, respond)
+		})
+		s.require(strings.Contains(fmt.Sprint(err), "upgrade all nodes"), "before the upgrade, the error is %v", err)
+		for _, member := range s.Nodes {
+			restartWithLevel(member, directory.SupportedFeatureLevel)
+		}
+		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+		s.waitForHealth()
+
+		operator, removed := s.NewClient("operator", s.Nodes[1]), s.Nodes[3]
+		// A decommissioned node exits.
+		removed.MayFail = true
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.DecommissionNode(removed, done) }))
+		s.WaitUntil(2*RecoveryTimeout, "the node is retired", func() bool {
+			return s.GetDirectory().GetNode(removed.GetID()).Retired
+		})
+		var actions []string
+		for _, record := range s.ListAuditRecords("", s.Nodes[1]) {
+			actions = append(actions, record.Action)
+		}
+		const expected = "[cluster.upgrade node.decommission node.retire node.revoke_certificates]"
+		s.require(fmt.Sprint(actions) == expected, "the actions are %v; expected %s", actions, expected)
 	})
 }

@@ -1,0 +1,34 @@
+# The audit log
+
+Nothing recorded who had changed a rule, a grant or a pin. [Security](../docs/security.md#audit-log) describes the result.
+
+## What a record is
+
+| Option | Result |
+| --- | --- |
+| The receiving node writes a key after the change | A crash between the two loses the record, and a rule decides its retention. |
+| The root records each request | The root deduplicates a node's retries, but a client that repeats after an unknown outcome has a new request ID, and gets a second record. |
+| The root records the difference between its states | Chosen. A repetition has no difference, and the previous settings come with it. |
+
+Two mistakes were caught by tests. The pins of tenants had no record, because the root stores them under another name than the request has. The entry that recovers the root has no time, so its
+record was dated before the outage; the next entry with a time now dates it.
+
+## The bound
+
+| Option | Result |
+| --- | --- |
+| Drop the oldest record | Any tenant can erase the whole log. |
+| Drop from the principal that has the most | A tenant can still erase half of the administrator's records. |
+| Refuse changes at the bound | A tenant could not revoke a grant, and a program that pins every minute would stop. |
+| Drop only the author's own records, of its largest kind | Chosen. A tenant can displace its own records, but that leaves a count, and the lines in the nodes' logs. |
+
+The log is part of the root's state, so checkpoints and recoveries need no new path. The field is absent below its feature level, and the format version stays 1.
+The price is that each checkpoint, every 20 s, encodes all of it on a worker.
+
+| `BenchmarkFullAuditLog`: one administrator and eight tenants at their bounds, on a busy machine | Result |
+| --- | --- |
+| Encoded state | 9.7 MB, in 56 ms |
+| Adding a record | 0.14 ms |
+| A page of 1,000 records | 0.66 ms |
+
+`cutline audit` printed 1,000 records in 0.23 s from each of three regions.

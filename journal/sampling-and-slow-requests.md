@@ -1,0 +1,32 @@
+# Hot keys and slow requests
+
+With 60,000 gets/s on three keys, `status` named only the cell. An increment that took 808 ms left no trace, and the histogram, which timed one operation in 256, missed it.
+The budget for a remedy was 1% of the main job's CPU, without an allocation per request.
+
+## Options
+
+Only the chosen ones were built, so the others have no measurements.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| How to see that a call was slow | A clock read for each call | One read in each turn of a loop, and a comparison for each call. It misses a stall within the turn that finishes the call. |
+| Where to keep the times of stages | In each call, whose size limits the throughput of reads | In a map, only for calls that wait or retry |
+| How to divide the time of a write | Timestamps through the consensus loop and the peer protocol | Its revision, which is normally the time of its proposal. That also works on a node that forwarded it. |
+| Which slow calls to keep | The latest, which one overload replaces in milliseconds; the slowest ever, which hide every later incident | The 8 slowest of each 10 s |
+| How to count slow calls | Shared atomic counters, although in an overload every call is slow | A batch for each turn |
+| How to find hot keys | A sketch, which cannot be filtered by prefix or cell afterwards | A ring of samples, aggregated for each query |
+| The sampling rate | A fixed 1/256, which gives four samples in 10 s at 100 operations/s | 1 at the start of each second, halved after each 32 samples; each sample has its weight |
+
+## Measurements
+
+One run of the main job on three nodes of four cores: 1.83M operations/s, 3M keys, 192 cells, read p99 29 ms.
+
+| Quantity | Result |
+| --- | --- |
+| Share of the servers' CPU in `perf`: `recordOutcome` and its callees, without the release of credits | 0.22%, including the sampling that existed before |
+| Total rate by `top`, and by the generator | 1,835,000/s and 1,828,000/s |
+| `top keys`, `top principals`, `slow-requests` under that load | 67, 64 and 22 ms |
+| `top keys` over three idle regions; in a region that is cut off | 0.24 to 0.32 s; 1.05 s |
+| An increment with both followers paused: 807 ms for the command | `propose=0.1ms,commit=788.3ms` |
+
+A profile omits the effect on caches, and the few stores elsewhere. No comparison of throughput was run, because its noise is far above 1%.
