@@ -92,8 +92,8 @@ func startRootNode(s settings, cluster *directory.Directory, id directory.NodeID
 	}
 	results := make(chan error, 2)
 	started, err := node.Start(node.Config{
-		Disk: disk, Executors: new(executor.Goroutines), Clock: clock.System{}, Network: network, Random: newRandom(), Logger: logger,
-		CoreCount: coreCount,
+		Disk: disk, Executors: new(executor.Goroutines), Clock: clock.System{}, Network: network,
+		Random: newRandom(), Logger: logger, CoreCount: coreCount,
 		Identity:  &cutlinev1.NodeIdentity{Name: self.Name, Region: self.Region, Zone: self.Zone, PeerAddress: self.PeerAddress},
 		OnFailure: func(err error) { panic(err) },
 		OnReady: func(ready *node.Node) {
