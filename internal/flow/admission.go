@@ -21,8 +21,11 @@ const (
 	MinCountedBytes = 4 << 10
 	// Sources that are equal modulo sourceCount share a counter.
 	sourceCount = 4096
-	// Exempt requests together may hold 1/exemptShareDivisor of a congested queue.
+	// Exempt requests together may hold 1/exemptShareDivisor of a congested queue, and what is in transit.
 	exemptShareDivisor = 8
+	// Each slow request adds 1 to a score, and any other subtracts 1. The node is slow above half of maxSlowScore, which
+	// the requests for the cells of one slow peer do not reach.
+	maxSlowScore = 16
 )
 
 // Decision is the answer of Admission.AdmitRequest.
@@ -97,6 +100,9 @@ type Admission struct {
 	dominantCell atomic.Pointer[Window]
 	// syncLatency is the last value of SetSyncLatency.
 	syncLatency atomic.Int64
+	// transitDelay is the last value of SetTransitDelay, and transitBytes what the node serves in that time.
+	transitDelay, transitBytes atomic.Int64
+	slowScore                  atomic.Int64
 	// exemptBytes were admitted only because of isExempt.
 	exemptBytes       atomic.Int64
 	activeSourceCount atomic.Int64
@@ -108,6 +114,10 @@ func (a *Admission) GetAdmittedBytes() int64 { return a.totalBytes.Load() }
 
 // SetSyncLatency reports the median time that the nodes of the region take to make a write durable.
 func (a *Admission) SetSyncLatency(latency time.Duration) { a.syncLatency.Store(int64(latency)) }
+
+// SetTransitDelay reports the part of a request's latency that the network causes. On a congested network every request
+// would otherwise be slow, and the queue for one slow peer would look like an overload of this node.
+func (a *Admission) SetTransitDelay(delay time.Duration) { a.transitDelay.Store(int64(delay)) }
 
 func (a *Admission) getQueueLimit() queueLimit {
 	return queueLimit{minBytes: a.MinQueueBytes, syncLatency: time.Duration(a.syncLatency.Load())}
@@ -168,11 +178,15 @@ func (a *Admission) checkQueueDelay(cell *Window, now time.Duration) Decision {
 	switch {
 	case !isCellCongested && !isNodeCongested:
 		return Admitted
-	case isNodeCongested && a.node.isSlow(now) && !isStalled:
+	case isNodeCongested && a.isNodeSlow(now) && !isStalled:
 		return NodeOverloaded
 	default:
 		return CellOverloaded
 	}
+}
+
+func (a *Admission) isNodeSlow(now time.Duration) bool {
+	return a.node.isSlow(now) && a.slowScore.Load() > maxSlowScore/2
 }
 
 // isCellHealthy reports whether the congestion of the node has its cause in other cells.
@@ -195,7 +209,7 @@ func (a *Admission) isDominant(cell *Window) bool {
 // share, or its cell may be healthy. It is then admitted, and displaces requests that cause the overload.
 func (a *Admission) isExempt(cell *Window, sourceIndex uint16, now time.Duration) bool {
 	totalBytes := a.GetAdmittedBytes()
-	exemptBytes := a.exemptBytes.Load()
+	exemptBytes := a.exemptBytes.Load() - a.transitBytes.Load()
 	sourceBytes := a.sourceBytes[sourceIndex].Load()
 	equalShareBytes := totalBytes / max(1, a.activeSourceCount.Load())
 	if exemptBytes >= totalBytes/exemptShareDivisor {
@@ -210,11 +224,25 @@ func (a *Admission) ReleaseCredit(credit Credit, isServed bool, now time.Duratio
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if isServed {
-		credit.cell.recordService(int64(credit.byteCount), now-credit.admittedAt, now)
-		a.node.recordService(int64(credit.byteCount), now-credit.admittedAt, now)
-		a.hotCell.recordService(credit.cell, int64(credit.byteCount), now-credit.admittedAt, now)
+		a.recordService(credit, now)
 	}
 	a.countCredit(credit, -1, now)
+}
+
+// recordService requires the mutex.
+func (a *Admission) recordService(credit Credit, now time.Duration) {
+	byteCount, latency := int64(credit.byteCount), now-credit.admittedAt
+	transitDelay := a.transitDelay.Load()
+	isSlow := latency > slowLatency+time.Duration(transitDelay)
+	credit.cell.recordService(byteCount, latency, isSlow, now)
+	a.node.recordService(byteCount, latency, isSlow, now)
+	a.hotCell.recordService(credit.cell, byteCount, latency, now)
+	a.transitBytes.Store(a.node.getServedBytes() * transitDelay / int64(maxQueueDelay))
+	if isSlow {
+		a.slowScore.Store(min(a.slowScore.Load()+1, maxSlowScore))
+	} else {
+		a.slowScore.Store(max(a.slowScore.Load()-1, 0))
+	}
 }
 
 // RecordFailure removes a request that waits for a retry from the queue of the node. Unavailable cells would

@@ -34,6 +34,48 @@ func TestNetworkDelayCausesNoRefusal(t *testing.T) {
 	}
 }
 
+// The network holds each request for 100 ms. From the second second on, a sixth of the cells take 3 s.
+func TestSlowPeerOnCongestedNetworkAffectsOnlyItsCells(t *testing.T) {
+	const slowCellCount = 16
+	admission := &Admission{MinQueueBytes: LargeQueueBytes}
+	var network LinkLoad
+	for range 1000 {
+		network.RecordRoundTrip(30*time.Millisecond, 0)
+	}
+	admission.SetTransitDelay(network.GetTransitDelay())
+	cells := make([]Window, 6*slowCellCount)
+	random := rand.New(rand.NewPCG(1, 1))
+	due := map[time.Duration][]Credit{}
+	refusalCounts := map[bool]int{}
+	for now := time.Millisecond; now < 8*time.Second; now += time.Millisecond {
+		for _, credit := range due[now] {
+			admission.ReleaseCredit(credit, true, now)
+		}
+		for range 80 {
+			index := random.IntN(len(cells))
+			isSlow := index < slowCellCount && now > time.Second
+			request := AdmissionRequest{Cell: &cells[index], SizeBytes: 500, IsRetried: true}
+			request.Random = uint8(random.Uint32())
+			credit, decision := admission.AdmitRequest(request, now)
+			dueAt := now + 100*time.Millisecond
+			if isSlow {
+				dueAt = now + 3*time.Second
+			}
+			switch {
+			case decision == NodeOverloaded:
+				t.Fatalf("the whole node counts as overloaded at %v", now)
+			case decision == CellOverloaded:
+				refusalCounts[isSlow]++
+			case credit.IsHeld():
+				due[dueAt] = append(due[dueAt], credit)
+			}
+		}
+	}
+	if 100*refusalCounts[false] >= refusalCounts[true] {
+		t.Errorf("healthy cells had %d refusals, and slow ones %d", refusalCounts[false], refusalCounts[true])
+	}
+}
+
 // The node serves one request per millisecond, in order. Source 1 offers ten times that.
 func TestGreedySourceIsRefusedAlone(t *testing.T) {
 	admission := new(Admission)

@@ -11,7 +11,7 @@ const (
 	maxQueueDelay = 300 * time.Millisecond
 	// Queues shrink in proportion while the median WAL of the region takes more than maxSyncLatency.
 	maxSyncLatency = maxQueueDelay / 2
-	// A window is slow for slowDuration after it has served a request in more than slowLatency.
+	// A window is slow for slowDuration after it has served a request in more than slowLatency and the transit delay.
 	slowLatency  = 50 * time.Millisecond
 	slowDuration = time.Second
 	// A window is shedding until it has not been congested for sheddingDuration. The second half of its queue
@@ -130,12 +130,12 @@ func (w *Window) advancePeriod(now time.Duration) {
 	w.periodEndAt = now + maxQueueDelay
 }
 
-func (w *Window) recordService(byteCount int64, latency, now time.Duration) {
+func (w *Window) recordService(byteCount int64, latency time.Duration, isSlow bool, now time.Duration) {
 	w.advancePeriod(now)
 	w.servedBytes += byteCount
 	w.hasLateResult = w.hasLateResult || latency > maxQueueDelay/2
 	w.servedAt.Store(int64(now))
-	if latency > slowLatency {
+	if isSlow {
 		w.slowUntil.Store(int64(now + slowDuration))
 	} else {
 		w.slowUntil.Store(0)

@@ -21,6 +21,8 @@ const (
 	// One link is saturated if its round trip exceeds minSaturatedRoundTrip, and saturationFactor typical ones.
 	minSaturatedRoundTrip = 80 * time.Millisecond
 	saturationFactor      = 4
+	// A forwarded write takes two round trips, each with its frame intervals and often twice as long as the typical one.
+	transitRoundTripCount = 7
 )
 
 // LinkLoad judges the network of a node by its typical round trip within the region. Where that is long, packets
@@ -53,6 +55,11 @@ func (l *LinkLoad) RecordRoundTrip(roundTrip, now time.Duration) {
 // GetTypicalRoundTrip returns 0 before the first measurement.
 func (l *LinkLoad) GetTypicalRoundTrip() time.Duration {
 	return time.Duration(l.typicalRoundTrip.Load())
+}
+
+// GetTransitDelay returns the time that the congestion of the network may add to a request.
+func (l *LinkLoad) GetTransitDelay() time.Duration {
+	return transitRoundTripCount * max(l.GetTypicalRoundTrip()-congestedRoundTrip, 0)
 }
 
 // IsCongested reports whether frames to peers should be compressed.

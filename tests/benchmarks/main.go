@@ -70,6 +70,8 @@ var scenarios = map[string]scenario{
 	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
 	"slow-link":   newSlowNodeScenario(delayPackets),
 
+	"slow-and-silent": newSlowNodeScenario(starveBesideSilentNode),
+
 	"mirror":      measureMirror,
 	"recover":     measureRecovery,
 	"incremental": measureIncrementalBackup,

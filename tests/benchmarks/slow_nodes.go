@@ -47,6 +47,22 @@ func delayPackets(ctx context.Context, cluster *devcluster.Cluster, name string)
 	return cluster.SetNodeDelay(name, 0)
 }
 
+// starveBesideSilentNode gives the region the round trips of the full peak, and stops the node with name for 16 of every
+// 23 ms. After reactionSeconds, it also pauses the first node, which is in another zone.
+func starveBesideSilentNode(ctx context.Context, cluster *devcluster.Cluster, name string) error {
+	nodes := cluster.ListNodes()
+	delayNode := func(delayed string) error { return cluster.SetNodeDelay(delayed, 15*time.Millisecond) }
+	if err := applyToNodes(nodes, delayNode); err != nil {
+		return err
+	}
+	var silence errgroup.Group
+	silence.Go(func() error {
+		sleepUntil(ctx, time.Now().Add(reactionSeconds*time.Second))
+		return newPeriodicStop(time.Hour, time.Hour)(ctx, cluster, nodes[0].Name)
+	})
+	return errors.Join(newPeriodicStop(16*time.Millisecond, 23*time.Millisecond)(ctx, cluster, name), silence.Wait())
+}
+
 // newSlowNodeScenario applies slowDown to the last -slow-nodes of -nodes.
 func newSlowNodeScenario(slowDown slowdown) scenario {
 	return func(ctx context.Context, e *environment) (string, error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -43,6 +44,9 @@ type cellWindows struct {
 func (g *Gateway) GetRequestBytes() int64 {
 	return g.admission.reads.GetAdmittedBytes() + g.admission.writes.GetAdmittedBytes() + g.deferredBytes.Load()
 }
+
+// GetTransitDelay returns the time that the congestion of the network may add to an operation.
+func (g *Gateway) GetTransitDelay() time.Duration { return g.config.Endpoint.GetTransitDelay() }
 
 // selectAdmission returns the admission of c, and the window of its cell in it.
 func (c *call) selectAdmission() (*flow.Admission, *flow.Window) {
@@ -123,6 +127,7 @@ func (c *call) releaseCredits(isServed bool) {
 		if c.operation.Type.IsWrite() {
 			admission.SetSyncLatency(c.front.config.Endpoint.GetSpeedStatus().MedianSyncLatency)
 		}
+		admission.SetTransitDelay(c.front.config.Endpoint.GetTransitDelay())
 		admission.ReleaseCredit(c.credit, isServed, c.front.config.Clock.GetElapsed())
 	}
 }

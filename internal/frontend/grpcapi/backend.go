@@ -45,6 +45,7 @@ type RootBackend interface {
 type keyBackend interface {
 	GetClusterTime() int64
 	IsSlowForClient(key uint64) bool
+	GetTransitDelay() time.Duration
 	// Execute calls done once for each operation, which it borrows until that call
 	// starts. A result and all that it references are valid only during the call.
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))

@@ -40,6 +40,8 @@ type fakeBackend struct {
 
 func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
 
+func (*fakeBackend) GetTransitDelay() time.Duration { return 0 }
+
 func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }
 
 func (f *fakeBackend) ExecuteAs(_ uint32, operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {

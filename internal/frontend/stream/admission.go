@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/gateway"
@@ -12,11 +13,12 @@ const (
 	// requests and results, that are not yet answered.
 	MaxStreamOperations = 16 << 10
 	maxStreamBytes      = 16 << 20
-	// Beyond maxLoopOperations running operations, which take a saturated loop about 100 ms, requests are
+	// Beyond maxLoopOperations running operations, which take a saturated loop about maxLoopDelay, requests are
 	// refused before they cost anything but their decoding.
 	maxLoopOperations = 24 << 10
+	maxLoopDelay      = 100 * time.Millisecond
 	// An overloaded loop still takes the operations of principals with fewer than minorPrincipalOperations
-	// running ones, up to twice its limit. The load that is shed is then that of the principals who cause it.
+	// running ones, up to maxLoopOperations more. The load that is shed is then that of the principals who cause it.
 	minorPrincipalOperations = maxLoopOperations / 32
 )
 
@@ -26,10 +28,19 @@ func (s *session) isFull() bool {
 		s.runningBytes+s.responses.sizeBytes >= maxStreamBytes
 }
 
+func (l *clientLoop) isOverloaded() bool {
+	return l.runningCount >= maxLoopOperations && l.runningCount >= l.getMaxOperations()
+}
+
+// getMaxOperations adds the operations that a saturated loop has in transit, because they do not wait for the loop.
+func (l *clientLoop) getMaxOperations() int {
+	return int(maxLoopOperations * (maxLoopDelay + l.server.config.Status.GetTransitDelay()) / maxLoopDelay)
+}
+
 // admitOperations returns those operations of a request of messageBytes that may start, in the memory of
 // operations. It answers the others with a refusal.
 func (s *session) admitOperations(operations []*cutlinev1.Operation, messageBytes int) []*cutlinev1.Operation {
-	if s.loop.runningCount >= maxLoopOperations && !s.isExemptFromShedding(len(operations)) {
+	if s.loop.isOverloaded() && !s.isExemptFromShedding(len(operations)) {
 		s.loop.server.shedCount.Add(uint64(len(operations)))
 		refusal := &cutlinev1.Result{Error: gateway.ErrNodeOverloaded}
 		for _, operation := range operations {
@@ -73,7 +84,7 @@ func (s *session) chargeCaller(pendingCount int) {
 // it has less than a quarter of an equal share, including its operationCount new operations.
 func (s *session) isExemptFromShedding(operationCount int) bool {
 	switch {
-	case s.loop.runningCount >= 2*maxLoopOperations:
+	case s.loop.runningCount >= s.loop.getMaxOperations()+maxLoopOperations:
 		return false
 	case s.caller != nil:
 		return s.caller.AddPending(0) < minorPrincipalOperations

@@ -36,6 +36,18 @@ func TestOverloadedLoopServesLightConnection(t *testing.T) {
 	}
 }
 
+func TestLoopAlsoAdmitsOperationsThatNetworkDelays(t *testing.T) {
+	f := newFixture(t)
+	f.overloadLoop(nil)
+	f.transitDelay = maxLoopDelay / 2
+	for range maxLoopOperations / cutlinev1.MaxBatchOperations {
+		f.openSession(nil).sendGets(cutlinev1.MaxBatchOperations, 0)
+	}
+	if expected := maxLoopOperations * 3 / 2; len(f.running) != expected {
+		t.Fatalf("%d operations are running; expected %d", len(f.running), expected)
+	}
+}
+
 func TestUnsentResultsOfAllSessionsAreBounded(t *testing.T) {
 	f := newFixture(t)
 	f.result.Row = &cutlinev1.Row{Value: make([]byte, cutlinev1.MaxValueBytes)}

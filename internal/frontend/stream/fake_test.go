@@ -81,6 +81,8 @@ type fixture struct {
 	server  *Server
 	running []runningOperation
 	result  cutlinev1.Result
+
+	transitDelay time.Duration
 }
 
 type runningOperation struct {
@@ -101,6 +103,8 @@ func newFixture(t *testing.T) *fixture {
 
 func (*fixture) GetClusterTime() int64       { return 1 }
 func (*fixture) IsSlowForClient(uint64) bool { return false }
+
+func (f *fixture) GetTransitDelay() time.Duration { return f.transitDelay }
 
 func (*fixture) BeginBatch([]*cutlinev1.Operation) {}
 

@@ -33,10 +33,11 @@ type FrontEnd interface {
 	StartOperation(operation *cutlinev1.Operation, caller gateway.Caller)
 }
 
-// NodeStatus supplies the fields that every response carries. It is safe for concurrent use.
+// NodeStatus supplies the fields that every response carries, and the transit delay. It is safe for concurrent use.
 type NodeStatus interface {
 	GetClusterTime() int64
 	IsSlowForClient(key uint64) bool
+	GetTransitDelay() time.Duration
 }
 
 // Config holds the dependencies of a Server.

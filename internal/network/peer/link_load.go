@@ -27,3 +27,6 @@ func (e *Endpoint) HasSaturatedLink(node directory.NodeID) bool {
 	// IsLive also keeps the pings going, which show when the queue has drained.
 	return e.IsRegional(node) && e.IsLive(node)
 }
+
+// GetTransitDelay is flow.LinkLoad.GetTransitDelay for the region.
+func (e *Endpoint) GetTransitDelay() time.Duration { return e.linkLoad.GetTransitDelay() }
