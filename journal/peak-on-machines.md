@@ -91,3 +91,20 @@ Only 500 machines were available, so **1,000 remain unproven**. 486 servers in s
 
 Cuts never stopped: the highest lag was 5.3 s. All six checks passed. Afterwards, five of the seven nodes with a root replica were reported as saturated or slow. The checks also create pins,
 split cells and declare prefixes, so their effect is not that of reads alone. A straggler was not tested.
+
+A second request for 996 machines was refused too. 486 servers then ran `control-plane.json` with 2.4M keys at 36,800 requests/s, which has the same writes and adds reads and scans.
+
+| Build | Readers and faults | Cut lag p99 by writer region, ms | Errors |
+| --- | --- | --- | --- |
+| 5828c592 | The lag samples only, 30 s | 2,175 in the first region | None there |
+| | Six checks, 60 s | 2,183-2,789 | None |
+| With the two changes below | 120 feeds on different nodes for 110 s; two nodes paused for 40 s, which stopped their common cells | **404-528** | 2,396, of which 2,307 in the region of those cells |
+| | Six checks, 60 s | 854-952 | None, and one late scan |
+
+In the first build the root had 11 leaders in two minutes. Its own work made each leader's node count as saturated, at a loop delay of 10-30 ms. The leader then asked all 80 nodes of a region
+for a better one, and its loop delay reached 190 ms; we infer that their TLS handshakes were the cause. Cuts stalled for 2.2 s.
+
+- A check now asks eight candidates, and the next check the following eight.
+- A saturated node gives up the root only at the full penalty, and from a delay of 50 ms. The measured build got that by withholding the last step of the penalty from cells too. The final code exempts only groups that span regions.
+
+The root then kept its leader until the checks ran. The samples of the last two runs were lost, so **the lag that the straggler added is not known**, only that the whole run stayed below 600 ms.

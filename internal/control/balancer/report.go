@@ -7,7 +7,6 @@ import (
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
-	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
@@ -28,7 +27,7 @@ type report struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// IsReturning is set until a restarted node has taken back its leaderships and clients.
 	IsReturning bool `json:"is_returning,omitempty"`
-	// HasLowPenalty is set while the node sheds less than half of its work. It then keeps its root replica.
+	// HasLowPenalty is set while a slow node keeps its root replica.
 	HasLowPenalty bool `json:"has_low_penalty,omitempty"`
 	// ReadRates has an entry for each replica that has answered reads.
 	ReadRates map[directory.GroupID]int64 `json:"read_rates,omitempty"`
@@ -72,7 +71,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
 	built.IsReturning = s.config.Endpoint.GetReturnPenalty() > 0
-	built.HasLowPenalty = built.State.IsSlow && s.config.Endpoint.GetSpeedStatus().Penalty < flow.MaxPenalty/2
+	built.HasLowPenalty = built.State.IsSlow && !s.config.Endpoint.GetSpeedStatus().EvictsWideGroups()
 	built.State.ClientRate = s.clientRate
 	built.VotingGroups, built.DownNodes = s.config.Host.InspectVoters()
 	led := make(map[directory.GroupID]*ledGroup)

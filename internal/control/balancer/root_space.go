@@ -8,13 +8,30 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// spaceCheckRoundCount is the number of rounds between two checks of the disks of the root replicas.
-const spaceCheckRoundCount = 10
+const (
+	// spaceCheckRoundCount is the number of rounds between two checks of the disks of the root replicas.
+	spaceCheckRoundCount = 10
+	// maxRootCandidateCount bounds the nodes that one check asks. Each costs the root leader new connections, and
+	// the handshakes with a large region would stall a small machine for seconds.
+	maxRootCandidateCount = 8
+)
 
 type rootSpaceState struct {
 	roundsSinceSpaceCheck int
 	isCheckingSpace       bool
 	slowMoves             slowMoveBackoff
+	// askedCandidateCount is the number of candidates in all earlier checks.
+	askedCandidateCount int
+}
+
+// selectRootCandidates returns the next few of candidates, so that consecutive checks ask all of them.
+func (s *rootSpaceState) selectRootCandidates(candidates []directory.NodeID) (selected []directory.NodeID) {
+	for range min(len(candidates), maxRootCandidateCount) {
+		selected = append(selected, candidates[len(candidates)-1-s.askedCandidateCount%len(candidates)])
+		s.askedCandidateCount++
+	}
+	slices.Sort(selected)
+	return selected
 }
 
 // selectRootSources returns the members that are low on space, and otherwise the slow ones.
@@ -60,7 +77,7 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			return
 		}
 		rootBytes := led.CheckpointBytes
-		s.collectReports(candidates, callTimeout, func(candidateReports reportTable) {
+		s.collectReports(s.selectRootCandidates(candidates), callTimeout, func(candidateReports reportTable) {
 			s.isCheckingSpace = false
 			freeDiskBytes := make(map[directory.NodeID]int64)
 			for candidate, received := range candidateReports {

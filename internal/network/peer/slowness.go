@@ -49,6 +49,16 @@ func (s SpeedStatus) GetMedianAnswerDelay() time.Duration {
 	return s.MedianRoundTrip + s.MedianLoopDelay
 }
 
+// minEvictionDelay is the least delay, beyond the median of its region, for which a saturated node gives up the root.
+const minEvictionDelay = 50 * time.Millisecond
+
+// EvictsWideGroups reports whether the node is too slow to lead a group that spans regions, or to hold a root replica.
+// Moving either takes several round trips between regions, and the root may itself be what saturates its node.
+func (s SpeedStatus) EvictsWideGroups() bool {
+	hasShortQueue := s.IsSaturated && s.GetAnswerDelay()-s.GetMedianAnswerDelay() < minEvictionDelay
+	return s.Penalty == flow.MaxPenalty && !hasShortQueue
+}
+
 type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
 	// hasAnyPenalty is set while this node or a peer has a penalty.
