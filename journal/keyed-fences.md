@@ -40,7 +40,7 @@ That command first converted all recorded locks. With 1,000,000 locks, the one a
 which is long enough to end the sessions that hold them. A cell now converts a lock when a step first uses it, and 16 others with each keyed command.
 The first command took 0.7 ms with 300,000 locks.
 
-The earlier apply rules must stay, because released logs replay with them. `TestLeaseCommandsOf14cca3bReplayUnchanged` pins a digest of 40,000 random
+The earlier apply rules must stay, because released logs replay with them. `TestLeaseCommandsOfRelease03ReplayUnchanged` pins a digest of 40,000 random
 commands, which was computed before the change. Only the code of nodes that proposed them could go.
 
 A leader of 14cca3b names the former holder only in its message. At first an upgraded node did not parse that, so each takeover from a live lease

@@ -7,7 +7,7 @@ import (
 )
 
 // Replicas of both releases apply the same log during an upgrade. This test has the same digest at v0.3.
-func TestLeaseCommandsOf14cca3bReplayUnchanged(t *testing.T) {
+func TestLeaseCommandsOfRelease03ReplayUnchanged(t *testing.T) {
 	const expected = "f920813c6dc7ffc502a97ff703cb56d635453469737bdc641424326d965612b1"
 	digest := sha256.New()
 	for seed := range uint64(100) {
