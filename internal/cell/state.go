@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -77,6 +78,10 @@ func (s *State) Encode() []byte {
 // WriteTo writes the result of Encode to writer, in small parts.
 func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	buffer := []byte{initialStateFormatVersion}
+	if len(s.results) > 0 {
+		// Growing by appends would allocate five times as much.
+		buffer = slices.Grow(buffer, writeBatchBytes+writeBatchBytes/16)
+	}
 	writeBuffer := func() error {
 		size, err := writer.Write(buffer)
 		writtenBytes, buffer = writtenBytes+int64(size), buffer[:0]

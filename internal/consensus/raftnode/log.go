@@ -19,6 +19,9 @@ type entryLog struct {
 	previous, last EntryID
 	entries        []raftpb.Entry
 	chunks         chunkList
+	// peakLength is the recent maximum of len(entries). The log of a busy group is long and short in turn within each
+	// second, so shrinking by its current length would reallocate it in each.
+	peakLength int
 }
 
 // getTerm requires an index from previous through last.
@@ -72,7 +75,8 @@ func (l *entryLog) dropPrefix(previous EntryID, releaseChunk func(*Chunk)) {
 		return
 	}
 	droppedCount := int(previous.Index - l.previous.Index)
-	if cap(l.entries) > max(4*len(l.entries), minShrunkCapacity) {
+	l.peakLength = max(len(l.entries), l.peakLength*15/16)
+	if cap(l.entries) > max(4*l.peakLength, minShrunkCapacity) {
 		l.entries = append([]raftpb.Entry(nil), l.entries[droppedCount:]...)
 	} else {
 		l.entries = slices.Delete(l.entries, 0, droppedCount)

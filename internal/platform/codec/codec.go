@@ -154,8 +154,12 @@ const checksumBytes = 8
 
 // Seal returns version, payload and a checksum of both.
 func Seal(version byte, payload []byte) []byte {
-	sealed := append(append(make([]byte, 0, 1+len(payload)+checksumBytes), version), payload...)
-	return binary.LittleEndian.AppendUint64(sealed, xxh3.Hash(sealed))
+	return AppendChecksum(append(append(make([]byte, 0, 1+len(payload)+checksumBytes), version), payload...))
+}
+
+// AppendChecksum is Seal for a buffer that already holds the version and the payload.
+func AppendChecksum(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer))
 }
 
 // Unseal verifies what Seal returned for version, and returns the payload.

@@ -8,19 +8,30 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync"
 
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // WriteFile atomically replaces path with payload, sealed with version.
 func WriteFile(fileSystem filesystem.FS, path string, version byte, payload []byte) error {
+	return WriteEncoded(fileSystem, path, version, func(buffer []byte) []byte { return append(buffer, payload...) })
+}
+
+// WriteEncoded is WriteFile for the payload that appendPayload appends to its argument, which it must not retain.
+func WriteEncoded(fileSystem filesystem.FS, path string, version byte, appendPayload func([]byte) []byte) error {
+	sealed := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(sealed)
+	*sealed = codec.AppendChecksum(appendPayload(append((*sealed)[:0], version)))
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(codec.Seal(version, payload)); err == nil {
+	if _, err = file.Write(*sealed); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

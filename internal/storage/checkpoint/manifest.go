@@ -33,8 +33,10 @@ type Manifest struct {
 }
 
 // Encode returns the binary encoding of m, which has no checksum of its own.
-func (m *Manifest) Encode() []byte {
-	buffer := make([]byte, 0, len(m.State)+64*(len(m.Files)+2))
+func (m *Manifest) Encode() []byte { return m.appendEncoding(nil) }
+
+func (m *Manifest) appendEncoding(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, len(m.State)+64*(len(m.Files)+2))
 	buffer = m.Membership.AppendTo(codec.AppendUint(codec.AppendUint(buffer, m.Index), m.Term))
 	buffer = codec.AppendUint(buffer, uint64(len(m.Files)))
 	for _, file := range m.Files {

@@ -183,7 +183,7 @@ func (s *Store) Update(change func(*Manifest)) error {
 }
 
 func (s *Store) writeManifest(manifest *Manifest) error {
-	return durable.WriteFile(s.fs, filepath.Join(s.path, manifestName), manifestVersion, manifest.Encode())
+	return durable.WriteEncoded(s.fs, filepath.Join(s.path, manifestName), manifestVersion, manifest.appendEncoding)
 }
 
 // keepUncertainFiles takes over one reference to each of files, and keeps at most
