@@ -1,30 +1,59 @@
 package pinning
 
 import (
-	"runtime"
 	"runtime/metrics"
 	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// earlyCollectionShare is a share of the heap's headroom. The runtime starts the collections of a node above 0.9.
-const earlyCollectionShare = 0.85
+const (
+	// A collection is near once earlyCollectionBytes of the heap's headroom remain, or earlyCollectionShare of it if
+	// that is less. The runtime starts the collections of a node up to 90 MB before the goal, and never above 30%.
+	earlyCollectionBytes = 160 << 20
+	earlyCollectionShare = 0.35
+	// After maxMarkingPause the loops resume, and share the CPUs with the rest of the marking.
+	maxMarkingPause     = 25 * time.Millisecond
+	markingPollInterval = 200 * time.Microsecond
+)
 
 func isCollectionNear() bool {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 	}
 	metrics.Read(samples)
-	liveBytes := float64(samples[0].Value.Uint64())
-	headroomBytes := float64(samples[1].Value.Uint64()) - liveBytes
-	return float64(samples[2].Value.Uint64())-liveBytes >= earlyCollectionShare*headroomBytes
+	goalBytes := float64(samples[1].Value.Uint64())
+	headroomBytes := goalBytes - float64(samples[0].Value.Uint64())
+	return goalBytes-float64(samples[2].Value.Uint64()) <= min(earlyCollectionBytes, earlyCollectionShare*headroomBytes)
 }
 
-// collectGarbage runs a collection with released threads. Confined, its workers would share one CPU with the WAL, and
-// with the threads that resume each loop after a preemption (journal/tail-causes.md).
-func (o *otherThreads) collectGarbage() {
-	o.releaseThreads()
-	// runtime.GC yields after each span that it sweeps, which is slow on the locked thread of the caller.
-	var collector sync.WaitGroup
-	collector.Go(runtime.GC)
-	collector.Wait()
+// countCollections returns the number of collections that have finished their marking.
+func countCollections() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+// collectWithPausedLoops calls collect, and pauses loops until its marking ends, for at most about maxPause.
+//
+// A busy loop cannot keep up during the marking anyway. It spends a third of its time in write barriers, and waits
+// behind the mark workers for its CPU and its Go processor. With all CPUs the marking takes a third of the time, and
+// leaves a smaller backlog (journal/paused-marking.md).
+func collectWithPausedLoops(loops []executor.Loop, maxPause time.Duration, collect func()) {
+	resumed := make(chan struct{})
+	for _, loop := range loops {
+		loop.Post(func() { <-resumed })
+	}
+	previousCount := countCollections()
+	// Both functions yield often, which is slow on the locked thread of the caller.
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		for start := time.Now(); countCollections() == previousCount && time.Since(start) < maxPause; {
+			time.Sleep(markingPollInterval)
+		}
+		close(resumed)
+	})
+	workers.Go(collect)
+	workers.Wait()
 }

@@ -4,6 +4,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 var garbage []byte
@@ -12,7 +15,7 @@ func TestCollectionIsNearBeforeTheRuntimeStartsIt(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	live := make([]byte, 256<<20)
 	defer runtime.KeepAlive(live)
-	new(otherThreads).collectGarbage()
+	runtime.GC()
 	for range 128 {
 		garbage = make([]byte, 1<<20)
 	}
@@ -25,4 +28,27 @@ func TestCollectionIsNearBeforeTheRuntimeStartsIt(t *testing.T) {
 	if !isCollectionNear() {
 		t.Fatal("no collection is near after 224 of 256 MiB of headroom")
 	}
+}
+
+func TestLoopsPauseUntilMarkingEndsOrTimeout(t *testing.T) {
+	var executors executor.Goroutines
+	defer executors.Stop()
+	loops := []executor.Loop{executors.NewLoop("paused")}
+	observedCounts := make(chan uint64)
+	observeCount := func() { observedCounts <- countCollections() }
+
+	previousCount := countCollections()
+	collectWithPausedLoops(loops, time.Hour, func() {
+		loops[0].Post(observeCount)
+		runtime.GC()
+		if observedCount := <-observedCounts; observedCount == previousCount {
+			t.Errorf("the loop ran a task before collection %d", previousCount+1)
+		}
+	})
+
+	// Without the timeout, this call would never return.
+	collectWithPausedLoops(loops, maxMarkingPause, func() {
+		loops[0].Post(observeCount)
+		<-observedCounts
+	})
 }

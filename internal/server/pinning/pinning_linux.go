@@ -41,10 +41,12 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		wasPinned := decision.isPinned
 		decision.recordUsage(sample)
 		// A larger node has busy peer loops among its other threads, and no gain has been measured for it.
-		if decision.isConfined() && spareCount == 1 {
-			if isCollectionNear() {
-				others.collectGarbage()
-			}
+		isSmallNode := spareCount == 1
+		if isSmallNode && decision.isPinned && isCollectionNear() {
+			others.releaseThreads()
+			collectWithPausedLoops(slices.Concat(loops.Consensus, loops.Client), maxMarkingPause, runtime.GC)
+		}
+		if isSmallNode && decision.isConfined() {
 			others.confineThreads(cpus[:spareCount])
 		} else {
 			others.releaseThreads()
