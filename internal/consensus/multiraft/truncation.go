@@ -20,6 +20,8 @@ const (
 	// Applied entries stay in memory for one to two compactionIntervals, for replicas that
 	// are slightly behind. Keeping them until a checkpoint slows the garbage collector.
 	compactionInterval = time.Second
+	// maxReplicatedEntries bounds those of them that all replicas have. Each is a pointer for the collector to follow.
+	maxReplicatedEntries = 128
 	// Entries count as many from 1/largeLogDivisor of the WAL's target size on: 1 MiB by default.
 	largeLogDivisor = 1024
 	// checkpointLogBytes starts a checkpoint whatever the schedule of the Machine, early enough for it to finish
@@ -187,8 +189,11 @@ func (t *truncation) compactReplicatedEntries(now time.Duration) {
 	if t.group.IsLeader() {
 		t.replicatedIndex = t.getReplicatedIndex()
 	}
+	obsoleteIndex := min(t.replicatedIndex, appliedIndex)
 	if t.isLargeLog(t.intervalBytes) {
-		t.compactLog(min(t.replicatedIndex, appliedIndex))
+		t.compactLog(obsoleteIndex)
+	} else if obsoleteIndex > maxReplicatedEntries {
+		t.compactLog(obsoleteIndex - maxReplicatedEntries)
 	}
 	if now >= t.nextCompactionAt {
 		t.compactLog(min(t.compactableIndex, t.replicatedIndex))
