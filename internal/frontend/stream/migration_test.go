@@ -1,13 +1,17 @@
 package stream
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -166,5 +170,83 @@ func TestMeasurementBalancesTheRatesOfLoops(t *testing.T) {
 	}
 	if !slices.Equal(runSecond(), balanced) {
 		t.Error("a stream migrated between balanced loops")
+	}
+}
+
+// delayingFrontEnd answers each operation with its ID as the revision, after up to 3 ms.
+type delayingFrontEnd struct {
+	loop executor.Loop
+	// result is reused, as a gateway does.
+	result cutlinev1.Result
+}
+
+func (*delayingFrontEnd) BeginBatch([]*cutlinev1.Operation) {}
+
+func (d *delayingFrontEnd) StartOperation(operation *cutlinev1.Operation, caller gateway.Caller) {
+	id := operation.Id
+	d.loop.PostAfter(time.Duration(id%4)*time.Millisecond, func() {
+		d.result = cutlinev1.Result{Id: id, Revision: int64(id)}
+		caller.Receiver.FinishOperation(caller.Tag, &d.result)
+	})
+}
+
+// connectOverTCP returns the client's end of a new stream of server.
+func connectOverTCP(t *testing.T, server *Server) *net.TCPConn {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	checkSuccess(t, err)
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	checkSuccess(t, err)
+	t.Cleanup(func() { checkSuccess(t, errors.Join(connection.Close(), listener.Close())) })
+	accepted, err := listener.Accept()
+	checkSuccess(t, err)
+	taken, err := socket.Take(accepted)
+	checkSuccess(t, err)
+	server.ServeFrames(taken, nil, func() {})
+	return connection
+}
+
+func TestStreamMigratesBetweenConcurrentLoops(t *testing.T) {
+	const getCount = 5000
+	var executors executor.Goroutines
+	defer executors.Stop()
+	config := newFixture(t).server.config
+	config.Loops = []executor.Loop{executors.NewLoop("first"), executors.NewLoop("second"), executors.NewLoop("third")}
+	config.GetFrontEnd = func(loop executor.Loop) FrontEnd { return &delayingFrontEnd{loop: loop} }
+	server := NewServer(config)
+	connection := connectOverTCP(t, server)
+	checkSuccess(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+
+	var ids []uint64
+	readErrors := make(chan error, 1)
+	parser := frames.NewResponseParser(func(message []byte) error {
+		var decoded cutlinev1.BatchResponse
+		err := decoded.UnmarshalVT(message)
+		for _, result := range decoded.Results {
+			if result.Revision != int64(result.Id) {
+				return fmt.Errorf("result %d has revision %d", result.Id, result.Revision)
+			}
+			ids = append(ids, result.Id)
+		}
+		return err
+	})
+	go func() { readErrors <- parser.ReadAll(connection) }()
+
+	_, err := connection.Write([]byte(frames.Preface))
+	checkSuccess(t, err)
+	get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte("a")}
+	for get.Id = range uint64(getCount) {
+		frame := cutlinev1.AppendOperation(frames.StartMessage(nil), get)
+		frames.FinishMessage(frame)
+		_, err = connection.Write(frame)
+		checkSuccess(t, err)
+		server.RotateStreams()
+	}
+	checkSuccess(t, connection.CloseWrite())
+	if err := <-readErrors; !errors.Is(err, io.EOF) {
+		t.Fatalf("the stream ended with %v after %d results; expected io.EOF", err, len(ids))
+	}
+	slices.Sort(ids)
+	if resultCount := len(ids); resultCount != getCount || len(slices.Compact(ids)) != getCount {
+		t.Errorf("%d results arrived; expected one for each of %d gets", resultCount, getCount)
 	}
 }
