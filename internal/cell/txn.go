@@ -180,7 +180,7 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 
 // evaluateOperation returns the response of the transaction in operation.
 func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
-	request, accesses, failure := operation.DecodeCommittedTxn(t.hasLeaseFields)
+	request, accesses, failure := operation.DecodeCommittedTxn(&t.memory.request, t.hasLeaseFields)
 	if failure == nil {
 		failure = t.checkAccesses(operation.Key, accesses)
 	}

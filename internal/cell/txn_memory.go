@@ -38,6 +38,7 @@ func (s *scratch[T]) releaseSlices() {
 
 // txnMemory holds the intermediate values of one command or read. Neither the cell nor a result may refer to them.
 type txnMemory struct {
+	request        cutlinev1.TxnBuffer
 	results        scratch[cutlinev1.TxnResult]
 	resultPointers scratch[*cutlinev1.TxnResult]
 	versions       scratch[record.Record]

@@ -47,12 +47,13 @@ func (c *Cell) applyCommitStep(write *command, entryTime int64, observer Observe
 func (c *Cell) applyPrepare(memory *txnMemory, write *command, entryTime int64) (Outcome, error) {
 	intent := c.commits.FindIntent(write.request.ID, write.key)
 	isNew := intent == nil
+	var part *cutlinev1.TxnRequest
 	if isNew {
 		var err error
-		intent, err = twophase.NewIntent(&cutlinev1.Operation{
+		intent, part, err = twophase.NewIntent(&cutlinev1.Operation{
 			RequestId: write.request.ID[:], Deadline: write.request.Deadline,
 			Key: write.key, Value: write.value, Principal: write.principal,
-		}, c.revision)
+		}, c.revision, &memory.request)
 		if err != nil {
 			return Outcome{}, err
 		}
@@ -67,8 +68,10 @@ func (c *Cell) applyPrepare(memory *txnMemory, write *command, entryTime int64) 
 			}
 			return c.reportLock(lock), nil
 		}
+	} else {
+		part = intent.DecodePart(&memory.request)
 	}
-	vote, excess := c.computeVote(memory, intent, write.costLimit, entryTime)
+	vote, excess := c.computeVote(memory, intent, part, write.costLimit, entryTime)
 	if excess.IsOverCostLimit() {
 		return excess, nil
 	}
@@ -88,16 +91,18 @@ func (c *Cell) newPartTransaction(memory *txnMemory, principal uint32, revision,
 }
 
 // computeVote returns the encoded vote of intent, or an outcome that is over costLimit.
-func (c *Cell) computeVote(memory *txnMemory, intent *twophase.Intent, costLimit, entryTime int64) ([]byte, Outcome) {
+func (c *Cell) computeVote(
+	memory *txnMemory, intent *twophase.Intent, part *cutlinev1.TxnRequest, costLimit, entryTime int64,
+) ([]byte, Outcome) {
 	vote := twophase.Vote{Key: intent.Key, Revision: intent.Revision}
 	conditions := c.newPartTransaction(memory, intent.Principal, intent.Revision, costLimit)
 	var conditionFailure *cutlinev1.Error
-	vote.AreConditionsMet, conditionFailure = conditions.evaluateConditions(intent.Part)
+	vote.AreConditionsMet, conditionFailure = conditions.evaluateConditions(part)
 	for branch := range twophase.BranchCount {
 		pending, failure := conditions, conditionFailure
 		var response cutlinev1.TxnResponse
 		if failure == nil {
-			response.Results, failure = pending.executeOperations(branch.ListOperations(intent.Part))
+			response.Results, failure = pending.executeOperations(branch.ListOperations(part))
 		}
 		if failure == errCostLimit {
 			return nil, pending.estimateExcess(entryTime)
@@ -171,7 +176,7 @@ func decodeHomePart(memory *txnMemory, decide twophase.Decide) (home homePart, e
 			return home, err
 		}
 	}
-	home.request, home.accesses, err = twophase.DecodePart(decide.Part)
+	home.request, home.accesses, err = twophase.DecodePart(decide.Part, &memory.request)
 	return home, err
 }
 
@@ -338,7 +343,7 @@ func (c *Cell) applyResolve(memory *txnMemory, write *command, observer Observer
 	c.resolvedCount++
 	if branch, isCommit := resolve.Verdict.GetBranch(); isCommit && intent.Revision < resolve.Revision {
 		pending := c.newPartTransaction(memory, intent.Principal, resolve.Revision, NoCostLimit)
-		_, failure := pending.executeOperations(branch.ListOperations(intent.Part))
+		_, failure := pending.executeOperations(branch.ListOperations(intent.DecodePart(&memory.request)))
 		if failure == nil {
 			pending.commitWrites(observer)
 		} else if len(c.lostIntervals) == 0 {

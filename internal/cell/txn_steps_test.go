@@ -151,7 +151,7 @@ func (a *stepAttempt) sendDecide() *cutlinev1.Result {
 	}
 	decide.Part, _ = a.plan.Parts[0].Request.MarshalVT()
 	return a.executeOperation(&cutlinev1.Operation{
-		Type: cutlinev1.OperationDecide, Key: a.plan.Parts[0].Key, Value: decide.Encode(),
+		Type: cutlinev1.OperationDecide, Key: a.plan.Parts[0].Key, Value: decide.AppendEncoding(nil),
 		RequestId: a.id[:], Deadline: a.request.Deadline, AfterRevision: a.highestVote,
 	})
 }
@@ -409,7 +409,7 @@ func BenchmarkTwoPhaseApply(b *testing.B) {
 			decide.PartIndexes[0] = []byte{0, 1}
 			resolve := twophase.Resolve{Attempt: id, Verdict: twophase.CommitSuccess, Revision: now + second}
 			prepares = append(prepares, &cutlinev1.Operation{Type: cutlinev1.OperationPrepare, Key: part.Key, Value: prepare.Encode(), RequestId: id[:]})
-			decides = append(decides, &cutlinev1.Operation{Type: cutlinev1.OperationDecide, Key: home.Key, Value: decide.Encode(), RequestId: id[:]})
+			decides = append(decides, &cutlinev1.Operation{Type: cutlinev1.OperationDecide, Key: home.Key, Value: decide.AppendEncoding(nil), RequestId: id[:]})
 			resolves = append(resolves, resolve.BuildOperation(part.Key))
 			attempts = append(attempts, id)
 		}

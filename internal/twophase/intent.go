@@ -26,7 +26,8 @@ type Intent struct {
 	Principal uint32
 	Priority  Priority
 	HomeKey   []byte
-	Part      *cutlinev1.TxnRequest
+	// Part is a valid encoded TxnRequest.
+	Part []byte
 	// Locks has the accesses of the conditions and of both branches. Those with IsWrite are exclusive.
 	Locks []cutlinev1.TxnAccess
 	// IsOnlyPrepare is that field of the Prepare.
@@ -36,17 +37,20 @@ type Intent struct {
 	encodedPrepare []byte
 }
 
-// NewIntent returns the intent of the OperationPrepare operation at revision. It does not alias operation.
-func NewIntent(operation *cutlinev1.Operation, revision int64) (*Intent, error) {
+// NewIntent returns the intent of the OperationPrepare operation at revision, and its decoded part. Neither aliases
+// operation, and only the part aliases buffer.
+func NewIntent(
+	operation *cutlinev1.Operation, revision int64, buffer *cutlinev1.TxnBuffer,
+) (*Intent, *cutlinev1.TxnRequest, error) {
 	content := slices.Concat(operation.Key, operation.Value)
 	key, encodedPrepare := slices.Clip(content[:len(operation.Key)]), content[len(operation.Key):]
 	prepare, err := DecodePrepare(encodedPrepare)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	part, accesses, err := DecodePart(prepare.Part)
+	part, accesses, err := DecodePart(prepare.Part, buffer)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	intent := &Intent{
 		Key:            key,
@@ -54,13 +58,19 @@ func NewIntent(operation *cutlinev1.Operation, revision int64) (*Intent, error) 
 		Principal:      operation.Principal,
 		Priority:       Priority{Deadline: operation.Deadline, RequestID: prepare.RequestID},
 		HomeKey:        prepare.HomeKey,
-		Part:           part,
-		Locks:          accesses,
+		Part:           prepare.Part,
+		Locks:          slices.Clone(accesses),
 		IsOnlyPrepare:  prepare.IsOnlyPrepare,
 		encodedPrepare: encodedPrepare,
 	}
 	copy(intent.Attempt[:], operation.RequestId)
-	return intent, nil
+	return intent, part, nil
+}
+
+// DecodePart returns the transaction in i.Part, which aliases buffer.
+func (i *Intent) DecodePart(buffer *cutlinev1.TxnBuffer) *cutlinev1.TxnRequest {
+	part, _, _ := DecodePart(i.Part, buffer) // NewIntent has validated it.
+	return part
 }
 
 func (i *Intent) getMemoryBytes() int64 {

@@ -108,10 +108,10 @@ func GetPart(step *cutlinev1.Operation) []byte {
 	return decide.Part
 }
 
-// DecodePart returns the valid transaction in encoded, and its accesses. Both alias encoded.
-func DecodePart(encoded []byte) (*cutlinev1.TxnRequest, []cutlinev1.TxnAccess, error) {
+// DecodePart returns the valid transaction in encoded, and its accesses. Both alias encoded and buffer.
+func DecodePart(encoded []byte, buffer *cutlinev1.TxnBuffer) (*cutlinev1.TxnRequest, []cutlinev1.TxnAccess, error) {
 	operation := cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Value: encoded}
-	request, accesses, failure := operation.DecodeCommittedTxn(true)
+	request, accesses, failure := operation.DecodeCommittedTxn(buffer, true)
 	if failure != nil {
 		return nil, nil, failure
 	}
@@ -182,13 +182,9 @@ type Decide struct {
 	Votes [][]byte
 }
 
-// Encode returns the input of DecodeDecide.
-func (d *Decide) Encode() []byte {
-	sizeBytes := fixedFieldBytes + len(d.Part)
-	for _, vote := range d.Votes {
-		sizeBytes += len(vote)
-	}
-	buffer := append(make([]byte, 0, sizeBytes), d.RequestID[:]...)
+// AppendEncoding appends the input of DecodeDecide to buffer.
+func (d *Decide) AppendEncoding(buffer []byte) []byte {
+	buffer = append(buffer, d.RequestID[:]...)
 	buffer = codec.AppendUint(buffer, d.RequestDigest)
 	buffer = codec.AppendBool(buffer, d.IsReadOnly)
 	buffer = codec.AppendBytes(buffer, d.Part)

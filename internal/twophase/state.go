@@ -193,7 +193,7 @@ func ReadSnapshot(reader *codec.Reader) (snapshot Snapshot) {
 			RequestId: reader.ReadFixed(len(AttemptID{})), Key: reader.ReadBytes(), Value: reader.ReadBytes(),
 			Deadline: reader.ReadInt(), Principal: uint32(reader.ReadUint()),
 		}
-		intent, err := NewIntent(&prepare, reader.ReadInt())
+		intent, _, err := NewIntent(&prepare, reader.ReadInt(), nil)
 		if err != nil {
 			reader.Fail()
 			return Snapshot{}

@@ -12,7 +12,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/control/provision"
 )
 
 const txnTenantCount = 1024
@@ -25,10 +24,7 @@ type txnShape struct {
 
 // measureTransactions times transactions through each interface.
 func measureTransactions(ctx context.Context, e *environment) (string, error) {
-	if err := e.startCluster(ctx, provision.Plan{}); err != nil {
-		return "", err
-	}
-	if err := e.declareTenantGroups(ctx, "tenant/"); err != nil {
+	if err := e.startTenantCluster(ctx, "tenant/", "quota/", "vm/"); err != nil {
 		return "", err
 	}
 	endpoint := e.cluster.ListEndpoints()[0]

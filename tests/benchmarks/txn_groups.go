@@ -10,6 +10,7 @@ import (
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -33,11 +34,6 @@ type placementCase struct {
 
 // measureCrossCellTransactions compares transactions of one and of two key groups, on a running cluster.
 func (e *environment) measureCrossCellTransactions(ctx context.Context) (caseCount int, _ error) {
-	for _, prefix := range []string{"quota/", "vm/"} {
-		if err := e.declareTenantGroups(ctx, prefix); err != nil {
-			return 0, err
-		}
-	}
 	return e.timePlacements(ctx, []placementCase{
 		{"one-group/client", 1, 1, "quota/", "quota/", placementTenantCount, placementVMCount},
 		{"two-groups/client", 1, 1, "quota/", "vm/", placementTenantCount, placementVMCount},
@@ -60,6 +56,11 @@ func measureCrossRegionTransactions(ctx context.Context, e *environment) (string
 		if err := e.declareTenantGroups(ctx, prefix); err != nil {
 			return "", err
 		}
+		for _, key := range listTenantSplitKeys(prefix) {
+			if _, err := e.client.SplitCell(ctx, string(key)); err != nil {
+				return "", err
+			}
+		}
 	}
 	regional, err := client.New(client.Config{Endpoints: e.cluster.ListEndpoints()[:nodeCount]})
 	if err != nil {
@@ -74,12 +75,37 @@ func measureCrossRegionTransactions(ctx context.Context, e *environment) (string
 	return fmt.Sprintf("cases=%d", caseCount), err
 }
 
-// declareTenantGroups gives each tenant under prefix a key group, and spreads them over nine cells.
+// tenantLayout is a provision.LayoutSource with the cells of listTenantSplitKeys for each of its prefixes.
+type tenantLayout []string
+
+func (l tenantLayout) BuildClusterLayout(regions []string, _ int) (_ []directory.Rule, splitKeys [][]byte, _ error) {
+	for _, prefix := range l {
+		splitKeys = append(splitKeys, listTenantSplitKeys(prefix)...)
+	}
+	return []directory.Rule{{Region: regions[0]}}, splitKeys, nil
+}
+
+// listTenantSplitKeys spreads the tenants under prefix over nine cells.
+func listTenantSplitKeys(prefix string) (keys [][]byte) {
+	for digit := 1; digit <= 9; digit++ {
+		keys = append(keys, fmt.Append(nil, prefix, digit))
+	}
+	return keys
+}
+
+// startTenantCluster creates the cells of prefixes with the cluster, which spreads their leaders. After splits, one
+// node would lead all of them until the balancer reacts.
+func (e *environment) startTenantCluster(ctx context.Context, prefixes ...string) error {
+	err := e.startCluster(ctx, provision.Plan{Workload: tenantLayout(prefixes)})
+	for index := 0; index < len(prefixes) && err == nil; index++ {
+		err = e.declareTenantGroups(ctx, prefixes[index])
+	}
+	return err
+}
+
+// declareTenantGroups gives each tenant under prefix a key group.
 func (e *environment) declareTenantGroups(ctx context.Context, prefix string) error {
 	_, err := e.client.SetRule(ctx, prefix, client.RuleSettings{GroupDepth: new(uint32(2)), CrossCell: true})
-	for digit := 1; digit <= 9 && err == nil; digit++ {
-		_, err = e.client.SplitCell(ctx, fmt.Sprint(prefix, digit))
-	}
 	return err
 }
 

@@ -94,7 +94,7 @@ func (o *Operation) Validate() *Error {
 	case OperationType_OPERATION_TYPE_WRITE_ROWS, OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		return o.validateRowWrite()
 	case OperationType_OPERATION_TYPE_TXN, OperationType_OPERATION_TYPE_READ_TXN:
-		_, err := o.ValidateTxn()
+		_, _, err := o.ValidateTxn(nil)
 		return err
 	case OperationType_OPERATION_TYPE_DESCRIBE_CELL:
 		return ValidateBounds(o.Key)

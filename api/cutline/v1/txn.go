@@ -122,7 +122,7 @@ func (t *TxnRequest) BuildOperation() (*Operation, *Error) {
 	if err := validateTxnEncoding(encoded); err != nil {
 		return nil, err
 	}
-	accesses, err := request.validateAccesses()
+	accesses, err := request.validateAccesses(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -145,32 +145,36 @@ func (t OperationType) IsTxn() bool {
 
 // DecodeTxn returns the valid transaction in o.Value, which it references.
 func (o *Operation) DecodeTxn() (*TxnRequest, *Error) {
-	if err := validateTxnEncoding(o.Value); err != nil {
-		return nil, err
-	}
-	request, _, err := o.unmarshalTxnValue(true)
+	request, _, err := o.decodeNewTxn(nil)
 	return request, err
+}
+
+func (o *Operation) decodeNewTxn(buffer *TxnBuffer) (*TxnRequest, []TxnAccess, *Error) {
+	if err := validateTxnEncoding(o.Value); err != nil {
+		return nil, nil, err
+	}
+	return o.unmarshalTxnValue(buffer, true)
 }
 
 // DecodeCommittedTxn is DecodeTxn for the log of a cell. It ignores unknown fields, as the release
 // did that could commit them. Those of leases are among them unless hasLeaseFields is set.
 // It also returns the result of ListAccesses.
-func (o *Operation) DecodeCommittedTxn(hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
+func (o *Operation) DecodeCommittedTxn(buffer *TxnBuffer, hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
 	if err := checkTxnEncoding(o.Value); err != nil {
 		return nil, nil, err
 	}
-	return o.unmarshalTxnValue(hasLeaseFields)
+	return o.unmarshalTxnValue(buffer, hasLeaseFields)
 }
 
-func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
-	request := new(TxnRequest)
-	if err := request.UnmarshalVTUnsafe(o.Value); err != nil {
-		return nil, nil, newInvalid("value is not an encoded TxnRequest: %v", err)
+func (o *Operation) unmarshalTxnValue(buffer *TxnBuffer, hasLeaseFields bool) (*TxnRequest, []TxnAccess, *Error) {
+	request, decodeErr := buffer.unmarshalRequest(o.Value)
+	if decodeErr != nil {
+		return nil, nil, newInvalid("value is not an encoded TxnRequest: %v", decodeErr)
 	}
 	if !hasLeaseFields {
 		request.RemoveLeaseFields()
 	}
-	accesses, err := request.validateAccesses()
+	accesses, err := request.validateAccesses(buffer)
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -182,13 +186,13 @@ func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, []TxnAc
 	return request, accesses, nil
 }
 
-// ValidateTxn is Validate for a TXN or a READ_TXN, and also returns the result of DecodeTxn.
-func (o *Operation) ValidateTxn() (*TxnRequest, *Error) {
-	request, err := o.DecodeTxn()
+// ValidateTxn is Validate for a TXN or a READ_TXN, and also returns the results of DecodeTxn and ListAccesses.
+func (o *Operation) ValidateTxn(buffer *TxnBuffer) (*TxnRequest, []TxnAccess, *Error) {
+	request, accesses, err := o.decodeNewTxn(buffer)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return request, o.validateDecodedTxn(request)
+	return request, accesses, o.validateDecodedTxn(request)
 }
 
 func (o *Operation) validateDecodedTxn(request *TxnRequest) *Error {
@@ -299,11 +303,12 @@ func (c *txnCounts) addRequest(message []byte, outerCount *int) error {
 }
 
 // validateAccesses returns the accesses of t, of which there is at least one.
-func (t *TxnRequest) validateAccesses() ([]TxnAccess, *Error) {
-	if _, err := t.validateBranches(make([]*TxnOperation, 0, len(t.Success)+len(t.Failure))); err != nil {
+func (t *TxnRequest) validateAccesses(buffer *TxnBuffer) ([]TxnAccess, *Error) {
+	writes, accesses := buffer.allocateLists(t)
+	if _, err := t.validateBranches(writes); err != nil {
 		return nil, err
 	}
-	accesses := t.ListAccesses()
+	accesses = t.appendAccesses(accesses)
 	if len(accesses) == 0 {
 		return nil, newInvalid("transaction has no condition and no operation on keys")
 	}

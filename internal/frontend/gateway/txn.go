@@ -16,7 +16,7 @@ var errCrossCellLevel = errors.New("transactions across key groups need all node
 
 // startTxn is startCall for a TXN or a READ_TXN.
 func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
-	request, err := operation.ValidateTxn()
+	request, accesses, err := operation.ValidateTxn(&f.txns.request)
 	if err == nil && !f.routes.directory.IsRestoring() {
 		err = operation.CheckNamespaceKeys()
 	}
@@ -28,19 +28,19 @@ func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
 		return
 	}
 	if c.scope == scopeOrigin {
-		f.routeTxn(c, operation, request, true)
+		c.operation = operation
+		f.routeTxn(c, request, accesses, true)
 	} else {
 		f.admitCall(c, operation)
 	}
 }
 
-// routeTxn passes operation, which holds request, to a coordinator or to the cell of its key.
+// routeTxn passes c, whose operation holds request, to a coordinator or to the cell of its key.
 //
 // The directory of this node may lack a declaration that the root has just acknowledged, so it is refreshed before a
 // refusal. Even then only the cell refuses. It may have applied newer key groups, or hold an earlier attempt's result.
-func (f *FrontEnd) routeTxn(c *call, operation *cutlinev1.Operation, request *cutlinev1.TxnRequest, mayRefresh bool) {
-	plan, floor, err := f.routes.planTxn(request, operation.End)
-	c.operation = operation
+func (f *FrontEnd) routeTxn(c *call, request *cutlinev1.TxnRequest, accesses []cutlinev1.TxnAccess, mayRefresh bool) {
+	plan, floor, err := f.routes.planTxn(request, accesses, c.operation.End)
 	switch {
 	case plan != nil:
 		f.memory.copyOperation(c)
@@ -48,7 +48,7 @@ func (f *FrontEnd) routeTxn(c *call, operation *cutlinev1.Operation, request *cu
 	case err != nil && mayRefresh:
 		f.routeAfterRefresh(c)
 	default:
-		f.admitCall(c, operation)
+		f.admitCall(c, c.operation)
 	}
 }
 
@@ -67,15 +67,16 @@ func (f *FrontEnd) routeAfterRefresh(c *call) {
 			f.openTurn()
 			f.routes = f.gateway.routes.Load()
 			request, _ := c.operation.DecodeTxn() // startTxn has validated it.
-			f.routeTxn(c, c.operation, request, false)
+			f.routeTxn(c, request, request.ListAccesses(), false)
 		})
 	})
 }
 
 // planTxn returns the parts of request, and a revision that its own must exceed. The plan is nil if request is within
 // one key group, or with the reason why it cannot span several.
-func (t *routingTable) planTxn(request *cutlinev1.TxnRequest, homeKey []byte) (_ *twophase.Plan, floor int64, _ error) {
-	accesses := request.ListAccesses()
+func (t *routingTable) planTxn(
+	request *cutlinev1.TxnRequest, accesses []cutlinev1.TxnAccess, homeKey []byte,
+) (_ *twophase.Plan, floor int64, _ error) {
 	if !twophase.SpansGroups(t.keyGroups, accesses) {
 		return nil, 0, nil
 	}
@@ -112,7 +113,7 @@ func (c *call) explainRefusal(result *cutlinev1.Result) {
 	}
 	result.Error = result.Error.CloneVT()
 	request, _ := c.operation.DecodeTxn() // startTxn has validated it.
-	if _, _, err := routes.planTxn(request, c.operation.End); err != nil {
+	if _, _, err := routes.planTxn(request, request.ListAccesses(), c.operation.End); err != nil {
 		result.Error.Message += "; to commit across groups: " + err.Error()
 	}
 	// A revision would settle earlier attempts. A node with other rules may have committed one in another cell, its home.

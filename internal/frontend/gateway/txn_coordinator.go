@@ -162,12 +162,12 @@ func (t *coordinator) startPhase(phase coordinatorPhase, stepCount int) {
 func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int, value []byte, afterRevision int64) {
 	f, request := t.front, t.call.operation
 	f.openTurn()
-	step := &cutlinev1.Operation{
+	f.txns.step = cutlinev1.Operation{
 		Type: stepType, Key: t.parts[partIndex].key, Value: value, AfterRevision: afterRevision,
 		RequestId: t.attempt.id[:], Deadline: request.Deadline, Principal: request.Principal,
 	}
 	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
-	f.startStep(step, min(t.call.deadline-f.now, stepTimeout), caller)
+	f.startStep(&f.txns.step, min(t.call.deadline-f.now, stepTimeout), caller)
 }
 
 func (t *coordinator) prepareParts() {
@@ -182,7 +182,8 @@ func (t *coordinator) prepareParts() {
 }
 
 func (t *coordinator) sendDecide() {
-	value := t.decide.Encode()
+	value := t.decide.AppendEncoding(t.front.txns.encodedDecide)
+	t.front.txns.encodedDecide = emptyBuffer(value, maxRetainedBytes)
 	if len(value) > cutlinev1.MaxCommitStepBytes {
 		t.attempt.recordFailure(newDecideSizeError(len(value)))
 		t.abortAttempt()

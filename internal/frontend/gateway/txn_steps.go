@@ -26,6 +26,10 @@ type coordination struct {
 	voteBytes int
 	homes     map[directory.GroupID]*homeCell
 	claims    claimTable
+	// These are scratch memory, for the duration of one startTxn or one startStep.
+	request       cutlinev1.TxnBuffer
+	step          cutlinev1.Operation
+	encodedDecide []byte
 }
 
 // homeCell is what a FrontEnd knows about a cell as the home of transactions.
