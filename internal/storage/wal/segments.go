@@ -234,9 +234,13 @@ func (s *segmentSet) extendSegments(end uint64) (hasSpace bool, err error) {
 	return true, s.storeManifest(next)
 }
 
-// truncateSegments turns the segments before start into spares. It then deletes spares
-// until one remains, or the others and the segments in use fit in retainedBytes.
-func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error {
+// hasExcessSpare reports whether the segments in use and the spares but one exceed retainedBytes.
+func (s *segmentSet) hasExcessSpare(retainedBytes int64) bool {
+	return len(s.spares) > 1 && s.getUsedBytes()+int64(len(s.spares)-1)*s.getSegmentBytes() > retainedBytes
+}
+
+// truncateSegments turns the segments before start into spares.
+func (s *segmentSet) truncateSegments(start location) error {
 	oldFirst, newFirst := s.getFirstNumber(), s.getNumber(start.position)
 	if newFirst == oldFirst {
 		return nil
@@ -250,7 +254,11 @@ func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error
 		s.spares = append(s.spares, number)
 	}
 	s.isDiskFull = false
-	for len(s.spares) > 1 && s.getUsedBytes()+int64(len(s.spares)-1)*s.getSegmentBytes() > retainedBytes {
+	return nil
+}
+
+func (s *segmentSet) removeExcessSpares(retainedBytes int64) error {
+	for s.hasExcessSpare(retainedBytes) {
 		if err := s.fileSystem.Remove(s.getPath(s.spares[0])); err != nil {
 			return err
 		}
