@@ -33,9 +33,17 @@ func (a *parallelApplier) wakeRunners(backlogBytes int, config *Config) {
 	for _, signal := range a.helperSignals {
 		signal.Raise()
 	}
-	if backlogBytes >= config.ParallelApplyBytes {
+	if backlogBytes >= config.ParallelApplyBytes || a.sumLargeJobBytes() >= a.getMinBacklogBytes(config)/2 {
 		config.ApplyWorkers.Post(a.runTask)
 	}
+}
+
+// sumLargeJobBytes returns the size of the jobs that no helper claims.
+func (a *parallelApplier) sumLargeJobBytes() (byteCount int) {
+	for index := 0; index < len(a.jobs) && a.jobs[index].byteCount > maxClaimedBytes; index++ {
+		byteCount += a.jobs[index].byteCount
+	}
+	return byteCount
 }
 
 // claimSmallestJobs returns jobs of at most maxClaimedBytes in total, since the clients of a helper wait for them.
