@@ -137,6 +137,7 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 		}
 	}
 	t.startAttempt()
+	f.countPhase()
 }
 
 func (t *coordinator) startAttempt() {
@@ -308,6 +309,7 @@ func (t *coordinator) finishPhase() {
 	default:
 		t.sendDecide()
 	}
+	t.front.countPhase()
 }
 
 // handleAnswer takes the result of a Decide.

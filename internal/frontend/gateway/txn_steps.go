@@ -16,6 +16,8 @@ const (
 	maxForgetCount = 4096
 	// maxHomeSilence is how long a home may leave all Decides unanswered before it counts as unreachable.
 	maxHomeSilence = 500 * time.Millisecond
+	// The coordinators of a loop need about 0.25 ms for maxUnsentPhaseCount phases.
+	maxUnsentPhaseCount = 128
 )
 
 // coordination is what the transactions across key groups of one FrontEnd share.
@@ -26,6 +28,9 @@ type coordination struct {
 	voteBytes int
 	homes     map[directory.GroupID]*homeCell
 	claims    claimTable
+	// phaseCount counts the calls of countPhase in the turn that began at the elapsed time turnTime.
+	phaseCount int
+	turnTime   time.Duration
 	// These are scratch memory, for the duration of one startTxn or one startStep.
 	request       cutlinev1.TxnBuffer
 	step          cutlinev1.Operation
@@ -82,6 +87,21 @@ func (f *FrontEnd) startStep(operation *cutlinev1.Operation, timeout time.Durati
 	c := f.newCall(0, timeout)
 	c.caller = caller
 	f.admitCall(c, operation)
+}
+
+// countPhase follows the start of the steps of a phase, and sends those of a long turn before its end. The transactions
+// of a busy client would otherwise pass each stage as one batch, while the other stages are idle.
+func (f *FrontEnd) countPhase() {
+	if f.txns.turnTime != f.now {
+		f.txns.turnTime = f.now
+		f.txns.phaseCount = 0
+	}
+	f.txns.phaseCount++
+	if f.txns.phaseCount%maxUnsentPhaseCount == 0 {
+		f.writer.SubmitWrites()
+		f.sendRequests()
+		f.port.Flush()
+	}
 }
 
 // deferTask runs task later in the turn. A Receiver starts further steps in it.
