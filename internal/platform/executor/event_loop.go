@@ -31,6 +31,7 @@ type EventLoop struct {
 	spareTasks []func()
 	scratch    []byte
 	budget     frameBudget
+	burst      turnBurst
 	// turnStart is the elapsed time at which the last wait ended.
 	turnStart time.Duration
 
@@ -192,7 +193,7 @@ func (l *EventLoop) runTurns() {
 func (l *EventLoop) waitForWork() bool {
 	waitStart := l.GetElapsed()
 	now := waitStart
-	if pause := l.getTurnPause(waitStart - l.turnStart); pause > 0 {
+	if pause := l.getTurnPause(waitStart - l.turnStart); pause > 0 && l.burst.remainingCount == 0 {
 		// wakeAt is 0 during the pause, so Post makes no system call.
 		SleepThread(pause)
 		now = l.GetElapsed()
@@ -214,6 +215,7 @@ func (l *EventLoop) waitForWork() bool {
 	l.ready = l.poller.waitForEvents(now, deadline)
 	l.turnStart = l.GetElapsed()
 	l.budget.recordWait(waitStart, l.turnStart)
+	l.burst.recordWait(l.turnStart-now, &l.NetworkSpacing)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

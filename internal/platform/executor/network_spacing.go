@@ -18,6 +18,10 @@ const (
 	turnIntervalDivisor = 16
 	// minTurnPause is above the timer slack of a thread.
 	minTurnPause = 100 * time.Microsecond
+	// A loop that has had no event for idleIntervalCount turn intervals has nothing to batch. Its next burstTurnCount
+	// turns have no pause, because one large message takes many turns.
+	idleIntervalCount = 8
+	burstTurnCount    = 32
 )
 
 // NetworkSpacing derives the least intervals of a loop from the time that packets wait in the network of its region.
@@ -44,13 +48,28 @@ func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
 	return interval
 }
 
+func (s *NetworkSpacing) getTurnInterval() time.Duration {
+	return time.Duration(s.queueDelay.Load()) / turnIntervalDivisor
+}
+
 // getTurnPause returns how long a loop ignores all events after a turn that took turnDuration.
 func (s *NetworkSpacing) getTurnPause(turnDuration time.Duration) time.Duration {
-	pause := time.Duration(s.queueDelay.Load())/turnIntervalDivisor - turnDuration
+	pause := s.getTurnInterval() - turnDuration
 	if pause < minTurnPause {
 		return 0
 	}
 	return pause
+}
+
+// turnBurst counts the turns of a loop that remain without a pause.
+type turnBurst struct{ remainingCount int }
+
+// recordWait precedes each turn, for which the loop has waited for waitDuration after any pause.
+func (b *turnBurst) recordWait(waitDuration time.Duration, spacing *NetworkSpacing) {
+	b.remainingCount = max(b.remainingCount-1, 0)
+	if waitDuration >= idleIntervalCount*spacing.getTurnInterval() {
+		b.remainingCount = burstTurnCount
+	}
 }
 
 // SleepThread sleeps for less than a millisecond, which time.Sleep rounds up in an idle process.

@@ -28,3 +28,16 @@ func TestSpacingFollowsQueueDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLongWaitStartsBurstOfTurns(t *testing.T) {
+	var spacing NetworkSpacing
+	var burst turnBurst
+	spacing.SetRoundTrip(11 * time.Millisecond)
+	turnCount := 0
+	for burst.recordWait(4*time.Millisecond, &spacing); burst.remainingCount > 0 && turnCount < 1000; turnCount++ {
+		burst.recordWait(3*time.Millisecond, &spacing)
+	}
+	if turnCount != burstTurnCount {
+		t.Errorf("%d turns had no pause; expected %d", turnCount, burstTurnCount)
+	}
+}
