@@ -105,7 +105,8 @@ func (h *stepHarness) startRequest(txn client.Txn) *stepAttempt {
 
 func (h *stepHarness) startAttempt(request *cutlinev1.Operation) *stepAttempt {
 	decoded, _ := request.DecodeTxn()
-	plan, err := twophase.DivideRequest(h.part.cell.keyGroups, decoded, decoded.SelectHomeKey(request.End))
+	plan := new(twophase.Plan)
+	err := plan.DivideRequest(h.part.cell.keyGroups, decoded, decoded.SelectHomeKey(request.End))
 	h.require(err == nil, "divide the transaction: %v", err)
 	return &stepAttempt{stepHarness: h, id: h.newID(), request: request, plan: plan, votes: make([][]byte, len(plan.Parts)-1)}
 }

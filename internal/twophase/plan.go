@@ -57,27 +57,59 @@ func NewUndividedPlan(request *cutlinev1.TxnRequest, homeKey []byte) *Plan {
 	return plan
 }
 
-// DivideRequest returns the plan of the valid request, which it aliases. homeKey is one of its keys. The error
-// completes a sentence about a transaction that spans key groups.
-func DivideRequest(groups keyspace.KeyGroups, request *cutlinev1.TxnRequest, homeKey []byte) (*Plan, error) {
-	home := &cutlinev1.TxnRequest{FenceLease: request.FenceLease, LeaseChecks: request.LeaseChecks}
-	plan := &Plan{Parts: append(make([]Part, 0, 2), Part{Key: homeKey, Request: home, group: groups.FindGroup(homeKey)})}
+// DivideRequest makes p the plan of the valid request, which it aliases, and reuses the memory of p. homeKey is one of
+// the keys of request. The error completes a sentence about a transaction that spans key groups.
+func (p *Plan) DivideRequest(groups keyspace.KeyGroups, request *cutlinev1.TxnRequest, homeKey []byte) error {
+	p.removeParts()
+	home := p.addPart(groups, homeKey)
+	home.FenceLease = request.FenceLease
+	home.LeaseChecks = request.LeaseChecks
 	for _, condition := range request.Conditions {
-		index, err := plan.addAccess(groups, cutlinev1.TxnAccess{Key: condition.Key, End: condition.End})
+		index, err := p.addAccess(groups, cutlinev1.TxnAccess{Key: condition.Key, End: condition.End})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		part := plan.Parts[index].Request
+		part := p.Parts[index].Request
 		part.Conditions = append(part.Conditions, condition)
 	}
 	for branch := range BranchCount {
 		for _, operation := range branch.ListOperations(request) {
-			if err := plan.addOperation(groups, branch, operation); err != nil {
-				return nil, err
+			if err := p.addOperation(groups, branch, operation); err != nil {
+				return err
 			}
 		}
 	}
-	return plan, nil
+	return nil
+}
+
+// removeParts keeps the emptied requests for addPart. They retain no memory of the divided request.
+func (p *Plan) removeParts() {
+	for index, part := range p.Parts {
+		request := part.Request
+		clear(request.Conditions)
+		clear(request.Success)
+		clear(request.Failure)
+		*request = cutlinev1.TxnRequest{
+			Conditions: request.Conditions[:0], Success: request.Success[:0], Failure: request.Failure[:0],
+		}
+		p.Parts[index] = Part{Request: request}
+	}
+	p.Parts = p.Parts[:0]
+	for branch := range BranchCount {
+		p.PartIndexes[branch] = p.PartIndexes[branch][:0]
+	}
+}
+
+// addPart returns the empty request of a new part for the group of key.
+func (p *Plan) addPart(groups keyspace.KeyGroups, key []byte) *cutlinev1.TxnRequest {
+	p.Parts = slices.Grow(p.Parts, 1)[:len(p.Parts)+1]
+	added := &p.Parts[len(p.Parts)-1]
+	if added.Request == nil {
+		added.Request = new(cutlinev1.TxnRequest)
+	}
+	added.Key = key
+	added.group = groups.FindGroup(key)
+	return added.Request
 }
 
 func (p *Plan) addOperation(groups keyspace.KeyGroups, branch Branch, operation *cutlinev1.TxnOperation) error {
@@ -114,8 +146,7 @@ func (p *Plan) addAccess(groups keyspace.KeyGroups, access cutlinev1.TxnAccess) 
 			return 0, fmt.Errorf("the limit is %d key groups", cutlinev1.MaxTxnGroups)
 		}
 		index = len(p.Parts)
-		added := Part{Key: access.Key, Request: new(cutlinev1.TxnRequest), group: groups.FindGroup(access.Key)}
-		p.Parts = append(p.Parts, added)
+		p.addPart(groups, access.Key)
 	}
 	group := p.Parts[index].group
 	if group.Overlaps(reservedKeys) {

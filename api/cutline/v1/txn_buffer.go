@@ -15,7 +15,11 @@ type TxnBuffer struct {
 	request        TxnRequest
 	operationCount int
 	operations     [bufferedOperationCount]bufferedOperation
-	// These are the initial arrays of request.Success, request.Failure and the results of validateAccesses.
+	arrays         txnArrays
+}
+
+// txnArrays holds the initial arrays of the branches of a request, and those of validateAccesses.
+type txnArrays struct {
 	success, failure, writes [bufferedOperationCount]*TxnOperation
 	accesses                 [bufferedOperationCount]TxnAccess
 }
@@ -40,7 +44,9 @@ func (b *TxnBuffer) unmarshalRequest(message []byte) (*TxnRequest, error) {
 
 // unmarshalFields reports whether message is well-formed. The generated decoder merges each field into its target.
 func (b *TxnBuffer) unmarshalFields(message []byte) bool {
-	b.request = TxnRequest{Success: b.success[:0], Failure: b.failure[:0]}
+	// Each stale element could retain another message of MaxTxnBytes.
+	b.arrays = txnArrays{}
+	b.request = TxnRequest{Success: b.arrays.success[:0], Failure: b.arrays.failure[:0]}
 	clear(b.operations[:b.operationCount])
 	b.operationCount = 0
 	reader := fieldReader{data: message}
@@ -89,5 +95,5 @@ func (b *TxnBuffer) allocateLists(request *TxnRequest) ([]*TxnOperation, []TxnAc
 	if b == nil || accessCount > bufferedOperationCount {
 		return make([]*TxnOperation, 0, operationCount), make([]TxnAccess, 0, accessCount)
 	}
-	return b.writes[:0], b.accesses[:0]
+	return b.arrays.writes[:0], b.arrays.accesses[:0]
 }

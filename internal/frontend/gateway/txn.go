@@ -40,7 +40,7 @@ func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
 // The directory of this node may lack a declaration that the root has just acknowledged, so it is refreshed before a
 // refusal. Even then only the cell refuses. It may have applied newer key groups, or hold an earlier attempt's result.
 func (f *FrontEnd) routeTxn(c *call, request *cutlinev1.TxnRequest, accesses []cutlinev1.TxnAccess, mayRefresh bool) {
-	plan, floor, err := f.routes.planTxn(request, accesses, c.operation.End)
+	plan, floor, err := f.routes.planTxn(&f.txns.plan, request, accesses, c.operation.End)
 	switch {
 	case plan != nil:
 		f.memory.copyOperation(c)
@@ -72,10 +72,10 @@ func (f *FrontEnd) routeAfterRefresh(c *call) {
 	})
 }
 
-// planTxn returns the parts of request, and a revision that its own must exceed. The plan is nil if request is within
-// one key group, or with the reason why it cannot span several.
+// planTxn returns plan with the parts of request, and a revision that its own must exceed. It returns nil if request is
+// within one key group, or with the reason why it cannot span several.
 func (t *routingTable) planTxn(
-	request *cutlinev1.TxnRequest, accesses []cutlinev1.TxnAccess, homeKey []byte,
+	plan *twophase.Plan, request *cutlinev1.TxnRequest, accesses []cutlinev1.TxnAccess, homeKey []byte,
 ) (_ *twophase.Plan, floor int64, _ error) {
 	if !twophase.SpansGroups(t.keyGroups, accesses) {
 		return nil, 0, nil
@@ -90,8 +90,10 @@ func (t *routingTable) planTxn(
 		}
 		floor = max(floor, declaredFloor)
 	}
-	plan, err := twophase.DivideRequest(t.keyGroups, request, request.SelectHomeKey(homeKey))
-	return plan, floor, err
+	if err := plan.DivideRequest(t.keyGroups, request, request.SelectHomeKey(homeKey)); err != nil {
+		return nil, 0, err
+	}
+	return plan, floor, nil
 }
 
 func newUndeclaredKeyError(key []byte) error {
@@ -113,7 +115,7 @@ func (c *call) explainRefusal(result *cutlinev1.Result) {
 	}
 	result.Error = result.Error.CloneVT()
 	request, _ := c.operation.DecodeTxn() // startTxn has validated it.
-	if _, _, err := routes.planTxn(request, request.ListAccesses(), c.operation.End); err != nil {
+	if _, _, err := routes.planTxn(new(twophase.Plan), request, request.ListAccesses(), c.operation.End); err != nil {
 		result.Error.Message += "; to commit across groups: " + err.Error()
 	}
 	// A revision would settle earlier attempts. A node with other rules may have committed one in another cell, its home.

@@ -121,8 +121,10 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 		RequestID:     [cutlinev1.RequestIDBytes]byte(c.operation.RequestId),
 		RequestDigest: cell.GetRequestDigest(operation),
 		IsReadOnly:    !operation.Type.IsWrite(),
-		PartIndexes:   plan.PartIndexes,
 		Votes:         make([][]byte, len(plan.Parts)-1),
+	}
+	for branch, indexes := range plan.PartIndexes {
+		t.decide.PartIndexes[branch] = bytes.Clone(indexes)
 	}
 	t.parts = make([]coordinatedPart, len(plan.Parts))
 	prepare := twophase.Prepare{RequestID: t.decide.RequestID, HomeKey: plan.Parts[0].Key}

@@ -35,6 +35,7 @@ type coordination struct {
 	request       cutlinev1.TxnBuffer
 	step          cutlinev1.Operation
 	encodedDecide []byte
+	plan          twophase.Plan
 }
 
 // homeCell is what a FrontEnd knows about a cell as the home of transactions.
