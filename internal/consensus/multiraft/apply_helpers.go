@@ -9,6 +9,9 @@ import "github.com/muralto/cutline/internal/platform/executor"
 // Helpers start from Config.ParallelApplyBytes divided by helperBytesDivisor.
 const helperBytesDivisor = 4
 
+// The worker also starts once the jobs that are too large for helpers have minWorkerJobBytes.
+const minWorkerJobBytes = 16 << 10
+
 func (a *parallelApplier) addHelper(helper executor.Executor) {
 	var signal *executor.Signal
 	signal = executor.NewSignal(helper, func() {
@@ -33,7 +36,7 @@ func (a *parallelApplier) wakeRunners(backlogBytes int, config *Config) {
 	for _, signal := range a.helperSignals {
 		signal.Raise()
 	}
-	if backlogBytes >= config.ParallelApplyBytes || a.sumLargeJobBytes() >= a.getMinBacklogBytes(config)/2 {
+	if backlogBytes >= config.ParallelApplyBytes || a.sumLargeJobBytes() >= minWorkerJobBytes {
 		config.ApplyWorkers.Post(a.runTask)
 	}
 }

@@ -56,6 +56,19 @@ func TestSmallJobsShareOneBatchThatEndsBeforeTheyFinish(t *testing.T) {
 		"finish:l finish:a finish:b finish:c")
 }
 
+func TestWorkerRunsJobsThatAreTooLargeForHelpers(t *testing.T) {
+	owner := newApplyLoop(Config{
+		ApplyWorkers: postFunc(func(task func()) { task() }), ParallelApplyBytes: helperBytesDivisor * minWorkerJobBytes,
+	})
+	trace := addTracedGroups(owner, strings.Repeat("l", minWorkerJobBytes))
+	applier := newParallelApplier()
+	applier.addHelper(postFunc(func(func()) {}))
+	applier.startJobs(owner.groups, &owner.host.config)
+	*trace = append(*trace, "loop")
+	applier.finishJobs(nil)
+	requireTrace(t, *trace, "apply:l loop finish:l")
+}
+
 func TestHelperRunsOnlySmallJobsAndOneClaimInEachTurn(t *testing.T) {
 	owner := newApplyLoop(Config{
 		ApplyWorkers:       postFunc(func(func()) { t.Error("the worker started below ParallelApplyBytes") }),
