@@ -103,7 +103,7 @@ func (d *rangeDeletion) finishStep(step deletionStep) {
 	}
 }
 
-// adjustWindow also follows the deletion into a more distant cell: its steps appear queued until the window is at its base.
+// adjustWindow also adapts to a more distant cell, whose steps appear queued until the window is at its base.
 func (d *rangeDeletion) adjustWindow(step deletionStep) {
 	if step.window <= baseDeletionStepCount || step.duration < d.minDuration {
 		d.minDuration = step.duration

@@ -52,7 +52,9 @@ func (c *Client) readDifferences(
 	if err != nil {
 		return err
 	}
-	request := &cutlinev1.DiffRequest{Range: scan.Range, From: from.buildMessage(), To: scan.Snapshot, Replica: scan.Replica}
+	request := &cutlinev1.DiffRequest{
+		Range: scan.Range, From: from.buildMessage(), To: scan.Snapshot, Replica: scan.Replica,
+	}
 	pins := c.newScanPins(settings)
 	defer pins.releasePins()
 	byteCount, isStopped := 0, false

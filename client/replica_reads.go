@@ -30,16 +30,21 @@ type readPart struct {
 	address, clusterID string
 }
 
+// fetchLocations returns nil if the gateway does not answer within replicaTimeout.
+func (c *Client) fetchLocations(ctx context.Context, keys Range, replicaName string) *cutlinev1.LocateCellsResponse {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	request := &cutlinev1.LocateCellsRequest{Range: keys.buildMessage(), Replica: replicaName}
+	response, _ := callUnary[cutlinev1.LocateCellsResponse](ctx, c, cutlinev1.Bulk_LocateCells_FullMethodName, request)
+	return response
+}
+
 // locateParts yields parts that cover keys, in key order. It selects each source only when the part is
 // needed, so that a node that has failed is not selected again.
 func (c *Client) locateParts(ctx context.Context, keys Range, replicaName string) iter.Seq[readPart] {
 	return func(yield func(readPart) bool) {
-		lookupContext, cancel := context.WithTimeout(ctx, replicaTimeout)
-		request := &cutlinev1.LocateCellsRequest{Range: keys.buildMessage(), Replica: replicaName}
 		// Without a response, the gateway reads all keys.
-		response, _ := callUnary[cutlinev1.LocateCellsResponse](
-			lookupContext, c, cutlinev1.Bulk_LocateCells_FullMethodName, request)
-		cancel()
+		response := c.fetchLocations(ctx, keys, replicaName)
 		// unread starts with the cells that are left to the gateway, which reads adjacent ones in one stream.
 		unread := keys
 		cell := Range{End: keys.Start}

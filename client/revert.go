@@ -52,7 +52,7 @@ func (c *Client) Revert(ctx context.Context, job *Revert, report func(RevertEntr
 	pins := c.newScanPins(readSettings{})
 	defer pins.releasePins()
 	pins.keepSnapshots(job.Keys, job.From.buildMessage(), job.To.buildMessage())
-	err := readStream(ctx, c, run.newHandler(job.IsDryRun, run.reportEntries))
+	err := readFromSource(ctx, c, c.selectRevertNode(ctx, job.Keys), run.newHandler(job.IsDryRun, run.reportEntries))
 	if err == nil {
 		err = run.reportErr
 	}
@@ -62,6 +62,19 @@ func (c *Client) Revert(ctx context.Context, job *Revert, report func(RevertEntr
 	detail := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the revert has stopped at key %.200q: %v", job.Keys.Start, err)
 	return &Error{Detail: detail, cause: ctx.Err()}
+}
+
+// selectRevertNode returns the leader of the first cell of keys, unless the gateway has a replica of that cell. A node
+// in another region would pay a long round trip for every few thousand writes. The whole revert stays on one node,
+// because a stream that is closed early may have written keys that it has not reported.
+func (c *Client) selectRevertNode(ctx context.Context, keys Range) readPart {
+	located := c.fetchLocations(ctx, keys, "")
+	cells := located.GetCells()
+	if len(cells) == 0 || len(cells[0].Endpoints) == 0 {
+		return readPart{keys: keys}
+	}
+	address := c.replicaNodes.selectAddress([]string{cells[0].LeaderEndpoint}, c.getElapsed())
+	return readPart{keys: keys, address: address, clusterID: located.ClusterId}
 }
 
 // ResolveRevert replaces the snapshots of job by cuts or times, and writes nothing. Revert does so itself. A caller

@@ -88,7 +88,10 @@ func (s *modelledStore) chooseKey() string {
 }
 
 func (s *modelledStore) chooseRange() client.Range {
-	return []client.Range{{}, {Start: s.chooseKey()}, {End: s.chooseKey()}, client.Between(s.chooseKey(), s.chooseKey())}[s.random.IntN(4)]
+	ranges := []client.Range{
+		{}, {Start: s.chooseKey()}, {End: s.chooseKey()}, client.Between(s.chooseKey(), s.chooseKey()),
+	}
+	return ranges[s.random.IntN(4)]
 }
 
 // writeKeys returns a snapshot with exactly s.rows. A few values are large enough to end a page.
@@ -383,7 +386,8 @@ func TestRevertAndDeletePrefixSurviveKills(t *testing.T) {
 
 	// The first node runs the revert until it is killed.
 	var reported []string
-	requireNoError(t, c.newClient().Revert(ctx, &client.Revert{Keys: keys, To: complete}, func(entry client.RevertEntry) error {
+	job := client.Revert{Keys: keys, To: complete}
+	requireNoError(t, c.newClient().Revert(ctx, &job, func(entry client.RevertEntry) error {
 		requireEqual(t, "the conflict of "+entry.Key, entry.Outcome.IsConflict(), false)
 		reported = append(reported, formatKeyValue(*entry.Row))
 		if len(reported) == rowCount/10 {

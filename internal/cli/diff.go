@@ -17,7 +17,8 @@ func newDiffCommand(options *globalOptions) *cobra.Command {
 			"  cutline diff quota/ --from-pin january --to-pin february --output json",
 		Args: cobra.ExactArgs(1),
 	}
-	from, to := addPrefixedSnapshotFlags(command, "from-", "compare from"), addPrefixedSnapshotFlags(command, "to-", "compare to")
+	from := addPrefixedSnapshotFlags(command, "from-", "compare from")
+	to := addPrefixedSnapshotFlags(command, "to-", "compare to")
 	command.MarkFlagsOneRequired("from-cut", "from-as-of", "from-pin")
 	addAsReportedFlag(command, &to.asReported)
 	bounds, replica := addKeyBounds(command), addReplicaFlag(command)

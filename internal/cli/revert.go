@@ -32,7 +32,7 @@ func newRevertCommand(options *globalOptions) *cobra.Command {
 	command.MarkFlagsOneRequired("to-cut", "to-as-of", "to-pin")
 	bounds := addKeyBounds(command)
 	var job client.Revert
-	command.Flags().Func("principal", "revert only the keys that the principal `NAME` has written", func(name string) error {
+	command.Flags().Func("principal", "select the keys that principal `NAME` has written", func(name string) error {
 		job.Principal = name
 		if name == "" {
 			return errors.New("the name must not be empty")
@@ -77,7 +77,7 @@ func (o *globalOptions) runRevert(ctx context.Context, store *client.Client, job
 	err = cmp.Or(err, writer.Flush())
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		start := base64.StdEncoding.EncodeToString([]byte(job.Keys.Start))
-		fmt.Fprintf(o.stderr, "%s; to skip those when you resume, add --start-base64 %q\n", totals.formatSummary(false), start)
+		fmt.Fprintf(o.stderr, "%s; to skip those, resume with --start-base64 %q\n", totals.formatSummary(false), start)
 	}
 	if err != nil {
 		return err

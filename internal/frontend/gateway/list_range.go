@@ -98,10 +98,9 @@ func (l *rangeLister) addResult(page *cutlinev1.ListRangeResponse, result *cutli
 
 // countCells counts the rows in the first cells of keys.
 func (l *rangeLister) countCells(keys keyspace.Range, done func(*cutlinev1.ListRangeResponse, error)) {
-	cluster := l.gateway.routes.Load().directory
 	var parts []keyspace.Range
-	for _, cell := range cluster.Cells[cluster.FindCellIndex(keys.Start):] {
-		if !keys.Overlaps(cell.Range) || len(parts) == maxCountedCellCount {
+	for cell := range iterateCells(l.gateway.routes.Load().directory, keys) {
+		if len(parts) == maxCountedCellCount {
 			break
 		}
 		parts = append(parts, keys.Intersect(cell.Range))

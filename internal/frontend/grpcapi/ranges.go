@@ -31,7 +31,8 @@ func (s *rangeService) ListRange(
 func (s *rangeService) ScanRange(
 	request *cutlinev1.ScanRangeRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse],
 ) error {
-	scan, err := openPages(stream.Context(), s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
+	ctx := stream.Context()
+	scan, err := openPages(ctx, s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
 		backend.cells.OpenRangeScan(request, done)
 	})
 	if err != nil {
@@ -43,7 +44,8 @@ func (s *rangeService) ScanRange(
 func (s *rangeService) CountRange(
 	request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.CountResponse],
 ) error {
-	scan, err := openPages(stream.Context(), s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
+	ctx := stream.Context()
+	scan, err := openPages(ctx, s.server, request, func(backend *storeBackend, done func(*gateway.Scan, error)) {
 		backend.cells.OpenCount(request, done)
 	})
 	if err != nil {

@@ -53,7 +53,9 @@ func (s *storeService) Digest(request *cutlinev1.ScanRequest, stream grpc.Server
 	})
 }
 
-func (s *storeService) openScan(ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool) (pageReader, error) {
+func (s *storeService) openScan(
+	ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool,
+) (pageReader, error) {
 	return openPages(ctx, s.server, request, func(backend *storeBackend, done func(pageReader, error)) {
 		backend.openScan(request, digestOnly, done)
 	})

@@ -20,7 +20,7 @@ func formatOptionalRow(row *record.Record) string {
 	return formatRow(row)
 }
 
-// listDifferences returns a line for each of keys whose record differs between low and high, and its revisions between them.
+// listDifferences returns a line for each of keys that differs between low and high, and the revisions between them.
 func (m model) listDifferences(keys keyspace.Range, low, high int64) (lines []string, revisions map[string][]int64) {
 	revisions = map[string][]int64{}
 	for _, version := range slices.Backward(m) {
@@ -72,7 +72,8 @@ func (h *harness) checkComparison(view *View, comparison Comparison, pageKeyCoun
 			return err
 		}
 	}
-	if !slices.Equal(lines, expectedLines) || visitsVersions && !maps.EqualFunc(revisions, expectedRevisions, slices.Equal) {
+	hasWrongVersions := visitsVersions && !maps.EqualFunc(revisions, expectedRevisions, slices.Equal)
+	if hasWrongVersions || !slices.Equal(lines, expectedLines) {
 		h.Fatalf("%v from %d to %d has the changes %q at %v; expected %q at %v",
 			keys, comparison.Low, comparison.High, lines, revisions, expectedLines, expectedRevisions)
 	}

@@ -50,7 +50,9 @@ func (c *Client) chooseTarget() Target {
 }
 
 // normalizePage returns the keys that a page of keys covers, and sorts its rows in ascending order.
-func (c *Client) normalizePage(page *replica.Page, keys keyspace.Range, order keyspace.Order, limit int) keyspace.Range {
+func (c *Client) normalizePage(
+	page *replica.Page, keys keyspace.Range, order keyspace.Order, limit int,
+) keyspace.Range {
 	if order == keyspace.Descending {
 		slices.Reverse(page.Rows)
 	}
@@ -74,7 +76,8 @@ func (c *Client) listReversePage(keys keyspace.Range, done func()) {
 	sendRequest := func(running *node.Node, respond func(*cutlinev1.ListRangeResponse, error)) {
 		running.Gateway.ListRange(request, serverTimeout, respond)
 	}
-	Request(chooseElement(c.random, c.nodes), attemptTimeout, sendRequest, func(response *cutlinev1.ListRangeResponse, err error) {
+	target := chooseElement(c.random, c.nodes)
+	Request(target, attemptTimeout, sendRequest, func(response *cutlinev1.ListRangeResponse, err error) {
 		defer done()
 		if err != nil {
 			record.Finish(&cutlinev1.Result{Error: cutlinev1.ConvertError(err)}, c.cluster.GetTimestamp())
@@ -133,7 +136,9 @@ func (c *Client) compareTargets(keys keyspace.Range, from, to Target, done func(
 		rowCount += int(page.RowCount)
 	})
 	openDiff := func(running *node.Node, respond func(*gateway.Scan, error)) {
-		running.Gateway.OpenDiff(request, gateway.DiffOptions{}, func(diff gateway.Diff, err error) { respond(diff.Scan, err) })
+		running.Gateway.OpenDiff(request, gateway.DiffOptions{}, func(diff gateway.Diff, err error) {
+			respond(diff.Scan, err)
+		})
 	}
 	openCount := func(running *node.Node, respond func(*gateway.Scan, error)) {
 		count := &cutlinev1.ScanRequest{Range: request.Range, Snapshot: request.To, TimeoutMs: request.TimeoutMs}
