@@ -405,3 +405,23 @@ func (c *testCluster) readHighestRevision(keys client.Range) int64 {
 	requireNoError(c.t, err)
 	return c.client.GetHighestRevision()
 }
+
+func TestUnorderedDeletionAndRevertSkipNamespaces(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	admin := principal{c.client, c, c.GetAdminFiles()}
+	admin.runCommandLines("put a 1", "put ~z 1", "cell split ~a")
+	c.pinAfterWrites("before", "~zz")
+	admin.runCommandLines("put p/a 1", "namespace create first --from-prefix p/", "namespace create second")
+	countNamespaceRows := func() int64 {
+		rowCount, err := c.client.CountRows(t.Context(), client.Prefix(cutlinev1.NamespaceKeyPrefix), nil)
+		requireNoError(t, err)
+		return rowCount
+	}
+	rowCount := countNamespaceRows()
+	requireEqual(t, "whether the namespaces have rows", rowCount > 0, true)
+	admin.requireOutput("delete --unordered --prefix "+cutlinev1.NamespaceKeyPrefix, 2)
+	admin.requireOutput("delete --unordered --prefix= --all-keys", 0, "deleted 4 keys")
+	admin.requireOutput("revert ~ --to-pin before", 0, "reverted|put|~z|1|", `reverted|put|~zz|""|`)
+	requireEqual(t, "the number of rows of namespaces", countNamespaceRows(), rowCount)
+}
