@@ -2,12 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -54,60 +52,6 @@ func (c *Client) DeleteRange(
 	}
 }
 
-// maxDeletedCellCount is the number of cells in which DeleteRangeUnordered works at once.
-const maxDeletedCellCount = 8
-
-// DeleteRangeUnordered is DeleteRange for several cells at once. It is faster, but the keys that remain at any moment
-// need not be the highest ones. The calls of reportProgress do not overlap.
-func (c *Client) DeleteRangeUnordered(ctx context.Context, keys Range, reportProgress func(int64)) (int64, error) {
-	cells, err := c.ListCellRanges(ctx, keys)
-	if err != nil {
-		return 0, err
-	}
-	var mutex sync.Mutex
-	var total rangeDeletion
-	deleteCell := func(cell Range) error {
-		var reportedCount int64
-		_, err := c.DeleteRange(ctx, cell, func(deletedCount int64) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.deletedCount += deletedCount - reportedCount
-			reportedCount = deletedCount
-			if reportProgress != nil {
-				reportProgress(total.deletedCount)
-			}
-		})
-		mutex.Lock()
-		defer mutex.Unlock()
-		total.recordError(err)
-		return err
-	}
-	// A failure starts no further cell. It cancels no running step, whose outcome would then be unknown.
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(maxDeletedCellCount)
-	for _, cell := range joinNamespaceCells(cells) {
-		if failed.Err() == nil {
-			group.Go(func() error { return deleteCell(cell) })
-		}
-	}
-	_ = group.Wait() // total has the error.
-	return total.deletedCount, total.buildError(ctx)
-}
-
-// joinNamespaceCells joins each of cells that has only rows of namespaces with its neighbors. A deletion skips such
-// rows within a wider range, and is refused otherwise.
-func joinNamespaceCells(cells []Range) (joined []Range) {
-	hasOnlyNamespaces := func(keys Range) bool { return keys.Intersect(Prefix(cutlinev1.NamespaceKeyPrefix)) == keys }
-	for _, cell := range cells {
-		if last := len(joined) - 1; last >= 0 && (hasOnlyNamespaces(cell) || hasOnlyNamespaces(joined[last])) {
-			joined[last].End = cell.End
-		} else {
-			joined = append(joined, cell)
-		}
-	}
-	return joined
-}
-
 // deletionStep is one DELETE_RANGE.
 type deletionStep struct {
 	start []byte
@@ -152,15 +96,10 @@ func (d *rangeDeletion) finishStep(step deletionStep) {
 	case code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && step.window > 1:
 		// The other steps may have used the rate limit of the caller.
 		d.window = 1
+	case errors.Is(step.err, ErrOutcomeUnknown):
+		d.err = step.err
 	default:
-		d.recordError(step.err)
-	}
-}
-
-// recordError lets no refusal hide an unknown outcome. err may be nil.
-func (d *rangeDeletion) recordError(err error) {
-	if d.err == nil || errors.Is(err, ErrOutcomeUnknown) {
-		d.err = err
+		d.err = cmp.Or(d.err, step.err)
 	}
 }
 

@@ -406,7 +406,7 @@ func (c *testCluster) readHighestRevision(keys client.Range) int64 {
 	return c.client.GetHighestRevision()
 }
 
-func TestUnorderedDeletionAndRevertSkipNamespaces(t *testing.T) {
+func TestRevertSkipsNamespaces(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})
 	admin := principal{c.client, c, c.GetAdminFiles()}
@@ -420,8 +420,7 @@ func TestUnorderedDeletionAndRevertSkipNamespaces(t *testing.T) {
 	}
 	rowCount := countNamespaceRows()
 	requireEqual(t, "whether the namespaces have rows", rowCount > 0, true)
-	admin.requireOutput("delete --unordered --prefix "+cutlinev1.NamespaceKeyPrefix, 2)
-	admin.requireOutput("delete --unordered --prefix= --all-keys", 0, "deleted 4 keys")
+	admin.requireOutput("delete --prefix= --all-keys", 0, "deleted 4 keys")
 	admin.requireOutput("revert ~ --to-pin before", 0, "reverted|put|~z|1|", `reverted|put|~zz|""|`)
 	requireEqual(t, "the number of rows of namespaces", countNamespaceRows(), rowCount)
 }

@@ -100,7 +100,6 @@ func newDeleteCommand(options *globalOptions) *cobra.Command {
 	flags := addWriteFlags(command)
 	prefix := command.Flags().String("prefix", "", "delete the keys with `PREFIX`, in steps; repeat it after an interruption")
 	deletesAllKeys := command.Flags().Bool("all-keys", false, "confirm an empty --prefix, which deletes every key")
-	isUnordered := command.Flags().Bool("unordered", false, "let --prefix work in several cells at once, which is faster")
 	command.MarkFlagsMutuallyExclusive("prefix", "if-revision")
 	command.MarkFlagsMutuallyExclusive("prefix", "after-revision")
 	command.Args = func(command *cobra.Command, arguments []string) error {
@@ -110,8 +109,6 @@ func newDeleteCommand(options *globalOptions) *cobra.Command {
 			return newUsageError("an empty --prefix deletes every key; add --all-keys to confirm that")
 		case !isEmptyPrefix && *deletesAllKeys:
 			return newUsageError(`--all-keys applies only to --prefix ""`)
-		case *isUnordered && !hasPrefix:
-			return newUsageError("--unordered applies only to --prefix")
 		case hasPrefix:
 			return cobra.ExactArgs(0)(command, arguments)
 		}
@@ -119,7 +116,7 @@ func newDeleteCommand(options *globalOptions) *cobra.Command {
 	}
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if len(arguments) == 0 {
-			return options.deletePrefix(ctx, store, *prefix, *isUnordered)
+			return options.deletePrefix(ctx, store, *prefix)
 		}
 		revision, err := store.Delete(ctx, arguments[0], flags.getOptions()...)
 		if err != nil {
@@ -130,15 +127,9 @@ func newDeleteCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func (o *globalOptions) deletePrefix(ctx context.Context, store *client.Client, prefix string, isUnordered bool) error {
-	deleteRange := store.DeleteRange
-	// This uses the loops of several cells. It is off because v0.3 promises ascending order, and suits every
-	// caller that does not rely on that (journal/range-queries.md).
-	if isUnordered {
-		deleteRange = store.DeleteRangeUnordered
-	}
+func (o *globalOptions) deletePrefix(ctx context.Context, store *client.Client, prefix string) error {
 	reportedAt := time.Now()
-	deletedCount, err := deleteRange(ctx, client.Prefix(prefix), func(deletedCount int64) {
+	deletedCount, err := store.DeleteRange(ctx, client.Prefix(prefix), func(deletedCount int64) {
 		if time.Since(reportedAt) >= time.Second {
 			reportedAt = time.Now()
 			fmt.Fprintf(o.stderr, "deleted %d keys so far\n", deletedCount)
