@@ -11,8 +11,8 @@ import (
 )
 
 // A step deletes the first keys that remain in its range, so concurrent steps with the same start delete consecutive
-// batches, in ascending order. Their number grows while they do not queue behind each other, which would also delay
-// the other requests of their node.
+// batches, in ascending order. Their number grows while they do not queue behind each other. One of them is an
+// ordinary write, and the others are background work, which a node slows down while it delays other requests.
 const (
 	maxDeletionStepCount = 256
 	// baseDeletionStepCount steps run at any delay, so that a busy node does not serialize them.
@@ -35,16 +35,19 @@ func (c *Client) DeleteRange(
 	reportProgress func(int64),
 ) (deletedCount int64, err error) {
 	deletion := rangeDeletion{start: []byte(keys.Start), window: 1}
+	hasForegroundStep := false
 	finished := make(chan deletionStep)
 	for runningCount := 0; ; runningCount-- {
 		for ; runningCount < deletion.window && !deletion.isComplete && deletion.err == nil; runningCount++ {
-			step := deletionStep{start: deletion.start, window: deletion.window}
+			step := deletionStep{start: deletion.start, window: deletion.window, isBackground: hasForegroundStep}
+			hasForegroundStep = true
 			go func() { finished <- c.runDeletionStep(ctx, step, keys.End) }()
 		}
 		if runningCount == 0 {
 			return deletion.deletedCount, deletion.buildError(ctx)
 		}
 		step := <-finished
+		hasForegroundStep = hasForegroundStep && step.isBackground
 		deletion.finishStep(step)
 		if reportProgress != nil && step.err == nil {
 			reportProgress(deletion.deletedCount)
@@ -56,17 +59,22 @@ func (c *Client) DeleteRange(
 type deletionStep struct {
 	start []byte
 	// window is that of the call at the start of the step.
-	window   int
-	result   *cutlinev1.Result
-	err      error
-	duration time.Duration
+	window       int
+	isBackground bool
+	result       *cutlinev1.Result
+	err          error
+	duration     time.Duration
 }
 
 func (c *Client) runDeletionStep(ctx context.Context, step deletionStep, end string) deletionStep {
 	startedAt := c.getElapsed()
-	step.result, step.err = c.executeOperation(ctx, &cutlinev1.Operation{
+	operation := &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, Key: step.start, End: []byte(end),
-	})
+	}
+	if step.isBackground {
+		operation.Limit = fullDeletionStepKeyCount
+	}
+	step.result, step.err = c.executeOperation(ctx, operation)
 	step.duration = c.getElapsed() - startedAt
 	return step
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -48,5 +49,26 @@ func TestDeleteRangeRepeatsOnlyOverloadedStepsThatRanConcurrently(t *testing.T) 
 		if !errors.Is(deletion.err, expected) || deletion.window != 1 {
 			t.Fatalf("the deletion is %+v; expected the error %v", deletion, expected)
 		}
+	}
+}
+
+func TestDeleteRangeSendsItsConcurrentStepsAsBackgroundWork(t *testing.T) {
+	var foregroundCount, backgroundCount atomic.Int64
+	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		if operation.IsBackgroundWrite() {
+			backgroundCount.Add(1)
+		} else if foregroundCount.Add(1) == 1 {
+			return &cutlinev1.Result{Revision: 1, Counter: fullDeletionStepKeyCount, NextKey: []byte("m")}
+		}
+		return &cutlinev1.Result{Revision: 2, Counter: 1}
+	}})
+	store, err := New(Config{Endpoints: []string{node.address}, Timeout: longTimeout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = store.Close() })
+	deletedCount, err := store.DeleteRange(t.Context(), Between("a", "z"), nil)
+	if err != nil || deletedCount != fullDeletionStepKeyCount+2 || backgroundCount.Load() != 1 {
+		t.Fatalf("the count is %d and the error %v, after %d background steps", deletedCount, err, backgroundCount.Load())
 	}
 }

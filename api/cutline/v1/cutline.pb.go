@@ -223,7 +223,8 @@ const (
 	OperationType_OPERATION_TYPE_WRITE_ROWS OperationType = 20
 	// Deletes the first keys of [key, end) at one revision: about 256, and only those
 	// of one cell. The result has their number in counter. Continue at its next_key,
-	// unless that is empty.
+	// unless that is empty. Any limit but 0 makes it background work, like WRITE_ROWS, and
+	// does not change the number of keys. Set it in all but one of concurrent steps.
 	OperationType_OPERATION_TYPE_DELETE_RANGE OperationType = 21
 	// WRITE_ROWS, in which a row that creates its key also keeps its version and its principal,
 	// unless they are 0. A principal needs the admin grant for all keys.

@@ -23,3 +23,8 @@ func (o RevertOutcome) IsConflict() bool {
 func IsCompressibleMethod(fullName string) bool {
 	return fullName == Store_Scan_FullMethodName || fullName == Ranges_ScanRange_FullMethodName
 }
+
+// IsBackgroundWrite reports whether a node paces o so that it does not delay other requests.
+func (o *Operation) IsBackgroundWrite() bool {
+	return o.Type.IsRowWrite() || o.Type == OperationType_OPERATION_TYPE_DELETE_RANGE && o.Limit != 0
+}

@@ -21,6 +21,8 @@ const (
 	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
+	// A step of a range deletion counts as a batch of 256 rows with 128 bytes each.
+	deletionStepBytes = 32 << 10
 	// The throttled feeds that a node reads from other regions share remotePageWindowBytes, because the rate may exceed
 	// the link. They get more only from a node whose flow.PageWindow is larger.
 	remotePageWindowBytes = 256 << 10
@@ -182,10 +184,14 @@ func (f *FrontEnd) startRowBatch(c *call) {
 		const overloaded = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
 		c.failCall(cutlinev1.Errorf(overloaded, "background work was throttled until its timeout"))
 	}
-	f.config.Background.AdmitWork(rowBatchCostFactor*len(c.operation.Value), func() { f.port.GetLoop().Post(startWrite) })
+	sizeBytes := len(c.operation.Value)
+	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
+		sizeBytes = deletionStepBytes
+	}
+	f.config.Background.AdmitWork(rowBatchCostFactor*sizeBytes, func() { f.port.GetLoop().Post(startWrite) })
 }
 
 // isForeground reports whether the latency of c shows how much background work its region can bear.
 func (c *call) isForeground() bool {
-	return c.route.remoteNodes == nil && !c.operation.Type.IsRowWrite()
+	return c.route.remoteNodes == nil && !c.operation.IsBackgroundWrite()
 }

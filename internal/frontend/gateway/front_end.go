@@ -196,7 +196,7 @@ func (f *FrontEnd) admitCall(c *call, operation *cutlinev1.Operation) {
 	switch {
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && operation.Limit == 0:
 		c.operation.Limit = cutlinev1.DefaultListRows
-	case operation.Type.IsRowWrite() && c.scope != scopeReplica:
+	case operation.IsBackgroundWrite() && c.scope != scopeReplica:
 		c.enterStage(tracing.StageQueue, f.now)
 		f.startRowBatch(c)
 		return
