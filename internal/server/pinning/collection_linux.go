@@ -14,7 +14,7 @@ const (
 	earlyCollectionBytes = 160 << 20
 	earlyCollectionShare = 0.35
 	// After maxMarkingPause the loops resume, and share the CPUs with the rest of the marking.
-	maxMarkingPause     = 25 * time.Millisecond
+	maxMarkingPause     = 40 * time.Millisecond
 	markingPollInterval = 200 * time.Microsecond
 )
 
