@@ -7,7 +7,7 @@ import (
 )
 
 // assignLoop knows only the number of streams that have ever had an operation. Their rates differ, and some are
-// standbys again. The busiest loop sets the tail latency of the node (journal/tail-causes.md).
+// standbys again. The busiest loop sets the tail latency of the node (journal/stream-migration.md).
 
 const (
 	// Loops are balanced while their rates differ by at most maxRateGapShare of the higher one.
