@@ -57,4 +57,8 @@ Root entries there had 2.8 KB, so [rounding](cut-reports.md) gained almost nothi
 | --- | --- |
 | 20,000 idle cells on six nodes: 0.1 cores each | 0.45-0.67 cores, one run. The profile is [still flat](idle-cells.md). |
 | 10,000 clients, each with a session, a watch and one request/s: 1.4 cores | 5.7 cores, one run. System calls take 54%, and no function of a node stands out. |
-| Small scans at a cut grow from 3 to 12 nodes | Not reliably. Three runs of 2 s gave 27,700, 31,500 and 27,500 a second on three nodes, and 49,400, 26,600 and 23,700 on twelve. Without the throttle for first pages, one run gave 27,800 and 35,000. |
+| Small scans at a cut grow from 3 to 12 nodes | No. See below. |
+
+Small scans, in thousands per second on three nodes and on twelve: 27.7; 49.4, then 31.5; 26.6, then 27.5; 23.7 and 26.0; 23.1 in runs of 2 s, and 29.5; 25.9 in one of 7 s.
+Without the throttle for first pages, one run gave 27.8; 35.0, so the throttle is not the only limit. The twelve nodes were 70-95% busy, and the generator used five to seven cores.
+In a profile, the scan's handler and its pages took a fifth of a node's time. The event loops, which carry the unbatched writes, took a third, and the growth of the heap a sixth.
