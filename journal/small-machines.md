@@ -43,7 +43,7 @@ At the full peak the root moved eight replicas in six minutes, mostly off nodes 
 
 | Finding | Change |
 | --- | --- |
-| Any penalty moved a replica. | It takes half of the highest penalty. |
+| Any penalty moved a replica. | The threshold became half of the highest penalty, and c8c73305 replaced it with [a stricter rule](../docs/cuts.md#the-root). |
 | The backoff was in the memory of the leader, so a move of the leader reset it. | Every node counts the moves in its directory. |
 | After two moves of the leader, the most distant learner applied an entry 2.1 and 1.4 s after the leader, and the voters within 0.25 s. | Voters keep connections to all remote replicas. The simulated delay, with dials of one round trip, falls from 316-436 to 238-289 ms. Real dials take three. |
 | Readers on a joining replica asked it first, and waited up to 235 ms longer in the simulation. | It is the last choice in its region. |
