@@ -41,7 +41,9 @@ type Saturation struct {
 // UpdatePenalty returns the penalty of the node after comparison.
 func (s *Saturation) UpdatePenalty(comparison Comparison) Penalty {
 	medianDelay := comparison.GetMedianLoopDelay()
-	maxDelay := max(saturatedFactor*medianDelay, minSaturatedDelay)
+	// Many virtual machines wait some milliseconds for a CPU. Without a queue, that is normal up to minSlowLatency.
+	minDelay := min(minSaturatedDelay+comparison.SchedulingDelay, minSlowLatency)
+	maxDelay := max(saturatedFactor*medianDelay, minDelay)
 	increment, maxPenalty := 1, maxSaturationPenalty
 	isStarved := comparison.isStarved()
 	if isStarved {

@@ -56,6 +56,11 @@ func TestStarvedNodeGivesUpAllItsWork(t *testing.T) {
 	own := NodeReport{LoopDelay: 20 * time.Millisecond}
 	comparison := Comparison{Own: own, Peers: peers, SchedulingDelay: 6 * time.Millisecond}
 	var saturation Saturation
+	withoutQueue := comparison
+	withoutQueue.SchedulingDelay = 15 * time.Millisecond
+	for range time.Minute / ComparisonInterval {
+		saturation.UpdatePenalty(withoutQueue)
+	}
 	for second, expected := range []Penalty{0, 0, 1, 2, 3, 4, 5, 6, 7, MaxPenalty, MaxPenalty} {
 		saturation.UpdatePenalty(comparison)
 		if penalty := saturation.UpdatePenalty(comparison); penalty != expected {
