@@ -16,3 +16,10 @@ func (a *Admission) IsBacklogged(cell *Window) bool {
 	hasHalfOfLimit := 2*deferrableBytes > a.node.getServedBytes() && a.node.requestCount >= minQueueLength
 	return hasHalfOfLimit && cell.byteCount.Load() > cell.getServedBytes()
 }
+
+// CountRequests returns an estimate of the requests in progress for cell.
+func (a *Admission) CountRequests(cell *Window) int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return cell.requestCount
+}

@@ -21,6 +21,9 @@ const (
 	minRemainingTimeout = time.Second
 	// maxDeferredBytes bounds the deferred writes of a node. Only short queues grow above flow.LargeQueueBytes.
 	maxDeferredBytes = flow.LargeQueueBytes * 5 / 4
+	// A deferred write also waits while its cell has maxStartedWrites in progress. A leader refuses what exceeds its
+	// queue of four batches, which the writes that start after one large commit could overflow.
+	maxStartedWrites = 3 * cutlinev1.MaxBatchOperations
 )
 
 // deferredWrites belongs to one FrontEnd. It has one queue for each pair of a cell and a principal, so neither a
@@ -147,7 +150,8 @@ func (f *FrontEnd) takeDeferredWrite(queue *deferredQueue) bool {
 	write := queue.writes[0]
 	write.timeout = write.deadline - f.now
 	isOverdue := f.now >= write.refuseAt
-	if !isOverdue && f.gateway.admission.writes.IsBacklogged(queue.key.cell) {
+	admission, cell := &f.gateway.admission.writes, queue.key.cell
+	if !isOverdue && (admission.IsBacklogged(cell) || admission.CountRequests(cell) >= maxStartedWrites) {
 		return false
 	}
 	queue.writes[0] = deferredWrite{}
