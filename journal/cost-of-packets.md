@@ -60,6 +60,14 @@ A read needs about three of them, and a write four to five. The targets of 80 ms
 A node cannot tell distance from a queue. With an emulated round trip of 20 ms in the region, the median write of one caller took 50 ms, against 48 ms at 45c1d588.
 With 32 callers and large values it took 83 ms against 67. That is one pair of runs on a busy machine.
 
+A large message takes many turns, and each had a pause. A loop that was idle for eight intervals now skips its next 32 pauses. These are medians of sequential puts of 1 MiB at an emulated round trip of 6 ms, in one run each.
+An earlier observation of 105 ms against 33 did not repeat. The effect on a congested network was not measured.
+
+| Through | 14cca3b, ms | With all pauses | Now |
+| --- | --- | --- | --- |
+| The leader | 11.1 | 14.4 | 12.1 |
+| Each follower | 19.9, 20.3 | 20.7, 23.8 | 20.0, 21.0 |
+
 ## Slow followers
 
 In the first full peak, four cells committed almost nothing for 15 s. Each had its two followers on machines that answered late. The [append credit](append-credit.md) allows what a link delivers

@@ -55,7 +55,7 @@ With groups that are 70 ms apart, one caller in the region of the home has a p50
 
 The main job at 1.2M requests/s on 192 cells used 48.3, 48.4 and 49.0 s of CPU without a declaration, and then 48.7, 48.6 and 47.9 s with all keys declared.
 
-The target of 100,000 two-group transactions/s on three nodes of four cores is missed. Each node applies all three commands on its one consensus loop, in 17 µs together,
+[Later work](transaction-throughput.md) found that one node led nearly all cells in these runs. The target of 100,000 two-group transactions/s on three nodes of four cores is missed. Each node applies all three commands on its one consensus loop, in 17 µs together,
 which bounds it to 58,000/s. The target needs 8 µs. The profile is flat: Prepare takes 4.4 µs, Decide 5.7 and Resolve 5.5. Across them, decoding the parts takes 2.3 µs, the lock and
 intent indexes 3, and the table 2.5. A flat encoding of parts and votes would remove most of the 41 allocations. More consensus loops would use the idle cores, of which there are 8.
 
@@ -71,4 +71,16 @@ Attempts over three or more groups abort each other. Three changes of the coordi
 | Also, the first of those Prepares waits for any holder | 63 | 13 | 36 | 187 | 26 |
 
 None was kept. The last looked best on paper, because it queues the callers at one key. The probable reason for its result is that the home is locked last, out of order, so the head of the queue still aborts.
-A total order needs a lock on the home before the Decide, and a round trip for each part while locks are held. `TestKnownBugContendedTransactionsOfFourGroupsCollapse` shows the bug.
+A total order needs a lock on the home before the Decide, and a round trip for each part while locks are held.
+
+The coordinators of one loop now claim the keys that they will lock, and wait for each other in memory. Only those of different loops still compete. These are the ranges of three seeds, on three nodes.
+
+| Groups of each transaction, of all | 3 of 8 | 4 of 4 | 4 of 8 | 4 of 32 | 8 of 16 |
+| --- | --- | --- | --- | --- | --- |
+| Claims end with each attempt | 242-249 | 66-106 | 104-128 | 478-524 | 74-102 |
+| They last through delays of up to 32 ms | 291-365 | 164-208 | 186-239 | 507-617 | 146-201 |
+| They last through all delays | 476-508 | 318-349 | 365-402 | 713-820 | 306-334 |
+| **Only the key of the conflict stays claimed** | 372-456 | 311-336 | 219-242 | 593-618 | 131-141 |
+
+One caller alone commits 350-410. The gain comes from the whole loop backing off. The third row is the fastest, but one key in doubt would block all other keys of each transaction that needs it.
+More loops mean more competitors, which was not measured.

@@ -42,7 +42,7 @@ A read at a cut pays for that with two to three times as many files, which was n
 | Scratch memory for transactions | `BenchmarkTwoPhaseApply`: 11% less time, 44 to 28 allocations. One group: 21% less, 19 to 13. |
 | Smaller nodes in the tree of locks | None; not kept |
 
-Temporary switches alternated these variants each second, within one write-only run of 35 s. All became slower after 20 s, which was not traced.
+Temporary switches alternated these variants each second, within one write-only run of 35 s. All became [slower](#why-write-only-slows-down) after 20 s.
 
 | Variant | Thousands of puts/s in each second | Mean |
 | --- | --- | --- |
@@ -69,8 +69,28 @@ Runs alternated 45c1d588 with these changes, those of [tail-causes.md](tail-caus
 
 **The p99 of these short runs of the main job is worse in each pair.** The cause was not traced. The third pair had 1.5 and 2.2 cores of steal.
 
+## Why write-only slows down
+
+The disk that the three nodes share is the limit. One run each had 1M keys and 30,000 puts in flight, beside other users of that disk.
+
+| Figure | 7a56d92b | With recycling above the target |
+| --- | --- | --- |
+| Seconds at 0.8-1.0M puts/s and 1.2-1.4 GB/s | 13 | 19 |
+| Afterwards: MB/s that the disk took | 430-790, once 1,250 | 490-650 |
+| Afterwards: WAL batches/s, against 130-290 before | 19-103 | 31-96 |
+| GB discarded, of about 31 written | 15.6 | 3.3 |
+| Thousands of puts/s over 32 and 30 s | 626 | 744 |
+
+The nodes used about one core each while the disk was slow. A cache of the virtual disk probably absorbs the first 18-25 GB. At about 450 bytes for each put and replica, 550 MB/s carry 400,000 puts/s.
+
+Lagging checkpoints keep the WAL at 2-3 GB. Above its target it deleted each obsolete segment, and allocated a new one. It now keeps the segments of its peak size for 5-10 s.
+
+In the main job, a WAL cycle took a mean of 0.65 ms. Its write and its flush each had a p99 below 0.7 ms, and the time between batches one of 1.5-1.7 ms. The disk is therefore not the main cause of that tail.
+
+A flush that prefetches 4 or 8 entries at a time, instead of 32, changed by -6% to +9% across three classes. That was not kept.
+
 ## Wrong guesses
 
 - **Cache misses limit a flush.** For large values, compression and system calls do.
 - **Apply limits transactions.** Cheaper apply on more threads gave no certain gain. The consensus loops are about half busy, and the best median was 47 ms in every version.
-  The client's window and admission are the next suspects.
+  [The causes](transaction-throughput.md) were found later.
