@@ -29,8 +29,11 @@ func (n *Node) startMergeService() {
 }
 
 // RequestMerge serves the MergeCell call of the API.
-func (n *Node) RequestMerge(key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error)) {
-	n.Merges.MergeCell(key, timeout, func(owner *directory.Cell, err *cutlinev1.Error) {
+func (n *Node) RequestMerge(
+	authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error),
+) {
+	authorID = n.GetDirectory().LimitAuthor(authorID)
+	n.Merges.MergeCell(authorID, key, timeout, func(owner *directory.Cell, err *cutlinev1.Error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -38,12 +38,15 @@ type splitReport struct {
 
 // SplitCell is gateway.Gateway.SplitCell with a default timeout.
 func (n *Node) SplitCell(key []byte, done func(*cutlinev1.Error)) {
-	n.Gateway.SplitCell(key, splitTimeout, func(_ *directory.Cell, err *cutlinev1.Error) { done(err) })
+	n.Gateway.SplitCell(0, key, splitTimeout, func(_ *directory.Cell, err *cutlinev1.Error) { done(err) })
 }
 
 // RequestSplit serves the SplitCell call of the API.
-func (n *Node) RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error)) {
-	n.Gateway.SplitCell(key, timeout, func(child *directory.Cell, err *cutlinev1.Error) {
+func (n *Node) RequestSplit(
+	authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error),
+) {
+	authorID = n.GetDirectory().LimitAuthor(authorID)
+	n.Gateway.SplitCell(authorID, key, timeout, func(child *directory.Cell, err *cutlinev1.Error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -18,12 +17,9 @@ func (c *Client) ListAuditRecords(
 	startCall(c, request.Validate(), timeout, start, unmarshalMessage[cutlinev1.ListAuditRecordsResponse], done)
 }
 
-// limitAuthor returns state.Change.AuthorID, which must be 0 while a root replica may not support it.
+// limitAuthor returns state.Change.AuthorID.
 func (c *Client) limitAuthor(authorID uint32) uint32 {
-	if c.config.GetDirectory().FeatureLevel < directory.FeatureLevelAuditLog {
-		return 0
-	}
-	return authorID
+	return c.config.GetDirectory().LimitAuthor(authorID)
 }
 
 func (m *machine) serveListAuditRecords(incoming *request, argument []byte) {
@@ -38,9 +34,6 @@ func (m *machine) serveListAuditRecords(incoming *request, argument []byte) {
 
 // logAuditedChange writes the records to the node's log too, where no principal can displace them.
 func (m *machine) logAuditedChange(audited state.AuditedChange) {
-	if len(audited.Records) == 0 {
-		return
-	}
 	// One change of grants can have thousands of records.
 	m.service.config.ResponseWorkers.Post(func() {
 		for _, record := range audited.Records {

@@ -168,7 +168,9 @@ func (m *machine) Apply(data []byte) error {
 	}
 	if outcome.Result != nil {
 		m.finishCommits(outcome.Result)
-		m.logAuditedChange(outcome.Audited)
+		for _, audited := range outcome.Audited {
+			m.logAuditedChange(audited)
+		}
 	}
 	return nil
 }

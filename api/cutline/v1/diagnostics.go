@@ -29,6 +29,8 @@ const (
 	AuditScheduleDelete   = "schedule.delete"
 	AuditNamespaceCreate  = "namespace.create"
 	AuditNamespaceDelete  = "namespace.delete"
+	AuditCellSplit        = "cell.split"
+	AuditCellMerge        = "cell.merge"
 	AuditNodeJoin         = "node.join"
 	AuditNodeDecommission = "node.decommission"
 	AuditNodeCancel       = "node.cancel_decommission"
@@ -51,6 +53,7 @@ var auditActions = []string{
 	AuditNamespaceCreate, AuditNamespaceDelete, AuditNodeJoin, AuditNodeDecommission, AuditNodeCancel,
 	AuditNodeRetire, AuditNodeReinstate, AuditNodeRevoke, AuditAddressChange, AuditRecoverCell, AuditRecoverRoot,
 	AuditLostChanges, AuditRestoreBegin, AuditRestoreFinish, AuditRetentionShrink, AuditClusterUpgrade,
+	AuditCellSplit, AuditCellMerge,
 }
 
 // GetAuditKind returns the part of action before its period.

@@ -169,6 +169,7 @@ func (r *replica) measureLoad(now time.Duration) {
 		r.config.Logger.Info("starting a split", "cell", r.id, "table_bytes", load.TableBytes, "writes_per_s", int(load.WriteRate), "reads_per_s", int(load.ReadRate))
 		r.split.requestedKey = key
 		r.split.isAutomatic = true
+		r.split.authorID = 0
 		s.isSplitting.Store(true)
 	}
 }

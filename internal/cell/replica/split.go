@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -46,6 +47,8 @@ type splitState struct {
 	requestedKey []byte
 	// isAutomatic is set if the size or the load of the cell has selected requestedKey.
 	isAutomatic bool
+	// authorID is the first principal that has asked for requestedKey, or 0.
+	authorID uint32
 	// No further entry is proposed before nextProposalAt, unless the last one is applied.
 	nextProposalAt time.Duration
 }
@@ -61,11 +64,11 @@ type pendingChild struct {
 // RequestSplit asks the local replica of a cell to split it at key, and calls done on any
 // goroutine. The result is nil if key is a boundary of the cell, INVALID if it cannot become
 // one, and otherwise UNAVAILABLE: the caller repeats the request until the split is applied.
-func (m *Manager) RequestSplit(id directory.GroupID, key []byte, done func(*cutlinev1.Error)) {
-	m.runOnReplica(id, done, func(target *replica) { done(target.requestSplit(key)) })
+func (m *Manager) RequestSplit(id directory.GroupID, authorID uint32, key []byte, done func(*cutlinev1.Error)) {
+	m.runOnReplica(id, done, func(target *replica) { done(target.requestSplit(authorID, key)) })
 }
 
-func (r *replica) requestSplit(key []byte) *cutlinev1.Error {
+func (r *replica) requestSplit(authorID uint32, key []byte) *cutlinev1.Error {
 	switch keys := r.cell.GetRange(); {
 	case bytes.Equal(key, keys.Start):
 		return r.keepFirstKey()
@@ -82,11 +85,13 @@ func (r *replica) requestSplit(key []byte) *cutlinev1.Error {
 	if r.split.requestedKey == nil {
 		r.split.requestedKey = key
 		r.split.isAutomatic = false
+		r.split.authorID = authorID
 		r.wakeGroup()
 		r.advanceSplit(r.config.Clock.GetElapsed())
 	}
 	if bytes.Equal(r.split.requestedKey, key) {
 		r.split.isAutomatic = false
+		r.split.authorID = cmp.Or(r.split.authorID, authorID)
 	}
 	return newUnavailableError("cell %d is preparing a split at key %q", r.id, r.split.requestedKey)
 }
@@ -114,7 +119,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 		s.requestedKey = nil
 		return
 	}
-	split := directory.Split{Parent: r.id, Key: s.requestedKey}
+	split := directory.Split{Parent: r.id, Key: s.requestedKey, AuthorID: s.authorID}
 	split.IsAutomatic = s.isAutomatic && r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges)
 	if isPrepared {
 		split.Child, split.Membership = r.group.NewChildID(), r.group.GetMembership().NewChildMembership()

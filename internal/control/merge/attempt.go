@@ -112,7 +112,7 @@ func (a *attempt) runStep(
 }
 
 // planMerge starts to remove the boundary at key. Nothing is frozen unless the merge is likely to succeed.
-func (a *attempt) planMerge(key []byte, isAutomatic bool) {
+func (a *attempt) planMerge(key []byte, isAutomatic bool, authorID uint32) {
 	planned, err := policy.PlanMerge(a.config.GetDirectory(), key)
 	if err == nil && planned.Right != a.ledID {
 		err = newUnavailableError("the directory does not have cell %d at key %q", a.ledID, key)
@@ -121,6 +121,7 @@ func (a *attempt) planMerge(key []byte, isAutomatic bool) {
 		a.merge = *planned
 	}
 	a.merge.IsAutomatic = isAutomatic
+	a.merge.AuthorID = authorID
 	if err != nil {
 		a.finishAttempt(err)
 		return

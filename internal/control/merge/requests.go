@@ -22,6 +22,7 @@ const (
 // request repeats the request of an operator until the directory shows its result.
 type request struct {
 	*Service
+	authorID uint32
 	key      []byte
 	deadline time.Duration
 	// lastFailure tells why the boundary still exists.
@@ -30,15 +31,17 @@ type request struct {
 }
 
 // MergeCell removes the cell boundary at key, and passes the cell that owns key to done, on any goroutine. It succeeds
-// if no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect.
-func (s *Service) MergeCell(key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error)) {
+// if no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect. authorID is directory.Merge.AuthorID.
+func (s *Service) MergeCell(
+	authorID uint32, key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error),
+) {
 	if err := cutlinev1.ValidateKey(key); err != nil {
 		done(nil, err)
 		return
 	}
 	// The caller must receive the reason before its own timeout.
 	deadline := s.config.Clock.GetElapsed() + timeout - min(timeout/10, callTimeout)
-	r := &request{Service: s, key: key, deadline: deadline, done: done}
+	r := &request{Service: s, authorID: authorID, key: key, deadline: deadline, done: done}
 	r.lastFailure = newUnavailableError("no leader of the cell has finished an attempt")
 	s.config.Loop.Post(r.sendRequest)
 }
@@ -55,6 +58,9 @@ func (r *request) sendRequest() {
 		return
 	}
 	nodes, encoded := directory.ListNodes(owner.Membership.ListVoters()), codec.AppendUint(nil, uint64(owner.ID))
+	if r.authorID != 0 {
+		encoded = codec.AppendUint(encoded, uint64(r.authorID))
+	}
 	handleResponses := func(responses map[directory.NodeID][]byte) {
 		for _, node := range nodes {
 			if failure := new(cutlinev1.Error); len(responses[node]) > 0 && failure.UnmarshalVT(responses[node]) == nil {
@@ -102,9 +108,10 @@ func isFinal(failure *cutlinev1.Error) bool {
 }
 
 // serveRequest starts to merge the cell with the ID in encoded, if this node leads it. The response is empty, or the
-// failure of a recent attempt.
+// failure of a recent attempt. The ID of the author follows that of the cell, unless it is 0.
 func (s *Service) serveRequest(_ directory.NodeID, encoded []byte, respond func([]byte, error)) {
-	id := directory.GroupID(codec.NewReader(encoded).ReadUint())
+	reader := codec.NewReader(encoded)
+	id, authorID := directory.GroupID(reader.ReadUint()), uint32(reader.ReadUint())
 	s.config.Loop.Post(func() {
 		for led := range s.config.Replicas.ScanLedCells {
 			if led.ID != id {
@@ -119,7 +126,7 @@ func (s *Service) serveRequest(_ directory.NodeID, encoded []byte, respond func(
 			if !state.isRunning && led.Merge.Open == nil && s.config.GetDirectory().FindOpenMerge(id) == nil {
 				state.requestedKeys = led.Keys
 				state.failure = nil
-				s.newAttempt(id).planMerge(led.Keys.Start, false)
+				s.newAttempt(id).planMerge(led.Keys.Start, false, authorID)
 			}
 		}
 		respond(nil, nil)

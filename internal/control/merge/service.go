@@ -137,7 +137,7 @@ func (s *Service) checkCells() {
 		case state.isRunning:
 		case open == nil:
 			if now >= state.dueAt && s.runningCount < maxAutomaticCount {
-				s.newAttempt(led.ID).planMerge(led.Keys.Start, true)
+				s.newAttempt(led.ID).planMerge(led.Keys.Start, true, 0)
 			}
 		case open.Left == led.ID && state.openID != open.ID:
 			state.openID = open.ID

@@ -123,6 +123,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodFindMerge, g.serveFindMerge)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
+	config.Endpoint.Serve(peer.MethodAuthoredSplit, g.serveAuthoredSplit)
 	config.Endpoint.Serve(peer.MethodSurveyClock, g.serveClockSurvey)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)

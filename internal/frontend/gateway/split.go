@@ -7,11 +7,13 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // splitRequest asks the replicas of a cell in turn, until one has applied the split.
 type splitRequest struct {
 	gateway      *Gateway
+	authorID     uint32
 	key          []byte
 	deadline     time.Duration
 	attemptCount int
@@ -24,12 +26,16 @@ type splitRequest struct {
 
 // SplitCell makes key the first key of a cell, and returns that cell. It succeeds if key already
 // is one, and does not need the root. After OUTCOME_UNKNOWN the split may still take effect.
-func (g *Gateway) SplitCell(key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error)) {
+// authorID is directory.Split.AuthorID.
+func (g *Gateway) SplitCell(
+	authorID uint32, key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error),
+) {
 	if err := cutlinev1.ValidateKey(key); err != nil {
 		done(nil, err)
 		return
 	}
-	request := &splitRequest{gateway: g, key: key, deadline: g.config.Clock.GetElapsed() + timeout, done: done}
+	deadline := g.config.Clock.GetElapsed() + timeout
+	request := &splitRequest{gateway: g, authorID: authorID, key: key, deadline: deadline, done: done}
 	routes := g.routes.Load()
 	request.needsConfirmation = routes.directory.FeatureLevel >= directory.FeatureLevelCellMerges &&
 		bytes.Equal(routes.findRoute(key).cell.Range.Start, key)
@@ -54,17 +60,21 @@ func (r *splitRequest) startAttempt() {
 	r.isSent = true
 	endpoint := g.config.Endpoint
 	timeout := min(replicaTimeout, r.deadline-g.config.Clock.GetElapsed())
+	method, payload := peer.MethodSplit, r.key
+	if r.authorID != 0 {
+		method, payload = peer.MethodAuthoredSplit, append(codec.AppendUint(nil, uint64(r.authorID)), r.key...)
+	}
 	// After one round, a voter that is down for this node is asked through another, because it may be the leader.
 	voters := owner.cell.Membership.Voters
 	destination := voters[r.attemptCount%len(voters)].GetNode()
 	if roundCount := r.attemptCount / len(voters); roundCount > 0 && destination != target {
 		relay := findVoter(owner.cell, roundCount, func(node directory.NodeID) bool { return node != g.self && endpoint.IsLive(node) })
 		if relay != 0 {
-			endpoint.Call(relay, peer.MethodRelay, peer.EncodeRelayRequest(destination, peer.MethodSplit, r.key, timeout), timeout, r.finishAttempt)
+			endpoint.Call(relay, peer.MethodRelay, peer.EncodeRelayRequest(destination, method, payload, timeout), timeout, r.finishAttempt)
 			return
 		}
 	}
-	endpoint.Call(target, peer.MethodSplit, r.key, timeout, r.finishAttempt)
+	endpoint.Call(target, method, payload, timeout, r.finishAttempt)
 }
 
 func (r *splitRequest) finishAttempt(hint []byte, err error) {
@@ -88,7 +98,21 @@ func (r *splitRequest) finishAttempt(hint []byte, err error) {
 }
 
 func (g *Gateway) serveSplit(from directory.NodeID, key []byte, respond func([]byte, error)) {
-	g.config.Replicas.RequestSplit(g.routes.Load().findRoute(key).cell.ID, key, func(refusal *cutlinev1.Error) {
+	g.requestLocalSplit(from, 0, key, respond)
+}
+
+func (g *Gateway) serveAuthoredSplit(from directory.NodeID, payload []byte, respond func([]byte, error)) {
+	reader := codec.NewReader(payload)
+	authorID, key := uint32(reader.ReadUint()), reader.ReadRest()
+	if err := reader.Finish(); err != nil {
+		respond(nil, err)
+		return
+	}
+	g.requestLocalSplit(from, authorID, key, respond)
+}
+
+func (g *Gateway) requestLocalSplit(from directory.NodeID, authorID uint32, key []byte, respond func([]byte, error)) {
+	g.config.Replicas.RequestSplit(g.routes.Load().findRoute(key).cell.ID, authorID, key, func(refusal *cutlinev1.Error) {
 		if refusal != nil {
 			respond(nil, refusal)
 		} else {

@@ -49,7 +49,7 @@ func (d *diagnosticsService) ListSlowRequests(
 
 // readableAuditKinds are the kinds whose current settings a reader of all keys can list.
 var readableAuditKinds = []string{
-	"rule", "pin", "schedule", "namespace", "node", "address", "recovery", "restore", "retention", "cluster",
+	"rule", "pin", "schedule", "namespace", "cell", "node", "address", "recovery", "restore", "retention", "cluster",
 }
 
 // checkListAuditRecords judges the request by its filters. A result is never narrowed, since it would look complete.

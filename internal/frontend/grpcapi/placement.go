@@ -19,8 +19,8 @@ type PlacementBackend interface {
 		done func(*cutlinev1.RecoverResponse, error),
 	)
 	SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
-	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
-	RequestMerge(key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error))
+	RequestSplit(authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
+	RequestMerge(authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
 	GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error))
 	DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
@@ -40,7 +40,8 @@ func (p *placementService) SetRule(ctx context.Context, request *cutlinev1.SetRu
 
 func (p *placementService) SplitCell(ctx context.Context, request *cutlinev1.SplitCellRequest) (*cutlinev1.SplitCellResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.SplitCellResponse, error)) {
-		backend.placement.RequestSplit(request.Key, getTimeout(ctx), done)
+		authorID := p.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.placement.RequestSplit(authorID, request.Key, getTimeout(ctx), done)
 	})
 }
 
@@ -48,7 +49,8 @@ func (p *placementService) MergeCell(
 	ctx context.Context, request *cutlinev1.MergeCellRequest,
 ) (*cutlinev1.MergeCellResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.MergeCellResponse, error)) {
-		backend.placement.RequestMerge(request.Key, getTimeout(ctx), done)
+		authorID := p.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.placement.RequestMerge(authorID, request.Key, getTimeout(ctx), done)
 	})
 }
 

@@ -104,6 +104,14 @@ const (
 // logs and state, and for a moment after a cluster of an earlier release has been stopped and upgraded.
 const MinPeerFeatureLevel = FeatureLevelExtendedState
 
+// LimitAuthor returns authorID for a field that needs FeatureLevelAuditLog, or 0 while a node may not support it.
+func (d *Directory) LimitAuthor(authorID uint32) uint32 {
+	if d.FeatureLevel < FeatureLevelAuditLog {
+		return 0
+	}
+	return authorID
+}
+
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
 // d.FeatureLevel. A retired node counts until its last replica is replaced, because a group may
 // still need that replica for a majority.

@@ -24,6 +24,8 @@ type Merge struct {
 	Epoch           Epoch  `json:"epoch,omitempty"`
 	// IsAutomatic is set unless an operator has requested the merge.
 	IsAutomatic bool `json:"is_automatic,omitempty"`
+	// AuthorID is the principal of that operator, or 0. It needs FeatureLevelAuditLog.
+	AuthorID uint32 `json:"author_id,omitempty"`
 }
 
 // MergedCell is the tombstone of a cell that Left has absorbed in Epoch, by the Merge with MergeID. Without it, a
@@ -44,6 +46,7 @@ func (m *Merge) GetMergedCell() MergedCell {
 func (m *Merge) NewSplit(revision int64) Split {
 	return Split{
 		Parent: m.Left, Generation: m.LeftGeneration + 1, Key: m.Keys.Start, Child: m.Right, Revision: revision, Merge: m,
+		AuthorID: m.AuthorID,
 	}
 }
 
@@ -68,19 +71,27 @@ func (m *Merge) AppendTo(buffer []byte) []byte {
 	} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, m.Keys.Start), m.Keys.End), m.IsAutomatic)
+	// The lowest bit of cause is IsAutomatic.
+	cause := uint64(m.AuthorID) << 1
+	if m.IsAutomatic {
+		cause |= 1
+	}
+	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, m.Keys.Start), m.Keys.End), cause)
 }
 
 // ReadMerge decodes what Merge.AppendTo wrote. The result does not alias the input.
 func ReadMerge(reader *codec.Reader) *Merge {
-	return &Merge{
+	merge := &Merge{
 		ID: reader.ReadUint(), RootEpoch: Epoch(reader.ReadUint()),
 		Left: GroupID(reader.ReadUint()), Right: GroupID(reader.ReadUint()),
 		LeftGeneration: uint32(reader.ReadUint()), RightGeneration: uint32(reader.ReadUint()),
-		Epoch:       Epoch(reader.ReadUint()),
-		Keys:        keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
-		IsAutomatic: reader.ReadBool(),
+		Epoch: Epoch(reader.ReadUint()),
+		Keys:  keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
 	}
+	cause := reader.ReadUint()
+	merge.IsAutomatic = cause&1 != 0
+	merge.AuthorID = uint32(cause >> 1)
+	return merge
 }
 
 // FindMergedCell returns the tombstone of the cell with id, or nil. It is fastest for recent merges.

@@ -36,12 +36,15 @@ type Split struct {
 	Merge       *Merge `json:"merge,omitempty"`
 	// Inherited holds the flattened splits of the absorbed cell, which a recovery of the root may lose.
 	Inherited []Split `json:"-"`
+	// AuthorID is the principal that requested the split or the merge, or 0. It needs FeatureLevelAuditLog.
+	AuthorID uint32 `json:"author_id,omitempty"`
 }
 
 // These flags are encoded above the generation of a Split.
 const (
 	automaticSplitFlag = 1 << (32 + iota)
 	mergeFlag
+	authorFlag
 )
 
 // NewChildMembership returns the first membership of a child of a cell with m: a new
@@ -69,9 +72,15 @@ func (s Split) AppendTo(buffer []byte) []byte {
 	if s.Merge != nil {
 		generation |= mergeFlag
 	}
+	if s.AuthorID != 0 {
+		generation |= authorFlag
+	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(s.Parent)), generation)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, s.Key), uint64(s.Child))
 	buffer = codec.AppendInt(s.Membership.AppendTo(buffer), s.Revision)
+	if s.AuthorID != 0 {
+		buffer = codec.AppendUint(buffer, uint64(s.AuthorID))
+	}
 	if s.Merge != nil {
 		buffer = codec.AppendUint(s.Merge.AppendTo(buffer), uint64(len(s.Inherited)))
 		for _, inherited := range s.Inherited {
@@ -88,6 +97,9 @@ func ReadSplit(reader *codec.Reader) Split {
 		Parent: parent, Generation: uint32(generation), Key: bytes.Clone(reader.ReadBytes()),
 		Child: GroupID(reader.ReadUint()), Membership: ReadMembership(reader), Revision: reader.ReadInt(),
 		IsAutomatic: generation&automaticSplitFlag != 0,
+	}
+	if generation&authorFlag != 0 {
+		split.AuthorID = uint32(reader.ReadUint())
 	}
 	if generation&mergeFlag != 0 {
 		split.Merge = ReadMerge(reader)

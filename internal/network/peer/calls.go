@@ -43,6 +43,8 @@ const (
 	// MethodTopLoad and MethodSlowRequests need directory.FeatureLevelAuditLog.
 	MethodTopLoad
 	MethodSlowRequests
+	// MethodAuthoredSplit is MethodSplit with a principal before the key. It needs directory.FeatureLevelAuditLog.
+	MethodAuthoredSplit
 	methodCount
 )
 

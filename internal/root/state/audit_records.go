@@ -15,7 +15,7 @@ import (
 	"github.com/muralto/cutline/internal/policy"
 )
 
-// AuditedChange holds the records of one entry, which must not be modified.
+// AuditedChange holds the records of one principal in one entry, which must not be modified.
 type AuditedChange struct {
 	Principal string
 	Records   []*AuditRecord
@@ -26,16 +26,40 @@ type AuditedChange struct {
 // Records describe the difference between the two states, not the request. A change and its records are therefore one
 // entry, and a failure has none. Nor has a repetition, whether it has the same RequestID or is a new request of a
 // client that did not learn the outcome.
-func (s *State) auditChange(before *State, change *Change, result *Result, hasTime bool) AuditedChange {
+func (s *State) auditChange(before *State, change *Change, result *Result, hasTime bool) (audited []AuditedChange) {
 	if s.Directory.FeatureLevel < directory.FeatureLevelAuditLog {
-		return AuditedChange{}
+		return nil
+	}
+	if change.Splits != nil {
+		audited = s.auditSplits(before, *change.Splits, hasTime)
 	}
 	difference := stateDifference{before: before, after: s}
 	difference.describeChange(change, result.Pin)
 	if len(difference.records) == 0 {
-		return AuditedChange{}
+		return audited
 	}
-	authorID := change.findAuthorID()
+	return append(audited, s.addAuditRecords(before, change.findAuthorID(), difference.records, hasTime))
+}
+
+// auditSplits records the requested splits and merges that s has and before lacks. A cell stores each with its author,
+// and reports it until the root has it, so neither a crash nor an outage of the root loses a record.
+func (s *State) auditSplits(before *State, splits []directory.Split, hasTime bool) (audited []AuditedChange) {
+	for _, split := range splits {
+		if split.AuthorID == 0 || before.Directory.HasRecordedSplit(split) || !s.Directory.HasRecordedSplit(split) {
+			continue
+		}
+		settings := joinSettings(formatSetting("left_cell", split.Parent), formatSetting("right_cell", split.Child),
+			formatSetting("revision", split.Revision))
+		record := &AuditRecord{Action: cutlinev1.AuditCellSplit, Target: split.Key, Settings: settings}
+		if split.Merge != nil {
+			record.Action = cutlinev1.AuditCellMerge
+		}
+		audited = append(audited, s.addAuditRecords(before, split.AuthorID, []*AuditRecord{record}, hasTime))
+	}
+	return audited
+}
+
+func (s *State) addAuditRecords(before *State, authorID uint32, records []*AuditRecord, hasTime bool) AuditedChange {
 	author := auditAuthor{isLimited: policy.HasQuota(&before.Directory.Access, authorID)}
 	if authorID != 0 {
 		name, _ := s.Directory.Access.GetName(authorID)
@@ -46,8 +70,8 @@ func (s *State) auditChange(before *State, change *Change, result *Result, hasTi
 	if !hasTime && s.Audit.FirstUntimedNumber == 0 {
 		s.Audit.FirstUntimedNumber = s.Audit.LastNumber + 1
 	}
-	s.Audit.addRecords(author, difference.records, s.Time)
-	return AuditedChange{Principal: author.name, Records: difference.records}
+	s.Audit.addRecords(author, records, s.Time)
+	return AuditedChange{Principal: author.name, Records: records}
 }
 
 // findAuthorID returns the principal that requested c, or 0.

@@ -41,7 +41,7 @@ type Outcome struct {
 	// IsRecoveryBarrier is Change.IsRecoveryBarrier.
 	IsRecoveryBarrier bool
 	// Audited holds what the entry has added to the audit log.
-	Audited AuditedChange
+	Audited []AuditedChange
 }
 
 // Apply applies a committed entry. Every entry also advances Time, and removes the

@@ -20,6 +20,7 @@ func beginMerge(cluster *directory.Directory, requested *directory.Merge) error 
 			"cells %d and %d are no longer adjacent", requested.Left, requested.Right)
 	}
 	planned.IsAutomatic = requested.IsAutomatic
+	planned.AuthorID = requested.AuthorID
 	cluster.OpenMerges = append(slices.Clip(cluster.OpenMerges), *planned)
 	return nil
 }

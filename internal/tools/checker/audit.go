@@ -9,12 +9,14 @@ import (
 // VerifyAuditLog checks records, the whole audit log after history:
 //   - Numbers increase, and times do not decrease.
 //   - Each record of a rule starts from the settings that the previous one has left, so none is missing or repeated.
+//   - No split or merge has two records.
 //   - Each acknowledged pin has exactly one creation, and a deletion only if a client has requested one. The pins of
 //     history must have distinct names. After a recovery of the root or an upgrade, their records may be missing.
 func VerifyAuditLog(history *History, records []*cutlinev1.AuditRecord) error {
 	type event struct{ action, target string }
 	counts := make(map[event]int)
 	ruleSettings := make(map[string]string)
+	layoutChanges := make(map[string]bool)
 	isComplete := true
 	previous := new(cutlinev1.AuditRecord)
 	for _, record := range records {
@@ -28,6 +30,12 @@ func VerifyAuditLog(history *History, records []*cutlinev1.AuditRecord) error {
 		case cutlinev1.AuditRecoverRoot, cutlinev1.AuditClusterUpgrade:
 			isComplete = false
 			clear(ruleSettings)
+		case cutlinev1.AuditCellSplit, cutlinev1.AuditCellMerge:
+			// The settings name both cells and the revision.
+			if layoutChanges[record.Settings] {
+				return fmt.Errorf("record {%v} repeats an earlier one", record)
+			}
+			layoutChanges[record.Settings] = true
 		case cutlinev1.AuditRuleSet, cutlinev1.AuditRuleDelete:
 			if expected, isKnown := ruleSettings[target]; isKnown && record.PreviousSettings != expected {
 				return fmt.Errorf("record {%v} follows one with the settings %q", record, expected)

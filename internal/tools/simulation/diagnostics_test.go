@@ -28,6 +28,31 @@ func TestRetriedChangeHasOneAuditRecord(t *testing.T) {
 	})
 }
 
+func TestAuditLogHasRequestedSplitsAndMerges(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		s.StopLoad()
+		key := formatKey(s.cell, "boundary")
+		leader, followers := s.getRoles(s.cell.ID)
+		members := append(followers, leader)
+		// Until the partition ends, the author exists only on the disks of the cell.
+		s.partitionNodes(members...)
+		s.splitAt(key, members...)
+		restartNodes(members...)
+		s.Network.Heal()
+		s.waitForHealth()
+		s.splitAt(key, members...)
+		for range 2 {
+			s.mergeAt(key, members...)
+		}
+		var actual []string
+		for _, record := range s.ListAuditRecords("cell", s.Nodes...) {
+			actual = append(actual, record.Principal, record.Action, string(record.Target))
+		}
+		expected := fmt.Sprintf("[admin cell.split %s admin cell.merge %[1]s]", key)
+		s.require(fmt.Sprint(actual) == expected, "the records are %v; expected %s", actual, expected)
+	})
+}
+
 func TestAuditLogNamesAuthorAndTimeOfRecoveries(t *testing.T) {
 	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
 		s.StopLoad()

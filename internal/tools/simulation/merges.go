@@ -66,7 +66,7 @@ func (c *Cluster) ObserveMerges(observe func(applier *Node, entry cell.MergeEntr
 // MergeCell asks one node to remove the cell boundary at key.
 func (c *Client) MergeCell(key []byte, done func(error)) {
 	send := func(running *node.Node, respond func(*cutlinev1.MergeCellResponse, error)) {
-		running.RequestMerge(key, attemptTimeout, respond)
+		running.RequestMerge(directory.AdminPrincipalID, key, attemptTimeout, respond)
 	}
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, send, func(_ *cutlinev1.MergeCellResponse, err error) {
 		c.cluster.Logf("the merge at %q returned error %v", key, err)
