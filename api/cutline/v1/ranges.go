@@ -14,6 +14,15 @@ func (o *Operation) validateListRange() *Error {
 	return ValidateBounds(o.Key, o.End)
 }
 
+// GetListedStart returns the start of the range of an OperationListRange, or nil if its value is malformed.
+func (o *Operation) GetListedStart() []byte {
+	var request ListRangeRequest
+	if request.UnmarshalVT(o.Value) != nil {
+		return nil
+	}
+	return request.Range.GetStart()
+}
+
 // IsConflict reports whether a revert has left the key in another state than the requested one.
 func (o RevertOutcome) IsConflict() bool {
 	return o != RevertOutcome_REVERT_OUTCOME_REVERTED && o != RevertOutcome_REVERT_OUTCOME_UNCHANGED

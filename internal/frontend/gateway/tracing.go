@@ -135,7 +135,9 @@ func (c *call) describeSubject(subject *tracing.Subject) {
 	if receiver, hasPrincipal := c.caller.Receiver.(PrincipalReceiver); hasPrincipal {
 		subject.PrincipalID = receiver.GetPrincipalID()
 	}
-	if c.key != nil {
+	if c.operation.GetType() == cutlinev1.OperationListRange {
+		subject.SetKey(c.operation.GetListedStart())
+	} else if c.key != nil {
 		subject.SetKey(c.key)
 	} else {
 		subject.SetKey(c.operation.GetKey())
