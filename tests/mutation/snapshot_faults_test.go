@@ -32,7 +32,7 @@ var snapshotMutations = []mutation{
 	{
 		name: "read_page_across_intent", path: "internal/cell/replica/pages.go",
 		original:    "target.limitToResolvedKeys(&request)",
-		replacement: "[]byte(nil), error(nil)",
+		replacement: "error(nil)",
 	},
 	{
 		name: "read_changes_across_intent", path: "internal/cell/replica/changes.go",

@@ -81,6 +81,8 @@ func getOperationName(operationType cutlinev1.OperationType) string {
 	switch {
 	case isPublic:
 		return strings.ToLower(strings.TrimPrefix(name, "OPERATION_TYPE_"))
+	case operationType == cutlinev1.OperationListRange:
+		return "list"
 	case operationType.HasLeaseArguments():
 		return "lease"
 	case operationType.IsNamespaceOperation():
