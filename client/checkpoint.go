@@ -30,7 +30,7 @@ type checkpoint struct {
 }
 
 // OpenCheckpointedFeed reads the checkpoint at checkpointKey, which overrides options.FromCut if it exists. It returns
-// ErrInvalid if that key holds anything but a checkpoint of the same keys, partition and view.
+// ErrInvalid if that key holds anything but a checkpoint of the same cluster, keys, partition and view.
 func (c *Client) OpenCheckpointedFeed(
 	ctx context.Context, checkpointKey string, keys Range, options ChangesOptions,
 ) (*CheckpointedFeed, error) {
@@ -58,10 +58,11 @@ func (c *Client) OpenCheckpointedFeed(
 	return feed, nil
 }
 
-// describeFeed returns ASCII text, which stored checkpoints must keep matching.
+// describeFeed returns ASCII text, which stored checkpoints must keep matching. It names the cluster, because a restore
+// or an import can copy a checkpoint to one in which its cut has other writes.
 func (f *CheckpointedFeed) describeFeed() string {
-	return fmt.Sprintf("[%+q, %+q) partition=%d/%d as_reported=%t", f.keys.Start, f.keys.End,
-		f.options.Partition.Index, max(1, f.options.Partition.Count), f.options.AsReported)
+	return fmt.Sprintf("cluster=%s [%+q, %+q) partition=%d/%d as_reported=%t", f.client.GetClusterID(),
+		f.keys.Start, f.keys.End, f.options.Partition.Index, max(1, f.options.Partition.Count), f.options.AsReported)
 }
 
 // Changes is Client.Changes from the checkpoint. Before the first batch, it saves the cut after which the feed starts.

@@ -16,4 +16,5 @@ So partitions divide the work of the consumers, and add to that of the nodes. `-
 
 A checkpoint in the cluster and a transaction in another database cannot commit together, and the command cannot know what the reader of its pipe has processed.
 `--checkpoint` therefore serves files, which it syncs first, and marks each start so that repeated lines can be dropped. The SQLite example stores the cut in its own transaction instead.
+Two runs that appended to one file left 181 lines for 150 writes, because the first printed until its next save. The command now locks its file.
 A checkpoint holds a cut number, not a token, so people can read it and it repeats only whole cuts.

@@ -106,6 +106,11 @@ func TestPartitionedExportResumesFromCheckpoint(t *testing.T) {
 		}
 		return nil
 	})
+	// A second writer would mix its lines with those that the first prints until its next save.
+	requireEqual(t, "the end of a second writer", fmt.Sprint(startExport(0, "").Wait()), "exit status 4")
+	content, err := os.ReadFile(paths[0])
+	requireNoError(t, err)
+	requireEqual(t, "the start count", strings.Count(string(content), `"start"`), 1)
 	requireNoError(t, killed.Process.Kill())
 	requireEqual(t, "the end of the export", fmt.Sprint(killed.Wait()), "signal: killed")
 
@@ -137,9 +142,14 @@ func TestPartitionedExportResumesFromCheckpoint(t *testing.T) {
 	bounded := runChanges(" --start e/1 --end e/10").requireExitCode(t, 0).stdout
 	requireEqual(t, "the bounded write count", strings.Count(bounded, `"key"`),
 		strings.Count(fmt.Sprint(expected), "e/1 "))
+	saved, err := c.client.Get(t.Context(), "saved/0")
+	requireNoError(t, err)
+	c.runCommand("put", "saved/imported", strings.ReplaceAll(string(saved.Value), c.client.GetClusterID(), "OTHER")).
+		requireExitCode(t, 0)
 	for _, flags := range []string{
 		" --partition 2/2", " --partition 0/0", " --partition 1", " --start e/2 --end e/1", " --checkpoint=",
 		" --checkpoint e/0", " --checkpoint saved/0", " --partition 1/2 --checkpoint saved/0",
+		" --partition 0/2 --checkpoint saved/imported",
 	} {
 		requireEqual(t, "the output with"+flags, runChanges(flags).requireExitCode(t, 2).stdout, "")
 	}
@@ -179,6 +189,9 @@ func TestSQLiteExampleIsExactAcrossKills(t *testing.T) {
 		// The table is absent at first.
 		output, _ := exec.Command("python3", "-c", script, databasePath).Output()
 		return slices.Sorted(strings.SplitSeq(strings.TrimSpace(string(output)), "\n"))
+	}
+	for _, loader := range startLoaders("--from-cut", "99999999") {
+		requireEqual(t, "the end of a loader with a mistyped start", fmt.Sprint(loader.Wait()), "exit status 2")
 	}
 	loadedCount := 0
 	for range 3 {

@@ -28,11 +28,17 @@ CREATE TEMPORARY TABLE pending AS SELECT * FROM changes LIMIT 0;
 """
 
 
+def parse_partition(text):
+    """Returns the one spelling under which the table progress stores a partition."""
+    index, count = map(int, text.split("/"))
+    return f"{index}/{count}"
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("database")
     parser.add_argument("prefix")
-    parser.add_argument("--partition", default="0/1", metavar="I/N")
+    parser.add_argument("--partition", type=parse_partition, default="0/1", metavar="I/N")
     parser.add_argument("--from-cut", type=int, default=0, help="where the first run starts (default: the first write)")
     parser.add_argument("--to-cut", type=int, help="the last cut (default: do not end)")
     return parser.parse_args()
@@ -43,25 +49,23 @@ def get_text_or_bytes(change, name):
 
 
 def load_progress(database, arguments):
-    """Returns the last committed cut of the partition."""
-    feed = (arguments.prefix, arguments.partition)
-    with database:
-        database.execute("INSERT OR IGNORE INTO progress VALUES (?, ?, ?)", (*feed, arguments.from_cut))
-        cuts = dict(database.execute("SELECT partition, cut FROM progress WHERE prefix = ?", (arguments.prefix,)))
-        if len({partition.partition("/")[2] for partition in cuts}) > 1:
-            sys.exit(f"the partitions {sorted(cuts)} have different counts, so they would repeat writes")
+    """Returns the last committed cut of the partition, or --from-cut before its first commit."""
+    cuts = dict(database.execute("SELECT partition, cut FROM progress WHERE prefix = ?", (arguments.prefix,)))
+    cuts.setdefault(arguments.partition, arguments.from_cut)
+    if len({partition.partition("/")[2] for partition in cuts}) > 1:
+        sys.exit(f"the partitions {sorted(cuts)} have different counts, so they would repeat writes")
     return cuts[arguments.partition]
 
 
 def commit_cuts(database, arguments, committed_cut, last_cut):
     """Moves the pending writes through last_cut to the table changes."""
+    feed = (arguments.prefix, arguments.partition)
     with database:
-        update = database.execute(
-            "UPDATE progress SET cut = ? WHERE prefix = ? AND partition = ? AND cut = ?",
-            (last_cut, arguments.prefix, arguments.partition, committed_cut),
-        )
-        if update.rowcount != 1:
+        # This takes the write lock, so the progress cannot change after its check.
+        database.execute("INSERT OR IGNORE INTO progress VALUES (?, ?, ?)", (*feed, committed_cut))
+        if load_progress(database, arguments) != committed_cut:
             sys.exit(f"another process is loading partition {arguments.partition}")
+        database.execute("UPDATE progress SET cut = ? WHERE prefix = ? AND partition = ?", (last_cut, *feed))
         database.execute("INSERT INTO changes SELECT * FROM pending WHERE cut <= ?", (last_cut,))
         database.execute("DELETE FROM pending")
 
@@ -89,7 +93,9 @@ def main():
                 commit_cuts(database, arguments, committed_cut, completed_cut)
                 committed_cut = completed_cut
                 next_commit_time = time.monotonic() + COMMIT_INTERVAL_SECONDS
-    commit_cuts(database, arguments, committed_cut, completed_cut)
+    # A start that the cluster has refused, such as an expired cut, must not be stored.
+    if completed_cut != committed_cut:
+        commit_cuts(database, arguments, committed_cut, completed_cut)
     return feed.returncode
 
 

@@ -10,12 +10,14 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const checkpointInterval = time.Second
@@ -137,6 +139,10 @@ func (c *changesCommand) printStart(writer io.Writer, completedCut uint64) {
 }
 
 func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.Client, keys client.Range) error {
+	file, err := lockOutputFile(c.options.stdout)
+	if err != nil {
+		return err
+	}
 	feed, err := store.OpenCheckpointedFeed(ctx, c.checkpointKey, keys, c.feed)
 	if err != nil {
 		return err
@@ -149,8 +155,10 @@ func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.
 		unsavedCut = nil
 		defer func() { savedAt = time.Now() }()
 		// The checkpoint must not outlast its lines in a power loss.
-		if err := syncRegularFile(c.options.stdout); err != nil {
-			return err
+		if file != nil {
+			if err := file.Sync(); err != nil {
+				return err
+			}
 		}
 		// The last one follows an interrupt.
 		return feed.SaveCheckpoint(context.WithoutCancel(ctx), completedCut)
@@ -168,15 +176,22 @@ func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.
 	return err
 }
 
-// syncRegularFile does nothing for a pipe or a terminal.
-func syncRegularFile(output io.Writer) error {
+// lockOutputFile returns output if that is a regular file, and nil for a pipe or a terminal. The lock lasts until the
+// process ends. A consumer that has lost its checkpoint prints until its next save, so without the lock its lines would
+// follow the start line of its successor, and count twice.
+func lockOutputFile(output io.Writer) (*os.File, error) {
 	file, isFile := output.(*os.File)
 	if !isFile {
-		return nil
+		return nil, nil
 	}
 	information, err := file.Stat()
 	if err != nil || !information.Mode().IsRegular() {
-		return err
+		return nil, err
 	}
-	return file.Sync()
+	err = filesystem.LockOpenFile(file)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"another command with --checkpoint is writing to the same file")
+	}
+	return file, err
 }

@@ -87,10 +87,17 @@ func LockFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
+	if err := LockOpenFile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// LockOpenFile is LockFile for a file that is open for writing.
+func LockOpenFile(file *os.File) error {
+	return runSystemCall("lock", file.Name(), func() error {
+		return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	})
 }
 
 // runSystemCall repeats call while a signal interrupts it, and adds name and path to its error.
