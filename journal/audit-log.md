@@ -13,6 +13,9 @@ Nothing recorded who had changed a rule, a grant or a pin. [Security](../docs/se
 Two mistakes were caught by tests. The pins of tenants had no record, because the root stores them under another name than the request has. The entry that recovers the root has no time, so its
 record was dated before the outage; the next entry with a time now dates it.
 
+A split commits in its cell, without the root. Asking the root first would end that, and telling it afterwards loses the record in a crash. The split or merge therefore stores its author in the cell's log,
+and the root writes the record when the cell's report changes the directory.
+
 ## The bound
 
 | Option | Result |
@@ -20,7 +23,9 @@ record was dated before the outage; the next entry with a time now dates it.
 | Drop the oldest record | Any tenant can erase the whole log. |
 | Drop from the principal that has the most | A tenant can still erase half of the administrator's records. |
 | Refuse changes at the bound | A tenant could not revoke a grant, and a program that pins every minute would stop. |
-| Drop only the author's own records, of its largest kind | Chosen. A tenant can displace its own records, but that leaves a count, and the lines in the nodes' logs. |
+| Drop the author's own oldest records, of its largest kind | Built first. 1 MiB of changes, which fit in two requests, erased all of a tenant's earlier ones of that kind. |
+| Drop the author's newest records | A program that pins every minute would have no recent record. |
+| Keep the newer half of that kind, and drop from the end of the busiest day of the rest | Chosen. A flood displaces itself. A change within it can still be dropped, which no bounded log can prevent without refusing changes. That leaves a count, and the lines in the nodes' logs. |
 
 The log is part of the root's state, so checkpoints and recoveries need no new path. The field is absent below its feature level, and the format version stays 1.
 The price is that each checkpoint, every 20 s, encodes all of it on a worker.
@@ -28,7 +33,7 @@ The price is that each checkpoint, every 20 s, encodes all of it on a worker.
 | `BenchmarkFullAuditLog`: one administrator and eight tenants at their bounds, on a busy machine | Result |
 | --- | --- |
 | Encoded state | 9.7 MB, in 56 ms |
-| Adding a record | 0.14 ms |
+| Adding a record | 0.32 ms; 0.14 ms when the oldest was dropped |
 | A page of 1,000 records | 0.66 ms |
 
 `cutline audit` printed 1,000 records in 0.23 s from each of three regions.

@@ -12,6 +12,12 @@ func TestAuditMutations(t *testing.T) {
 			replacement: "own := l.Series",
 		},
 		{
+			name: "flood_displaces_earlier_audit_records", path: logPath,
+			scenario:    "TestFloodKeepsEarlierAndLatestAuditRecords",
+			original:    "days[index].sizeBytes >= busiest.sizeBytes",
+			replacement: "busiest.sizeBytes == 0",
+		},
+		{
 			name: "audit_below_feature_level", path: recordsPath, scenario: "TestAuditLogStartsWithItsFeatureLevel",
 			original:    "s.Directory.FeatureLevel < directory.FeatureLevelAuditLog",
 			replacement: "false",

@@ -29,7 +29,8 @@ const (
 // AuditLog holds the administrative changes. It needs directory.FeatureLevelAuditLog.
 //
 // A record is dropped before AuditRetention only to make room for a later record of its own principal, so no principal
-// can erase those of another. It is taken from the largest series of that principal, so many pins displace no rule.
+// can erase those of another. It is taken from the largest series of that principal, so many pins displace no rule,
+// and from the busiest day of that series, so a flood displaces itself instead of the changes before it.
 type AuditLog struct {
 	LastNumber uint64 `json:"last_number"`
 	// FirstUntimedNumber, unless 0, is the first record since the last entry with a time. The next one sets the times.
@@ -46,7 +47,7 @@ type AuditSeries struct {
 	IsLimited bool           `json:"is_limited,omitempty"`
 	SizeBytes int            `json:"size_bytes"`
 	Records   []*AuditRecord `json:"records"`
-	// DroppedCount records were dropped before AuditRetention. The other two fields describe the last one.
+	// DroppedCount records were dropped before AuditRetention. The other two fields describe the newest one.
 	DroppedCount      uint64 `json:"dropped_count,omitempty"`
 	LastDroppedNumber uint64 `json:"last_dropped_number,omitempty"`
 	LastDroppedTime   int64  `json:"last_dropped_time,omitempty"`
@@ -97,11 +98,50 @@ func (l *AuditLog) addRecords(author auditAuthor, records []*AuditRecord, now in
 				largest = &own[index]
 			}
 		}
-		dropped := largest.removeOldest()
-		largest.DroppedCount++
-		largest.LastDroppedNumber = dropped.Number
-		largest.LastDroppedTime = dropped.Time
+		largest.dropRecords(min(sumAuditBytes(own)-shareBytes, largest.SizeBytes/4))
 	}
+}
+
+// dropRecords frees sizeBytes, which is above 0 and at most a quarter of s.SizeBytes. It keeps the newer half of s. In
+// the older half, it repeatedly drops the last record of the day that takes the most bytes.
+func (s *AuditSeries) dropRecords(sizeBytes int) {
+	type day struct {
+		number    int64
+		sizeBytes int
+		// The records of the day are s.Records[start:end].
+		start, end int
+	}
+	var days []day
+	olderCount := 0
+	for olderBytes := 0; olderBytes < s.SizeBytes/2; olderCount++ {
+		record := s.Records[olderCount]
+		if number := record.Time / (24 * time.Hour).Microseconds(); len(days) == 0 || days[len(days)-1].number != number {
+			days = append(days, day{number: number, start: olderCount})
+		}
+		days[len(days)-1].end = olderCount + 1
+		days[len(days)-1].sizeBytes += record.getSizeBytes()
+		olderBytes += record.getSizeBytes()
+	}
+	for finalBytes := s.SizeBytes - sizeBytes; s.SizeBytes > finalBytes; {
+		busiest := &days[0]
+		for index := range days {
+			if days[index].sizeBytes >= busiest.sizeBytes {
+				busiest = &days[index]
+			}
+		}
+		busiest.end--
+		dropped := s.Records[busiest.end]
+		busiest.sizeBytes -= dropped.getSizeBytes()
+		s.SizeBytes -= dropped.getSizeBytes()
+		s.DroppedCount++
+		s.LastDroppedNumber = max(s.LastDroppedNumber, dropped.Number)
+		s.LastDroppedTime = max(s.LastDroppedTime, dropped.Time)
+	}
+	kept := make([]*AuditRecord, 0, len(s.Records))
+	for _, remaining := range days {
+		kept = append(kept, s.Records[remaining.start:remaining.end]...)
+	}
+	s.Records = append(kept, s.Records[olderCount:]...)
 }
 
 // getShareBytes is never below what author holds, so that neither the changes of others nor a lowered grant make it
@@ -145,19 +185,13 @@ func (l *AuditLog) openSeries(principal, kind string) *AuditSeries {
 	return &l.Series[index]
 }
 
-func (s *AuditSeries) removeOldest() *AuditRecord {
-	oldest := s.Records[0]
-	s.Records = s.Records[1:]
-	s.SizeBytes -= oldest.getSizeBytes()
-	return oldest
-}
-
 // removeExpired modifies the array of l.Series.
 func (l *AuditLog) removeExpired(now int64) {
 	oldestTime := now - AuditRetention.Microseconds()
 	for index := range l.Series {
 		for series := &l.Series[index]; len(series.Records) > 0 && series.Records[0].Time < oldestTime; {
-			series.removeOldest()
+			series.SizeBytes -= series.Records[0].getSizeBytes()
+			series.Records = series.Records[1:]
 		}
 	}
 	l.Series = slices.DeleteFunc(l.Series, func(series AuditSeries) bool {

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strconv"
@@ -377,14 +378,15 @@ func formatSetting[Value comparable](name string, value Value) string {
 	return fmt.Sprintf("%s=%v", name, value)
 }
 
-// quoteSetting abbreviates value, so that no record exceeds minLimitedAuditBytes.
+// quoteSetting abbreviates value, so that no record exceeds minLimitedAuditBytes. Without the checksum, a change of the
+// omitted part would have no record.
 func quoteSetting(name, value string) string {
 	const maxValueBytes = 256
 	switch {
 	case value == "":
 		return ""
 	case len(value) > maxValueBytes:
-		return name + "=" + strconv.QuoteToASCII(value[:maxValueBytes]) + "..."
+		return fmt.Sprintf("%s=%+q...%08x", name, value[:maxValueBytes], crc32.ChecksumIEEE([]byte(value)))
 	default:
 		return name + "=" + strconv.QuoteToASCII(value)
 	}

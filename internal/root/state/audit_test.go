@@ -147,6 +147,46 @@ func TestPrincipalDisplacesOnlyItsOwnAuditRecords(t *testing.T) {
 	assertEqual(t, "the size after the expiry", sumAuditBytes(log.Series), 4<<10)
 }
 
+func TestFloodKeepsEarlierAndLatestAuditRecords(t *testing.T) {
+	var log AuditLog
+	tenant, day := auditAuthor{name: "tenant", isLimited: true}, (24 * time.Hour).Microseconds()
+	addGrant := func(now int64) {
+		log.addRecords(tenant, []*AuditRecord{{Action: cutlinev1.AuditGrantSet, Target: []byte("kept")}}, now)
+	}
+	const dayCount, floodCount = 5, 1000
+	for now := day; now <= dayCount*day; now += day {
+		addGrant(now)
+		addLargeRecords(&log, tenant, cutlinev1.AuditGrantSet, floodCount, now)
+		batch := make([]*AuditRecord, floodCount)
+		for index := range batch {
+			batch[index] = &AuditRecord{Action: cutlinev1.AuditGrantSet, Target: make([]byte, 4000)}
+		}
+		snapshot := log
+		encoded := encodeJSON(snapshot)
+		log.addRecords(tenant, batch, now)
+		assertEqual(t, "the snapshot is unchanged", bytes.Equal(encodeJSON(snapshot), encoded), true)
+		assertEqual(t, "the log is within its bound", sumAuditBytes(log.Series) <= maxLimitedAuditBytes, true)
+	}
+	now := dayCount * day
+	addGrant(now)
+	page := log.ListRecords(&cutlinev1.ListAuditRecordsRequest{TargetPrefix: []byte("kept")}, now)
+	assertEqual(t, "the kept grant count", len(page.Records), dayCount+1)
+	keptCount := len(listAuditLines(&log, new(cutlinev1.ListAuditRecordsRequest), now))
+	assertEqual(t, "the kept and dropped records", uint64(keptCount)+page.Gaps[0].RecordCount, log.LastNumber)
+}
+
+func TestAuditLogHasChangeOfAbbreviatedSetting(t *testing.T) {
+	var regions []string
+	for index := range 30 {
+		regions = append(regions, fmt.Sprint("europe-west", index))
+	}
+	difference := stateDifference{before: newAuditedState(), after: newAuditedState()}
+	difference.before.Directory.Rules[0].Mirrors = regions
+	difference.after.Directory.Rules[0].Mirrors = regions[:len(regions)-1]
+	difference.describeChange(&Change{Placement: &PlacementChange{UpdateRule: new(policy.RuleUpdate)}}, nil)
+	assertEqual(t, "the record count", len(difference.records), 1)
+}
+
 func BenchmarkFullAuditLog(b *testing.B) {
 	root := newAuditedState()
 	addRecords := func(author auditAuthor, count int) {
