@@ -9,7 +9,7 @@ Only the chosen ones were built, so the others have no measurements.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| How to see that a call was slow | A clock read for each call | One read in each turn of a loop, and a comparison for each call. It misses a stall within the turn that finishes the call. |
+| How to see that a call was slow | A clock read for each call | Two reads in each turn of a loop, and a comparison for each call. One read missed a stall within the turn that finishes the call. |
 | Where to keep the times of stages | In each call, whose size limits the throughput of reads | In a map, only for calls that wait or retry |
 | How to divide the time of a write | Timestamps through the consensus loop and the peer protocol | Its revision, which is normally the time of its proposal. That also works on a node that forwarded it. |
 | Which slow calls to keep | The latest, which one overload replaces in milliseconds; the slowest ever, which hide every later incident | The 8 slowest of each 10 s |

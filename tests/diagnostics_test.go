@@ -59,6 +59,9 @@ func TestTopAndSlowRequestsShowOnlyPermittedKeys(t *testing.T) {
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			_, _ = reader.Get(ctx, hotKey)
 			_, _ = c.client.Get(ctx, "secret")
+			for range c.client.List(ctx, client.Prefix("listed/"), 1, client.Reverse()) {
+				break
+			}
 		}
 	}()
 	requireColumn := func(caller func(...string) commandResult, command, name, expected string) {
@@ -73,6 +76,8 @@ func TestTopAndSlowRequestsShowOnlyPermittedKeys(t *testing.T) {
 	requireColumn(c.runCommand, "top principals --prefix secret", "principal", "admin")
 	requireColumn(tenant.runCommand, "top keys --prefix t/", "key", hotKey)
 	requireColumn(tenant.runCommand, "top principals --prefix t/ --limit 1", "principal", "reader")
+
+	requireColumn(c.runCommand, "top keys --prefix listed/ --principal admin", "key", "listed/")
 
 	// A get waits for a future time.
 	future := time.Now().Add(time.Second).UnixMicro()

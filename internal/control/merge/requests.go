@@ -31,7 +31,8 @@ type request struct {
 }
 
 // MergeCell removes the cell boundary at key, and passes the cell that owns key to done, on any goroutine. It succeeds
-// if no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect. authorID is directory.Merge.AuthorID.
+// if no cell starts at key. After OUTCOME_UNKNOWN the merge may still take effect.
+// authorID is directory.Merge.AuthorID.
 func (s *Service) MergeCell(
 	authorID uint32, key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error),
 ) {

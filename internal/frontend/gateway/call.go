@@ -203,6 +203,8 @@ func (c *call) recordOutcome(revision int64, code cutlinev1.ErrorCode) {
 	isSample := c.isThrottleSample || t.recorder.Samples.IsSelected(c.random) && c.origin == nil
 	if isSample || c.stage != tracing.StageNone || t.now-c.startedAt > tracing.SlowThreshold {
 		c.traceCall(revision, code)
+	} else {
+		c.countFastCall(code)
 	}
 }
 

@@ -14,9 +14,10 @@ import (
 // maxCountedCellCount is the number of cells that one page of a count reads, all at once.
 const maxCountedCellCount = 64
 
-// ListRange returns one page of current rows, or their number.
+// ListRange returns one page of current rows, or their number. It attributes the load to principalID.
 func (g *Gateway) ListRange(
-	request *cutlinev1.ListRangeRequest, timeout time.Duration, done func(*cutlinev1.ListRangeResponse, error),
+	principalID uint32, request *cutlinev1.ListRangeRequest, timeout time.Duration,
+	done func(*cutlinev1.ListRangeResponse, error),
 ) {
 	list := &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Limit: request.Limit, MinRevision: request.MinRevision,
@@ -26,6 +27,7 @@ func (g *Gateway) ListRange(
 		return
 	}
 	lister := rangeLister{gateway: g, request: request, startedAt: g.config.Clock.GetElapsed(), timeout: timeout}
+	lister.principalID = principalID
 	switch keys := apimodel.ConvertRange(request.Range); {
 	case keys.IsEmpty():
 		done(&cutlinev1.ListRangeResponse{}, nil)
@@ -41,6 +43,7 @@ func (g *Gateway) ListRange(
 type rangeLister struct {
 	gateway            *Gateway
 	request            *cutlinev1.ListRangeRequest
+	principalID        uint32
 	order              keyspace.Order
 	startedAt, timeout time.Duration
 }
@@ -60,7 +63,7 @@ func (l *rangeLister) extendPage(
 		Type: cutlinev1.OperationListRange, Key: l.order.GetFirstKey(keys), Value: encoded,
 		MaxStalenessMs: l.request.MaxStalenessMs, MinRevision: l.request.MinRevision,
 	}
-	l.gateway.executeOperation(operation, 0, l.startedAt+l.timeout-clock.GetElapsed(), func(result *cutlinev1.Result) {
+	handleResult := func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error.CloneVT())
 			return
@@ -73,6 +76,10 @@ func (l *rangeLister) extendPage(
 			return
 		}
 		l.extendPage(page, l.order.SelectUnread(keys, page.NextKey), done)
+	}
+	l.gateway.submitOperations(submission{
+		operation: operation, principalID: l.principalID, done: handleResult,
+		timeout: l.startedAt + l.timeout - clock.GetElapsed(),
 	})
 }
 

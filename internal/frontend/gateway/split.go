@@ -70,7 +70,8 @@ func (r *splitRequest) startAttempt() {
 	if roundCount := r.attemptCount / len(voters); roundCount > 0 && destination != target {
 		relay := findVoter(owner.cell, roundCount, func(node directory.NodeID) bool { return node != g.self && endpoint.IsLive(node) })
 		if relay != 0 {
-			endpoint.Call(relay, peer.MethodRelay, peer.EncodeRelayRequest(destination, method, payload, timeout), timeout, r.finishAttempt)
+			relayed := peer.EncodeRelayRequest(destination, method, payload, timeout)
+			endpoint.Call(relay, peer.MethodRelay, relayed, timeout, r.finishAttempt)
 			return
 		}
 	}

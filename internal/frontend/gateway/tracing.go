@@ -14,8 +14,8 @@ type PrincipalReceiver interface {
 	GetPrincipalID() uint32
 }
 
-// tracer is the part of a FrontEnd that measures its calls. It reads the clock once in each turn that finishes calls.
-// A call that is neither selected as a sample nor slow costs only the comparisons of recordOutcome.
+// tracer is the part of a FrontEnd that measures its calls. It reads the clock twice in each turn that finishes calls.
+// A call that is neither selected as a sample nor slow costs only some comparisons and an increment.
 type tracer struct {
 	// While isTurnOpen is set, finishTask is deferred, and now is the time at which this turn finished its first call.
 	isTurnOpen bool
@@ -24,6 +24,10 @@ type tracer struct {
 	recorder   tracing.Recorder
 	// reads and writes reach the shared histograms at the end of the turn. In an overload every call is slow.
 	reads, writes latency.Batch
+	// fastReadCount and fastWriteCount count the calls of clients that this turn has finished in time, and firstFast
+	// describes the first. A stall in the rest of the turn delays all their responses.
+	fastReadCount, fastWriteCount uint64
+	firstFast                     tracing.SlowOperation
 	// timelines has an entry for each call whose stage is not tracing.StageNone. Most calls end with their first
 	// attempt and need none, and the size of a call limits the throughput of reads.
 	timelines map[*call]timeline
@@ -49,6 +53,7 @@ func (f *FrontEnd) initializeTracer() {
 	f.tracer.timelines = make(map[*call]timeline)
 	f.tracer.finishTask = func() {
 		f.tracer.isTurnOpen = false
+		f.recordStalledResponses()
 		f.tracer.reads.MoveTo(&f.gateway.statistics.Reads)
 		f.tracer.writes.MoveTo(&f.gateway.statistics.Writes)
 	}
@@ -58,7 +63,46 @@ func (f *FrontEnd) openTracerTurn() {
 	f.tracer.isTurnOpen = true
 	f.tracer.now = f.config.Clock.GetElapsed()
 	f.tracer.recorder.Samples.AdvanceTime(f.tracer.now)
-	f.port.GetLoop().Defer(f.tracer.finishTask)
+	// It follows all work of the turn, and precedes the writes of the responses.
+	f.port.GetLoop().DeferOutput(f.tracer.finishTask)
+}
+
+// countFastCall requires that c has ended with code within tracing.SlowThreshold.
+func (c *call) countFastCall(code cutlinev1.ErrorCode) {
+	t := &c.front.tracer
+	if c.origin != nil || c.isInternal() {
+		return
+	}
+	if t.fastReadCount+t.fastWriteCount == 0 {
+		t.firstFast = tracing.SlowOperation{Type: c.operation.GetType(), ErrorCode: code, Target: c.forwardedTo}
+		t.firstFast.Duration = max(0, t.now-c.startedAt)
+		c.describeSubject(&t.firstFast.Subject)
+	}
+	if c.operation.GetType().IsWrite() {
+		t.fastWriteCount++
+	} else {
+		t.fastReadCount++
+	}
+}
+
+// recordStalledResponses counts the fast calls of the turn as slow if the turn has stalled after their end. They are
+// already released, so only the first gets a record.
+func (f *FrontEnd) recordStalledResponses() {
+	t, now := &f.tracer, f.config.Clock.GetElapsed()
+	if stall := now - t.now; stall > tracing.SlowThreshold && t.fastReadCount+t.fastWriteCount > 0 {
+		t.reads.AddDuration(stall, t.fastReadCount)
+		t.writes.AddDuration(stall, t.fastWriteCount)
+		slow := &t.firstFast
+		slow.Stages[tracing.StageAttempt] = slow.Duration
+		slow.Stages[tracing.StageResponse] = stall
+		slow.Duration += stall
+		slow.FinishedAt, _ = f.config.Clock.GetClusterTime()
+		if t.recorder.Slow.IsSelected(slow.Duration, now) {
+			t.recorder.Slow.AddOperation(slow, now)
+		}
+	}
+	t.fastReadCount = 0
+	t.fastWriteCount = 0
 }
 
 // getTimeline returns the timeline of c, in which its current stage ends at now.
@@ -96,6 +140,9 @@ func (c *call) traceCall(revision int64, code cutlinev1.ErrorCode) {
 	duration := now - c.startedAt
 	if c.isThrottleSample && revision != 0 {
 		c.reportToThrottle(duration)
+	}
+	if duration <= tracing.SlowThreshold {
+		c.countFastCall(code)
 	}
 	if !c.isInternal() {
 		if c.origin == nil {

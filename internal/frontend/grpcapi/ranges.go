@@ -24,7 +24,7 @@ func (s *rangeService) ListRange(
 	ctx context.Context, request *cutlinev1.ListRangeRequest,
 ) (*cutlinev1.ListRangeResponse, error) {
 	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.ListRangeResponse, error)) {
-		backend.cells.ListRange(request, getTimeout(ctx), done)
+		backend.cells.ListRange(s.server.getCaller(ctx).GetRights().GetPrincipalID(), request, getTimeout(ctx), done)
 	})
 }
 

@@ -35,12 +35,14 @@ const (
 	StageAttempt
 	StagePropose
 	StageCommit
+	StageResponse
 	stageCount
 )
 
 var stageNames = [stageCount]string{
 	StageQueue: "queue", StageFailedAttempts: "failed_attempts", StageBackoff: "backoff", StageSnapshot: "snapshot",
 	StageTransaction: "transaction", StageAttempt: "attempt", StagePropose: "propose", StageCommit: "commit",
+	StageResponse: "response",
 }
 
 // StageDurations holds the time that an operation has spent in each Stage.

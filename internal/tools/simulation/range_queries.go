@@ -74,7 +74,7 @@ func (c *Client) listReversePage(keys keyspace.Range, done func()) {
 		Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Reverse: true, Limit: 1 + c.random.Uint32N(10),
 	}
 	sendRequest := func(running *node.Node, respond func(*cutlinev1.ListRangeResponse, error)) {
-		running.Gateway.ListRange(request, serverTimeout, respond)
+		running.Gateway.ListRange(0, request, serverTimeout, respond)
 	}
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, sendRequest, func(response *cutlinev1.ListRangeResponse, err error) {
