@@ -27,6 +27,11 @@ Each row includes those above it. The figures are thousands of transactions a se
 The gain of the last row is within the noise. With all leaders on one node, one pair of runs of such a variant with one client gave 45.5 and 55.0.
 The apply of the three steps has 15 allocations instead of 28, and that of a transaction in one group 2 instead of 13.
 
+One run of 3 s of all cases on the shared machine had 151,000/s for one group, 69,000 and 98,000 for two, and 53,000 on one hot counter. Two groups took 1.6 times the latency of one, and 2.7 times the CPU.
+
+The main job ran four times for 8 s on one cluster, with 3M keys at 1.84M requests/s. A node used 32.2 and 31.5 s of CPU, and then 31.4 and 32.3 s with all keys declared.
+The p99 of the cut lag rose from 31-33 ms to 98-109 ms, probably because the horizon follows the slowest declared cell.
+
 **Roofline.** A transaction costs each node 25-30 µs, so four full cores end at 130,000 to 160,000 a second. Apply is about half of that, and its profile is flat.
 
 ## Wrong guesses

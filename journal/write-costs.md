@@ -81,9 +81,16 @@ The disk that the three nodes share is the limit. One run each had 1M keys and 3
 | GB discarded, of about 31 written | 15.6 | 3.3 |
 | Thousands of puts/s over 32 and 30 s | 626 | 744 |
 
-The nodes used about one core each while the disk was slow. A cache of the virtual disk probably absorbs the first 18-25 GB. At about 450 bytes for each put and replica, 550 MB/s carry 400,000 puts/s.
+The nodes used about one core each while the disk was slow. A cache of the virtual disk probably absorbs the first gigabytes. At about 450 bytes for each put and replica, 550 MB/s carry 400,000 puts/s.
 
 Lagging checkpoints keep the WAL at 2-3 GB. Above its target it deleted each obsolete segment, and allocated a new one. It now keeps the segments of its peak size for 5-10 s.
+
+**That saves discards, but no gain in throughput is shown.** Runs alternated 8924e0f6 with f55d278d, which also starts the apply worker earlier. Every run of 30 s slowed down, after 9-20 s.
+
+| Thousands of puts/s | Before | After |
+| --- | --- | --- |
+| 30 s on a second, quiet machine | 640, 535, 661 | 550, 651, 674 |
+| 5 s on the shared machine | 814, 1,253, 1,049 | 1,183, 1,189, 876 |
 
 In the main job, a WAL cycle took a mean of 0.65 ms. Its write and its flush each had a p99 below 0.7 ms, and the time between batches one of 1.5-1.7 ms. The disk is therefore not the main cause of that tail.
 
