@@ -37,28 +37,28 @@ func (r *Reader) evaluateReads() {
 	if len(confirmed) >= minSortedReadsPerCell*r.queues.GetLength() {
 		confirmed = r.sortByCell(confirmed)
 	}
+	for index := range min(len(confirmed), len(r.batch)) {
+		r.prefetchRead(confirmed[index:])
+	}
 	for remaining := confirmed; len(remaining) > 0; {
 		count := min(len(remaining), len(r.batch))
 		for index, slotIndex := range remaining[:count] {
 			r.takeRead(slotIndex, &r.batch[index])
 		}
 		remaining = remaining[count:]
-		for _, slotIndex := range remaining[:min(len(remaining), len(r.batch))] {
-			cpucache.PrefetchValueForWrite(&r.slots[slotIndex])
-		}
-		r.evaluateBatch(r.batch[:count], false)
+		r.evaluateBatch(r.batch[:count], remaining, false)
 	}
 	// Most of the contended cells have finished their entry meanwhile.
 	retriedCount := len(r.contended)
 	for batch := range slices.Chunk(r.contended, len(r.batch)) {
-		r.evaluateBatch(batch, false)
+		r.evaluateBatch(batch, nil, false)
 	}
 	for remaining := r.contended[retriedCount:]; len(remaining) > 0; {
 		count := 1
 		for count < min(len(remaining), table.PrefetchBatchSize) && remaining[count].queue == remaining[0].queue {
 			count++
 		}
-		r.evaluateBatch(remaining[:count], true)
+		r.evaluateBatch(remaining[:count], nil, true)
 		remaining = remaining[count:]
 	}
 	clear(r.batch[:min(len(r.batch), len(confirmed))])
@@ -93,15 +93,25 @@ func (r *Reader) sortByCell(slotIndexes []uint32) []uint32 {
 	return r.sorted
 }
 
-// evaluateBatch answers reads, or adds them to contended unless mayWait is set.
-func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
-	for index := range batch {
-		read := &batch[index]
-		read.Done.Prefetch(&r.memory)
-		cpucache.AddSlice(&r.memory, read.Key, cpucache.LineBytes)
+// prefetchRead prefetches the handler and the key of the first of slotIndexes, and the slot one batch after it.
+func (r *Reader) prefetchRead(slotIndexes []uint32) {
+	slot := &r.slots[slotIndexes[0]]
+	slot.Done.Prefetch(&r.memory)
+	cpucache.AddSlice(&r.memory, slot.Key, cpucache.LineBytes)
+	if len(slotIndexes) > len(r.batch) {
+		cpucache.AddValue(&r.memory, &r.slots[slotIndexes[len(r.batch)]])
 	}
+	r.memory.PrefetchRanges()
+}
+
+// evaluateBatch answers reads, or adds them to contended unless mayWait is set. With each read it prefetches one of
+// the slots in upcoming. The processor would drop half of the prefetches of a whole batch (journal/read-costs.md).
+func (r *Reader) evaluateBatch(batch []confirmedRead, upcoming []uint32, mayWait bool) {
 	r.lockAndPrefetch(batch, mayWait)
 	for index := range batch {
+		if index < len(upcoming) {
+			r.prefetchRead(upcoming[index:])
+		}
 		if read := &batch[index]; !read.queue.isLocked {
 			r.contended = append(r.contended, *read)
 		} else if !r.deferTxn(read) {

@@ -69,7 +69,7 @@ func (r *Reader) evaluateDeferredTxns() {
 		r.txns.deferred[0] = deferredTxn{}
 		r.txns.deferred = r.txns.deferred[1:]
 		if now < oldest.expiresAt {
-			r.evaluateBatch([]confirmedRead{oldest.read}, true)
+			r.evaluateBatch([]confirmedRead{oldest.read}, nil, true)
 			continue
 		}
 		queue := oldest.read.queue
