@@ -125,12 +125,6 @@ func (m *Manager) NewReader(loop executor.Loop, confirmer *multiraft.Confirmer) 
 	return r
 }
 
-// PrefetchCellIndex loads what PrefetchCell reads for any cell into the CPU cache.
-func (r *Reader) PrefetchCellIndex() {
-	r.queues.PrefetchCache()
-	r.confirmer.PrefetchGroupIndex()
-}
-
 // PrefetchCell adds to batch what IsCurrent and AddRead access of a cell.
 func (r *Reader) PrefetchCell(batch *cpucache.Batch, cellID directory.GroupID) {
 	if queue := r.queues.GetValue(cellID); queue != nil {

@@ -72,9 +72,6 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 	return c
 }
 
-// PrefetchGroupIndex loads what PrefetchGroup reads for any group into the CPU cache.
-func (c *Confirmer) PrefetchGroupIndex() { c.trackers.PrefetchCache() }
-
 // FindLeader returns the leader that the local replica of the group with id has published, without an access to that
 // replica. It returns 0 if none is known, or if c has not observed the latest status.
 func (c *Confirmer) FindLeader(id directory.GroupID) directory.NodeID {
@@ -183,9 +180,6 @@ func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID) {
 			break
 		}
 		c.replies = append(c.replies, reply)
-	}
-	if len(c.replies) >= idmap.MinPrefetchedLookups {
-		c.PrefetchGroupIndex()
 	}
 	for index := range c.replies {
 		c.PrefetchGroup(&c.memory, c.replies[index].group)

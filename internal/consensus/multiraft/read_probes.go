@@ -131,9 +131,6 @@ func (r *probeResponder) dropRemovedGroups(host *Host) {
 }
 
 func (r *probeResponder) prefetchGroups() {
-	if len(r.probes) >= idmap.MinPrefetchedLookups {
-		r.groups.PrefetchCache()
-	}
 	for index := range r.probes {
 		if known := r.groups.GetValue(r.probes[index].reply.group); known != nil {
 			cpucache.AddValue(&r.memory, known)

@@ -141,7 +141,6 @@ func (f *FrontEnd) openTurn() {
 	f.isTurnOpen = true
 	f.sharing.updateLoop(f.port.GetLoop())
 	f.routes = f.gateway.routes.Load()
-	f.lookahead.routedCount = 0
 	f.now = f.config.Clock.GetElapsed()
 	f.clusterTime = f.gateway.GetClusterTime()
 	f.port.GetLoop().Defer(f.finishTask)

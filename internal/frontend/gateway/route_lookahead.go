@@ -1,19 +1,9 @@
 package gateway
 
 import (
-	"math"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/cpucache"
-)
-
-const (
-	// The sockets of a turn evict the routing tables from the caches of its core. From minPrefetchedTurnOperations
-	// in a turn, one sequential prefetch costs less than the misses of the operations.
-	minPrefetchedTurnOperations = 32
-	// A table with more than maxPrefetchedRoutes has too many that a turn does not use.
-	maxPrefetchedRoutes = 512
 )
 
 // routeLookahead routes several operations of a request at once, and prefetches the state of their cells, so that the
@@ -25,8 +15,6 @@ type routeLookahead struct {
 	routes       []*route
 	routeStorage [keyspace.SearchBatchSize]*route
 	memory       cpucache.Batch
-	// routedCount is the number of operations that the lookahead has routed in this turn.
-	routedCount int
 }
 
 // takeRoute returns the route of operation, which is about to start.
@@ -47,7 +35,6 @@ func (f *FrontEnd) takeRoute(operation *cutlinev1.Operation) *route {
 func (f *FrontEnd) routeUpcomingOperations() {
 	lookahead := &f.lookahead
 	operations := lookahead.upcoming[:min(len(lookahead.upcoming), keyspace.SearchBatchSize)]
-	f.countRoutedOperations(len(operations))
 	var keys [keyspace.SearchBatchSize][]byte
 	for index, operation := range operations {
 		keys[index] = operation.GetKey()
@@ -71,15 +58,4 @@ func (f *FrontEnd) routeUpcomingOperations() {
 	}
 	lookahead.memory.PrefetchRanges()
 	f.reader.PrefetchSnapshotKeys()
-}
-
-func (f *FrontEnd) countRoutedOperations(operationCount int) {
-	wasBelowLimit := f.lookahead.routedCount < minPrefetchedTurnOperations
-	f.lookahead.routedCount += operationCount
-	hasReachedLimit := wasBelowLimit && f.lookahead.routedCount >= minPrefetchedTurnOperations
-	if hasReachedLimit && len(f.routes.routes) <= maxPrefetchedRoutes {
-		f.routes.rangeIndex.PrefetchHeads()
-		cpucache.PrefetchSlice(f.routes.routes, math.MaxInt)
-		f.reader.PrefetchCellIndex()
-	}
 }

@@ -3,11 +3,8 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"sort"
-
-	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 const keyHeadBytes = 32
@@ -73,9 +70,6 @@ func (r *RangeIndex) FindRange(key []byte) int {
 	}
 	return r.finishSearch(index, head, key)
 }
-
-// PrefetchHeads loads what the searches read for any key into the CPU cache.
-func (r *RangeIndex) PrefetchHeads() { cpucache.PrefetchSlice(r.heads, math.MaxInt) }
 
 // SearchBatchSize is the number of keys that FindRanges accepts.
 const SearchBatchSize = 16

@@ -1,8 +1,6 @@
 // Package idmap provides a map with integer keys, for the lookups that every request makes.
 package idmap
 
-import "github.com/muralto/cutline/internal/platform/cpucache"
-
 const cacheBits = 9
 
 // Map maps IDs to non-nil pointers. A direct-mapped cache answers most lookups from one cache line, without a call.
@@ -29,12 +27,6 @@ func (m *Map[ID, Value]) GetValue(id ID) *Value {
 	}
 	return entry.value
 }
-
-// MinPrefetchedLookups is the number of lookups whose cache misses cost more than PrefetchCache.
-const MinPrefetchedLookups = 16
-
-// PrefetchCache loads all that GetValue usually reads into the CPU cache.
-func (m *Map[ID, Value]) PrefetchCache() { cpucache.PrefetchValue(m) }
 
 // SetValue adds or replaces the value of id.
 func (m *Map[ID, Value]) SetValue(id ID, value *Value) {
