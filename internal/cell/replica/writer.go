@@ -8,7 +8,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/storage/table"
 )
 
 // maxQueuedWrites bounds the writes of one Writer that wait for one consensus loop.
@@ -108,12 +107,11 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 
 func (w *Writer) deliverResults(results []writeResult) {
 	for index, returned := range results {
-		if index%table.PrefetchBatchSize == 0 {
-			for following := index; following < min(len(results), index+table.PrefetchBatchSize); following++ {
-				results[following].prefetchAttempt(&w.memory)
-			}
-			w.memory.PrefetchRanges()
+		upcoming := selectAhead(results, index, prefetchDistance)
+		for upcomingIndex := range upcoming {
+			upcoming[upcomingIndex].prefetchAttempt(&w.memory)
 		}
+		w.memory.PrefetchRanges()
 		if returned.copied != nil {
 			returned.done.FinishAttempt(returned.copied)
 			continue
