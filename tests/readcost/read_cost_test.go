@@ -205,9 +205,9 @@ func (r *region) measureReads(b *testing.B, connectionCount, batchCount int, tem
 
 func BenchmarkReads(b *testing.B) {
 	r := startRegion(b)
-	fmt.Println("loaded-keys:", keyCount)
 	get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET}
-	list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Limit: listRowCount, End: []byte("r01")}
+	list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Limit: listRowCount}
+	list.End = []byte("r01")
 	getAtCut := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET}
 	getAtCut.Value = r.encodeLatestCut(b)
 	b.Run("gets/small-requests", func(b *testing.B) { r.measureReads(b, 100, 6, get) })
