@@ -19,6 +19,10 @@ const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 // cache lines. A smaller one keeps the order of arrival, in which the reads of a stream share its response.
 const minSortedReadsPerCell = 2
 
+// readBatchSize is the number of reads whose cache misses overlap. Each step of a lookup waits about as long for its
+// page walks with 64 keys as with 32 (journal/read-costs.md).
+const readBatchSize = 64
+
 type confirmedRead struct {
 	readSlot
 	claim   multiraft.LeaderClaim

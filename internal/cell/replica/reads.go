@@ -79,7 +79,7 @@ type Reader struct {
 	spareConfirmed []uint32
 	sorted         []uint32
 	sortedQueues   []*readQueue
-	batch          [table.PrefetchBatchSize]confirmedRead
+	batch          [readBatchSize]confirmedRead
 	contended      []confirmedRead
 	getOperation   cutlinev1.Operation
 	results        cell.ResultBuffer
