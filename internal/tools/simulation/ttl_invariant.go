@@ -40,6 +40,8 @@ func (o ttlObserver) HandleVersion(version *record.Record) {
 		}
 	case version.Deleted || isLeaseEnd || version.Expiry.ExpiresAt == 0 || version.SourceRevision != 0:
 	default:
+		// A merge shifts the basis of a deadline without a version, and starts no TTL.
+		running.expiry.Basis = version.Expiry.Basis
 		if !isSuccessor || running.expiry != version.Expiry {
 			running.endsAt = now + time.Duration(version.Expiry.ExpiresAt-version.Revision)*time.Microsecond
 		}
