@@ -83,9 +83,10 @@ The disk that the three nodes share is the limit. One run each had 1M keys and 3
 
 The nodes used about one core each while the disk was slow. A cache of the virtual disk probably absorbs the first gigabytes. At about 450 bytes for each put and replica, 550 MB/s carry 400,000 puts/s.
 
-Lagging checkpoints keep the WAL at 2-3 GB. Above its target it deleted each obsolete segment, and allocated a new one. It now keeps the segments of its peak size for 5-10 s.
+Lagging checkpoints keep the WAL at 2-3 GB. Above its target it deletes each obsolete segment, and allocates a new one. With 7f63b49d, it kept the segments of its peak size for 5-10 s.
 
-**That saves discards, but no gain in throughput is shown.** Runs alternated 8924e0f6 with f55d278d, which also starts the apply worker earlier. Every run of 30 s slowed down, after 9-20 s.
+**That saved discards, but showed no gain in throughput, and was removed.** The spares also counted against the disk reserve, and `TestDiskBudget` failed with them.
+Runs alternated 8924e0f6 with f55d278d, which also starts the apply worker earlier. Every run of 30 s slowed down, after 9-20 s.
 
 | Thousands of puts/s | Before | After |
 | --- | --- | --- |

@@ -55,7 +55,7 @@ type Config struct {
 	// the value with which it was created.
 	SegmentBytes int64
 	// TargetBytes is the size above which OnPressure is called; 0 selects 512 MiB.
-	// Obsolete segments are kept for reuse up to about this size, or the peak size of the last seconds.
+	// Obsolete segments are kept for reuse up to about this size.
 	TargetBytes int64
 	Logger      *slog.Logger
 	// OnPressure names, in ascending order, the groups that hold the oldest segment

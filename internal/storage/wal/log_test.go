@@ -100,31 +100,6 @@ func TestSegmentsAreRecycledWithinTarget(t *testing.T) {
 	}
 }
 
-func TestSegmentsAboveTargetAreRecycledAndThenDeleted(t *testing.T) {
-	const segmentCount = 3 * testTargetBytes / testSegmentBytes
-	f := newFixture(t, 1).createLog()
-	f.ignoresPressure = true
-	identities := map[string]bool{}
-	for range 20 {
-		f.writeBatch(1, segmentCount*testSegmentBytes)
-		for _, file := range f.disk.ListFiles() {
-			identity, err := f.disk.GetFileIdentity(file.Path)
-			f.requireNoError(err)
-			identities[identity] = true
-		}
-		f.appendRecords(Record{Group: 1, IsBase: true})
-		f.scheduler.RunFor(time.Second)
-	}
-	if len(identities) > 2*segmentCount {
-		t.Fatalf("%d files were created, expected at most %d", len(identities), 2*segmentCount)
-	}
-	f.scheduler.RunFor(2*peakInterval + time.Second)
-	if fileCount, limit := len(f.disk.ListFiles()), 1+testTargetBytes/testSegmentBytes+2; fileCount > limit {
-		t.Fatalf("the idle log has %d files, expected at most %d", fileCount, limit)
-	}
-	f.openLog()
-}
-
 func TestPressureRepeatsUntilGroupIsRemoved(t *testing.T) {
 	f := newFixture(t, 1).createLog()
 	f.ignoresPressure = true

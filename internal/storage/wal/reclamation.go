@@ -12,26 +12,7 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// pressureInterval separates the calls of OnPressure for one segment.
 	pressureInterval = time.Second
-	// A log keeps the segments of its peak size for one to two peakIntervals.
-	peakInterval = 5 * time.Second
 )
-
-// recentPeak tracks the highest size in the current and the previous peakInterval.
-type recentPeak struct {
-	currentBytes, previousBytes int64
-	intervalEndAt               time.Duration
-}
-
-// recordSize returns the peak, which includes sizeBytes.
-func (p *recentPeak) recordSize(sizeBytes int64, now time.Duration) int64 {
-	if now >= p.intervalEndAt {
-		p.previousBytes = p.currentBytes
-		p.currentBytes = 0
-		p.intervalEndAt = now + peakInterval
-	}
-	p.currentBytes = max(p.currentBytes, sizeBytes)
-	return max(p.currentBytes, p.previousBytes)
-}
 
 // reclamation is the part of the state of a Log that bounds its disk space.
 type reclamation struct {
@@ -44,7 +25,6 @@ type reclamation struct {
 	// pressureSegment and pressureTime describe the last call of OnPressure.
 	pressureSegment uint64
 	pressureTime    time.Duration
-	peak            recentPeak
 }
 
 // advanceTail accounts for a durable batch of sectorCount sectors at the tail, and reports whether
@@ -66,8 +46,7 @@ func (l *Log) advanceTail(records []Record, sectorCount uint64) (needsMaintenanc
 	return needsMaintenance || l.segments.getNumber(start) != l.segments.getNumber(l.tail.position)
 }
 
-// maintainSpace reclaims segments and asks for base records. A timer repeats it while space is short, and while the
-// log has excess spares.
+// maintainSpace reclaims segments and asks for base records. A timer repeats it while space is short.
 func (l *Log) maintainSpace() {
 	if l.hasFailed.Load() {
 		return
@@ -79,14 +58,8 @@ func (l *Log) maintainSpace() {
 	if l.IsDiskFull() || l.GetSizeBytes() > l.config.TargetBytes {
 		l.setTimer()
 		l.reportPressure()
-	} else if l.segments.hasExcessSpare(l.getRetainedBytes()) {
-		l.setTimer()
 	}
 }
-
-// getRetainedBytes returns the size up to which spares are kept without a time limit. Pressure starts only with the
-// segment that exceeds the target.
-func (l *Log) getRetainedBytes() int64 { return l.config.TargetBytes + l.segments.getSegmentBytes() }
 
 // reclaimSegments releases the obsolete segments and replaces a used spare.
 func (l *Log) reclaimSegments() error {
@@ -96,20 +69,16 @@ func (l *Log) reclaimSegments() error {
 			start = required
 		}
 	}
-	// A log whose checkpoints lag would otherwise delete each segment, and allocate another (journal/write-costs.md).
-	peakBytes := l.peak.recordSize(l.segments.getUsedBytes(), l.config.Clock.GetElapsed())
-	retainedBytes := max(l.getRetainedBytes(), peakBytes)
+	// Pressure starts only with the segment that exceeds the target.
+	retainedBytes := l.config.TargetBytes + l.segments.getSegmentBytes()
 	if l.segments.isDiskFull {
 		retainedBytes = 0
 	}
-	if err := l.segments.truncateSegments(start); err != nil {
+	if err := l.segments.truncateSegments(start, retainedBytes); err != nil {
 		return err
 	}
 	// On a full disk only the timer tries again, not every batch.
 	if !l.segments.isDiskFull {
-		if err := l.segments.removeExcessSpares(retainedBytes); err != nil {
-			return err
-		}
 		if err := l.segments.ensureSpare(); err != nil {
 			return err
 		}

@@ -234,13 +234,9 @@ func (s *segmentSet) extendSegments(end uint64) (hasSpace bool, err error) {
 	return true, s.storeManifest(next)
 }
 
-// hasExcessSpare reports whether the segments in use and the spares but one exceed retainedBytes.
-func (s *segmentSet) hasExcessSpare(retainedBytes int64) bool {
-	return len(s.spares) > 1 && s.getUsedBytes()+int64(len(s.spares)-1)*s.getSegmentBytes() > retainedBytes
-}
-
-// truncateSegments turns the segments before start into spares.
-func (s *segmentSet) truncateSegments(start location) error {
+// truncateSegments turns the segments before start into spares. It then deletes spares
+// until one remains, or the others and the segments in use fit in retainedBytes.
+func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error {
 	oldFirst, newFirst := s.getFirstNumber(), s.getNumber(start.position)
 	if newFirst == oldFirst {
 		return nil
@@ -254,11 +250,7 @@ func (s *segmentSet) truncateSegments(start location) error {
 		s.spares = append(s.spares, number)
 	}
 	s.isDiskFull = false
-	return nil
-}
-
-func (s *segmentSet) removeExcessSpares(retainedBytes int64) error {
-	for s.hasExcessSpare(retainedBytes) {
+	for len(s.spares) > 1 && s.getUsedBytes()+int64(len(s.spares)-1)*s.getSegmentBytes() > retainedBytes {
 		if err := s.fileSystem.Remove(s.getPath(s.spares[0])); err != nil {
 			return err
 		}
