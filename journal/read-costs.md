@@ -34,6 +34,20 @@ Three alternating runs on another machine compare 32d4faaa with ef7d294c, which 
 | Requests of 125 gets | 695, 688, 1,112 | 724, 700, 683 |
 | Requests of 125 gets at a cut | 1,459, 1,458, 1,399 | 1,098, 1,082, 1,060 |
 
+## All together
+
+Three further alternating runs compare 32d4faaa with a build that adds only the changes of this page. The main job had 3M keys and ran for 6 s. No request failed.
+
+| | Before | After |
+| --- | --- | --- |
+| Saturated read-mostly, M requests/s | 3.68, 4.06, 3.94 | 4.46, 4.27, 4.87 |
+| Its steal, CPU seconds | 2.6, 0.4, 1.2 | 0.3, 0.7, 0.1 |
+| Main job at 1.84M/s, read p50 / p99, ms | 24.6 / 152, 6.1 / 22, 9.8 / 29 | 8.8 / 29, 7.4 / 22, 6.2 / 19 |
+| Its steal | 10.3, 0.1, 7.5 | 2.2, 0.5, 0.3 |
+
+The latency of the main job follows the steal, and shows no certain gain. With one client per connection at 920,000/s, the read p99 on a shared machine was 56 ms in two runs before, and 68 ms in one after.
+In that last run, the generator's own delay had a p99 of 17 ms.
+
 ## The processor drops prefetches
 
 The profile showed cache misses on calls that had just been prefetched. A C program on the same AMD EPYC (family 26) issued a burst of `PREFETCHT0`, waited 1 µs, and timed a load from each object.
@@ -73,6 +87,6 @@ One run of 3 s with only the prefetch, on a shared machine, gave 0.70 on six nod
 
 A read needs about 250 ns. In read-mostly its steps take about 730 ns per request: prefetching 206, starting 143, routing 92, the lookup 85, confirming 56, and decoding, encoding and finishing 50 each.
 The 13% of writes take more of the node than all reads: about 190 ns on the client loops, 360 for apply, 260 for history and 90 for the WAL, without Raft and sockets.
-At 6M requests/s, twelve cores allow 2,000 ns in all, and that profile has 2,200. Both kinds of request must become cheaper, and the load must spread evenly.
+At 6M requests/s, twelve cores allow 2,000 ns in all, and that profile has 2,300. Both kinds of request must become cheaper, and the load must spread evenly.
 
 With one client per connection, `sendto` takes 36% of the threads of the client loops, half of it as the receiver's work on loopback. Evaluating reads takes 11%. None of these changes reduces the number of frames.
