@@ -59,8 +59,8 @@ func TestTopAndSlowRequestsShowOnlyPermittedKeys(t *testing.T) {
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			_, _ = reader.Get(ctx, hotKey)
 			_, _ = c.client.Get(ctx, "secret")
-			for range c.client.List(ctx, client.Prefix("listed/"), 1, client.Reverse()) {
-				break
+			for _, err := range c.client.List(ctx, client.Prefix("listed/"), 1, client.Reverse()) {
+				_ = err // A failed list is sampled too.
 			}
 		}
 	}()

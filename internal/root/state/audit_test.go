@@ -175,6 +175,16 @@ func TestFloodKeepsEarlierAndLatestAuditRecords(t *testing.T) {
 	assertEqual(t, "the kept and dropped records", uint64(keptCount)+page.Gaps[0].RecordCount, log.LastNumber)
 }
 
+func TestKnownBugFloodDisplacesAuditRecordWithinIt(t *testing.T) {
+	var log AuditLog
+	tenant := auditAuthor{name: "tenant", isLimited: true}
+	addLargeRecords(&log, tenant, cutlinev1.AuditGrantSet, 300, 1)
+	log.addRecords(tenant, []*AuditRecord{{Action: cutlinev1.AuditGrantDelete}}, 1)
+	addLargeRecords(&log, tenant, cutlinev1.AuditGrantSet, 300, 1)
+	page := log.ListRecords(&cutlinev1.ListAuditRecordsRequest{Action: cutlinev1.AuditGrantDelete}, 1)
+	assertEqual(t, "the counts of records and gaps", []int{len(page.Records), len(page.Gaps)}, []int{0, 1})
+}
+
 func TestAuditLogHasChangeOfAbbreviatedSetting(t *testing.T) {
 	var regions []string
 	for index := range 30 {
