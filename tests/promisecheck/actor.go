@@ -37,7 +37,11 @@ func (o *Observers) startActors(ctx context.Context, running *sync.WaitGroup) {
 	for index := range 12 {
 		node := o.listRegionNodes(regionNames[index%3])[index/3%o.settings.nodesPerRegion]
 		for _, space := range o.listKeySpaces() {
-			for stepIndex, step := range listSteps(space, index) {
+			steps := listSteps(space, index)
+			if space != etcdSpace {
+				steps = append(steps, (*Actor).queryRange)
+			}
+			for stepIndex, step := range steps {
 				actor := o.createActor(5000+100*index+20*int(space)+stepIndex, node, space)
 				running.Go(func() {
 					for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {

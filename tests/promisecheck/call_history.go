@@ -51,6 +51,9 @@ type Call struct {
 	Reads      []Read
 	ListedKeys client.Range
 	Bounds     ReadBounds
+	Page       *Page
+	RowCount   *RowCount
+	Diff       *Diff
 	// Lease and TTL belong to a grant, a renewal, a revocation or a read of a lease.
 	Lease, TTL int64
 	Fence      client.FencingToken

@@ -13,6 +13,9 @@ func (e *CallChecker) checkReads() {
 			var expected []Version
 			for _, key := range e.listKeys(read.Keys) {
 				if row := e.findRow(key, read.Revision); row.Revision != 0 {
+					if call.Page != nil && call.Page.IsKeysOnly {
+						row.Value = 0
+					}
 					expected = append(expected, row)
 				}
 				if next, exists := e.findNextVersion(
@@ -38,7 +41,7 @@ func (e *CallChecker) checkReads() {
 // checkLists requires that a list has each row that existed during the whole call.
 func (e *CallChecker) checkLists() {
 	for _, call := range e.Calls {
-		if call.Kind != "list" || call.Outcome != outcomeSucceeded ||
+		if !call.isList() || call.Outcome != outcomeSucceeded ||
 			e.base.overlapsLoss(call.ListedKeys, call.CallTime, call.ReturnTime) {
 			continue
 		}

@@ -39,22 +39,14 @@ func (c *Checker) checkCalls(space KeySpace) {
 		}
 		return
 	}
-	e := &CallChecker{
-		CallHistory:     &c.Spaces[space],
-		space:           space,
-		base:            c,
-		callByID:        map[int64]*Call{},
-		versionsByKey:   map[string][]Version{},
-		observeTimes:    map[KeyRevision]int64{},
-		appliedVersions: map[int64][]Version{},
-		callsByLease:    map[int64][]*Call{},
-	}
-	e.buildIndexes()
+	e := c.createCallChecker(&c.Spaces[space])
+	e.space = space
 	e.checkPuts()
 	e.checkDeletes()
 	e.checkReads()
 	e.checkBounds()
 	e.checkLists()
+	e.checkRangeQueries()
 	e.checkLeases()
 	e.checkFences()
 	e.checkSubscriptions()
@@ -69,6 +61,20 @@ func (c *Checker) checkCalls(space KeySpace) {
 	case openLoopSpace:
 		e.checkRevocations()
 	}
+}
+
+func (c *Checker) createCallChecker(history *CallHistory) *CallChecker {
+	e := &CallChecker{
+		CallHistory:     history,
+		base:            c,
+		callByID:        map[int64]*Call{},
+		versionsByKey:   map[string][]Version{},
+		observeTimes:    map[KeyRevision]int64{},
+		appliedVersions: map[int64][]Version{},
+		callsByLease:    map[int64][]*Call{},
+	}
+	e.buildIndexes()
+	return e
 }
 
 func (e *CallChecker) addViolation(promise, format string, arguments ...any) {

@@ -89,19 +89,7 @@ func describeDifference[T comparable](actual, expected []T) string {
 // checkSnapshots verifies that each scan is exactly the writes at or below its positions.
 func (c *Checker) checkSnapshots() {
 	for _, snapshot := range c.Snapshots {
-		var expected []Row
-		for _, key := range c.sortedKeys {
-			if !snapshot.Keys.Contains(key) {
-				continue
-			}
-			position := snapshot.AsOf
-			if snapshot.Cut != 0 {
-				position = c.getCut(snapshot.Cut).getPosition(key)
-			}
-			if row, isPresent := c.findRow(key, position); isPresent {
-				expected = append(expected, row)
-			}
-		}
+		expected := c.listSnapshotRows(&snapshot)
 		if !snapshot.IsComplete {
 			expected = expected[:min(len(expected), len(snapshot.Rows))]
 		}

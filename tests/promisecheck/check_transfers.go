@@ -42,7 +42,7 @@ func (e *CallChecker) checkConflictOrder() {
 	for _, call := range e.Calls {
 		if versions := e.appliedVersions[call.ID]; len(versions) > 0 && len(versions) == len(call.Puts) {
 			calls = append(calls, orderedCall{call, 2 * versions[0].Revision})
-		} else if len(call.Puts) == 0 && len(call.Reads) > 0 && call.Reads[0].IsCurrent && call.Kind != "list" {
+		} else if len(call.Puts) == 0 && len(call.Reads) > 0 && call.Reads[0].IsCurrent && !call.isList() {
 			calls = append(calls, orderedCall{call, 2*call.Reads[0].Revision + 1})
 		}
 	}

@@ -42,6 +42,11 @@ var checksByName = map[string]func(*Checker){
 	"causality":            (*Checker).checkCausality,
 	"feeds":                (*Checker).checkFeeds,
 	"intervals":            (*Checker).checkIntervals,
+	"pages":                (*Checker).checkPages,
+	"diffs":                (*Checker).checkDiffs,
+	"partitions":           (*Checker).checkPartitions,
+	"reverts":              (*Checker).checkReverts,
+	"audit":                (*Checker).checkAudit,
 	"key-history":          (*Checker).checkKeyHistories,
 }
 

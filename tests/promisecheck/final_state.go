@@ -25,6 +25,14 @@ func (o *Observers) readFinalState(ctx context.Context) error {
 			return err
 		}
 	}
+	if o.settings.usesReverts() {
+		if err := o.readRevertLog(ctx, final.Number); err != nil {
+			return err
+		}
+	}
+	if err := o.readAuditLog(ctx); err != nil {
+		return err
+	}
 	return retryUntilSuccess(30*time.Second, func() error { return o.scanAllReplicas(ctx, final.Number) })
 }
 

@@ -116,6 +116,7 @@ type Snapshot struct {
 	// IsComplete is false if an error ended the read after Rows.
 	IsComplete bool
 	IsPinned   bool
+	PinName    string
 }
 
 // Interval holds the states at two cuts and the changes between them.
@@ -170,6 +171,12 @@ type History struct {
 	Snapshots             []Snapshot
 	Intervals             []Interval
 	Feeds                 []*Feed
+	Partitions            []*Feed
+	Pages                 []SnapshotPage
+	Counts                []SnapshotCount
+	Diffs                 []SnapshotDiff
+	Reverted              RevertHistory
+	Audit                 AuditHistory
 	KeyHistories          []KeyHistory
 	ExpiredScanCount      int
 	Episodes              []Episode

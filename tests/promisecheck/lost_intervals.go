@@ -42,7 +42,7 @@ func (h *History) excludeLostIntervals() {
 		}
 	}
 	checker := &Checker{History: h}
-	h.Snapshots = slices.DeleteFunc(h.Snapshots, func(snapshot Snapshot) bool {
+	isLost := func(snapshot Snapshot) bool {
 		return slices.ContainsFunc(h.LostIntervals, func(lost LostInterval) bool {
 			keys, cut := lost.Keys.Intersect(snapshot.Keys), checker.getCut(snapshot.Cut)
 			return slices.ContainsFunc(append([]string{keys.Start}, cut.Starts...), func(key string) bool {
@@ -50,7 +50,11 @@ func (h *History) excludeLostIntervals() {
 				return keys.Contains(key) && lost.After < position && position <= lost.Through
 			})
 		})
-	})
+	}
+	h.Snapshots = slices.DeleteFunc(h.Snapshots, isLost)
+	h.Pages = slices.DeleteFunc(h.Pages, func(page SnapshotPage) bool { return isLost(page.Snapshot) })
+	h.Counts = slices.DeleteFunc(h.Counts, func(count SnapshotCount) bool { return isLost(count.Snapshot) })
+	h.Diffs = slices.DeleteFunc(h.Diffs, func(diff SnapshotDiff) bool { return isLost(diff.From) || isLost(diff.To) })
 	for index := range h.Spaces {
 		h.excludeLostCalls(&h.Spaces[index])
 	}
@@ -70,7 +74,7 @@ func (h *History) excludeLostCalls(calls *CallHistory) {
 			h.overlapsLoss(transferSpace.getKeys(), 0, call.Reads[0].Revision) {
 			call.ReadsAllAccounts = false
 		}
-		call.Reads = slices.DeleteFunc(call.Reads, func(read Read) bool {
+		isLost := func(read Read) bool {
 			// A bounded read may return a lost write within its staleness bound, and at any time without one.
 			permitsAnyAge := call.isBounded() && call.Bounds.MaxStaleness == 0
 			if !read.IsCurrent && !permitsAnyAge &&
@@ -91,7 +95,17 @@ func (h *History) excludeLostCalls(calls *CallHistory) {
 				)
 			}
 			return h.overlapsLoss(read.Keys, read.Revision, read.Revision)
-		})
+		}
+		call.Reads = slices.DeleteFunc(call.Reads, isLost)
+		if call.Diff != nil && slices.ContainsFunc(slices.Concat(call.Diff.From, call.Diff.To), isLost) {
+			call.Diff = nil
+		}
+		if count := call.RowCount; count != nil {
+			maySeeLoss := len(count.Positions) == 0 && h.overlapsLoss(count.Keys, call.CallTime, call.ReturnTime+clockTolerance)
+			if maySeeLoss || slices.ContainsFunc(count.Positions, isLost) {
+				call.RowCount = nil
+			}
+		}
 		if call.Outcome == "expired" {
 			call.Outcome = outcomeRefused
 		}

@@ -124,6 +124,7 @@ func checkHistory(history *History, skipMutations bool) (exitCode int, verdict s
 	history.excludeLostIntervals()
 	checker := createChecker(history)
 	printCounts(checker)
+	printRangeCounts(history)
 	for space := range keySpaceCount {
 		printCallCounts(space, &history.Spaces[space])
 	}

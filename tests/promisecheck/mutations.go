@@ -203,7 +203,7 @@ var mutations = []Mutation{
 func testMutations(history *History) (detectedCount int, _ error) {
 	var checks errgroup.Group
 	checks.SetLimit(min(8, runtime.GOMAXPROCS(0)))
-	for _, mutation := range slices.Concat(mutations, callMutations, transferMutations, globalKeyMutations) {
+	for _, mutation := range slices.Concat(mutations, callMutations, transferMutations, globalKeyMutations, rangeMutations) {
 		corrupted := *history
 		if !mutation.corrupt(&corrupted) {
 			fmt.Printf("the history has no element for mutation %q\n", mutation.name)

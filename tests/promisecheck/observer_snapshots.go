@@ -17,13 +17,13 @@ import (
 // createPins pins the latest cut or the current time every 5 s.
 func (o *Observers) createPins(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; index++ {
-		pin := Snapshot{Cut: o.latestCut.Load(), IsPinned: true}
+		pin := Snapshot{Cut: o.latestCut.Load(), IsPinned: true, PinName: fmt.Sprintf("pin-%d", index)}
 		if index%2 == 0 || pin.Cut == 0 {
 			pin.Cut, pin.AsOf = 0, time.Now().UnixMicro()
 		}
 		if _, err := o.store.CreatePin(
 			ctx,
-			fmt.Sprintf("pin-%d", index),
+			pin.PinName,
 			pin.getSelector(),
 			0,
 			client.PinKeys(checkedKeys),

@@ -27,14 +27,16 @@ type Observers struct {
 	pins atomic.Pointer[[]Snapshot]
 }
 
-// startStreams starts one cut stream, one change feed and two watches in each region.
+// startStreams starts one cut stream, one change feed, one partition of it and two watches in each region.
 func (o *Observers) startStreams(ctx context.Context, running *sync.WaitGroup) {
 	for index, region := range regionNames {
 		running.Go(func() { o.followCuts(ctx, o.createRandom(100+index), region) })
 		if o.settings.usesRecovery {
 			continue
 		}
-		running.Go(func() { o.followChanges(ctx, o.createRandom(200+index), region) })
+		running.Go(func() { o.followChanges(ctx, o.createRandom(200+index), region, client.Partition{}) })
+		partition := client.Partition{Index: uint32(index), Count: uint32(len(regionNames))}
+		running.Go(func() { o.followChanges(ctx, o.createRandom(250+index), region, partition) })
 		running.Go(func() { o.followWatch(ctx, o.createRandom(300+index), region, false) })
 		running.Go(func() { o.followWatch(ctx, o.createRandom(400+index), region, true) })
 	}
@@ -121,9 +123,12 @@ func (f *Feed) addUpdate(changes []client.Change, position int64) {
 	f.Progress = append(f.Progress, Progress{len(f.Changes), position})
 }
 
-func (o *Observers) followChanges(ctx context.Context, random *rand.Rand, region string) {
+func (o *Observers) followChanges(ctx context.Context, random *rand.Rand, region string, partition client.Partition) {
 	feed := &Feed{Name: "changes in " + region}
-	options := client.ChangesOptions{FromCut: new(uint64(0))}
+	if partition.Count > 0 {
+		feed.Name += fmt.Sprintf(" (partition %d/%d)", partition.Index, partition.Count)
+	}
+	options := client.ChangesOptions{FromCut: new(uint64(0)), Partition: partition}
 	isFinished := o.repeatSessions(
 		ctx,
 		random,
@@ -143,7 +148,9 @@ func (o *Observers) followChanges(ctx context.Context, random *rand.Rand, region
 			return false, nil
 		},
 	)
-	if isFinished {
+	if isFinished && partition.Count > 0 {
+		o.recorder.updateHistory(func(history *History) { history.Partitions = append(history.Partitions, feed) })
+	} else if isFinished {
 		o.recorder.updateHistory(func(history *History) { history.Feeds = append(history.Feeds, feed) })
 	}
 }

@@ -132,6 +132,18 @@ func printCounts(checker *Checker) {
 	)
 }
 
+func printRangeCounts(history *History) {
+	outcomeCounts := map[string]int{}
+	for _, revert := range history.Reverted.Reverts {
+		for _, entry := range revert.Entries {
+			outcomeCounts[strings.TrimPrefix(entry.Outcome.String(), "REVERT_OUTCOME_")]++
+		}
+	}
+	fmt.Printf("pages=%d counts=%d diffs=%d partitions=%d audit_records=%d reverts=%d %v\n", len(history.Pages),
+		len(history.Counts), len(history.Diffs), len(history.Partitions), len(history.Audit.Records),
+		len(history.Reverted.Reverts), outcomeCounts)
+}
+
 // countMerges returns the number of range boundaries that a cut has and the next of cuts lacks.
 func countMerges(cuts []Cut) (mergeCount int) {
 	for index := 1; index < len(cuts); index++ {

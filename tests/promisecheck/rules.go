@@ -24,6 +24,11 @@ func (c *Cluster) createRules() error {
 	if err := retryUntilSuccess(30*time.Second, c.loadNamespacePrefix); err != nil {
 		return fmt.Errorf("get the default namespace: %w", err)
 	}
+	if c.settings.usesReverts() {
+		if err := retryUntilSuccess(30*time.Second, c.createRevertRules); err != nil {
+			return fmt.Errorf("set the rules of %q: %w", revertedKeys, err)
+		}
+	}
 	if c.settings.useTLS {
 		// A principal sees only the routes of its keys. This grant keeps direct routes active while others are revoked.
 		const level = cutlinev1.AccessLevel_ACCESS_LEVEL_READ

@@ -50,6 +50,10 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	if !settings.usesRecovery {
 		observers.startSpaceStreams(streamContext, &streams)
 	}
+	observers.startRangeReaders(workerContext, &workers)
+	if settings.usesReverts() {
+		observers.startReverts(workerContext, &workers)
+	}
 	observers.startActors(workerContext, &workers)
 	observers.startOpenLoopClients(workerContext, &workers)
 	if settings.benchRate > 0 {
