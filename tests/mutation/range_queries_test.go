@@ -25,12 +25,33 @@ var rangeQueryMutations = []mutation{
 		original:    "case lock.Holder.Revision > firstRevision:",
 		replacement: "case lock.Holder.Revision > 0:",
 	},
+	{
+		name: "write_search_ignores_gap", path: "internal/storage/history/write_search.go",
+		scenario:    "TestRangeReadsMatchModel",
+		original:    "if !isRetained {",
+		replacement: "if !isRetained && false {",
+	},
+	{
+		name: "restore_passes_unapplied_entries", path: "internal/cell/replica/restoring_writes.go",
+		scenario:    "TestRestoringWriteFailsAfterPutAndDelete",
+		original:    "r.group.HasUnappliedProposals()",
+		replacement: "false",
+	},
+	{
+		name: "restore_follows_unchecked_writes", path: "internal/cell/replica/restoring_writes.go",
+		scenario:    "TestRestoringWritePrecedesWritesThatWaitedForIt",
+		original:    "slices.Insert(r.writes.unproposed, 0, passed...)",
+		replacement: "append(r.writes.unproposed, passed...)",
+	},
 }
 
 func TestRangeQueryMutations(t *testing.T) {
 	runScriptedMutations(t, rangeQueryMutations, func(scenario string) string {
 		if strings.HasPrefix(scenario, "TestLocks") {
 			return "./internal/cell"
+		}
+		if strings.HasPrefix(scenario, "TestRestoringWrite") {
+			return "./internal/cell/replica"
 		}
 		return "./internal/storage/history"
 	})

@@ -37,3 +37,24 @@ func IsCompressibleMethod(fullName string) bool {
 func (o *Operation) IsBackgroundWrite() bool {
 	return o.Type.IsRowWrite() || o.Type == OperationType_OPERATION_TYPE_DELETE_RANGE && o.Limit != 0
 }
+
+// absentSinceLimit in Operation.Limit marks a write whose Delta is the argument of SetAbsentSince. A field of its own
+// would enlarge every Operation.
+const absentSinceLimit = 1<<32 - 60
+
+// SetAbsentSince adds to o, a put or a transaction whose condition is that its key is absent, the condition that the key
+// has no version above revision, which is positive. o then fails with ERROR_CODE_CONDITION_FAILED if the key has been
+// created and deleted again, and with ERROR_CODE_EXPIRED if that is unknown. It needs the feature level of the service
+// Ranges, and is no part of the API.
+func (o *Operation) SetAbsentSince(revision int64) {
+	o.Limit = absentSinceLimit
+	o.Delta = revision
+}
+
+// GetAbsentSince returns the argument of SetAbsentSince, or 0.
+func (o *Operation) GetAbsentSince() int64 {
+	if o.Limit != absentSinceLimit {
+		return 0
+	}
+	return o.Delta
+}

@@ -37,6 +37,9 @@ const (
 	RevertOutcome_REVERT_OUTCOME_LEASED RevertOutcome = 5
 	// The key exists, and the TTL that it has in the snapshot to has ended.
 	RevertOutcome_REVERT_OUTCOME_EXPIRED RevertOutcome = 6
+	// The key is absent in the snapshot from, and its history since then is no longer retained.
+	// It may have been created and deleted again.
+	RevertOutcome_REVERT_OUTCOME_UNVERIFIED RevertOutcome = 7
 )
 
 // Enum value maps for RevertOutcome.
@@ -49,6 +52,7 @@ var (
 		4: "REVERT_OUTCOME_OTHER_WRITER",
 		5: "REVERT_OUTCOME_LEASED",
 		6: "REVERT_OUTCOME_EXPIRED",
+		7: "REVERT_OUTCOME_UNVERIFIED",
 	}
 	RevertOutcome_value = map[string]int32{
 		"REVERT_OUTCOME_UNSPECIFIED":  0,
@@ -58,6 +62,7 @@ var (
 		"REVERT_OUTCOME_OTHER_WRITER": 4,
 		"REVERT_OUTCOME_LEASED":       5,
 		"REVERT_OUTCOME_EXPIRED":      6,
+		"REVERT_OUTCOME_UNVERIFIED":   7,
 	}
 )
 
@@ -511,8 +516,10 @@ type Difference struct {
 	HasOtherWriter bool `protobuf:"varint,4,opt,name=has_other_writer,json=hasOtherWriter,proto3" json:"has_other_writer,omitempty"`
 	// Only in a revert: previous is absent, and the key is known to have been written since.
 	IsWrittenLater bool `protobuf:"varint,5,opt,name=is_written_later,json=isWrittenLater,proto3" json:"is_written_later,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a revert: previous is absent, and the writes of the key since then are no longer retained.
+	IsHistoryExpired bool `protobuf:"varint,6,opt,name=is_history_expired,json=isHistoryExpired,proto3" json:"is_history_expired,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Difference) Reset() {
@@ -576,6 +583,13 @@ func (x *Difference) GetHasOtherWriter() bool {
 func (x *Difference) GetIsWrittenLater() bool {
 	if x != nil {
 		return x.IsWrittenLater
+	}
+	return false
+}
+
+func (x *Difference) GetIsHistoryExpired() bool {
+	if x != nil {
+		return x.IsHistoryExpired
 	}
 	return false
 }
@@ -922,14 +936,15 @@ const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x14.cutline.v1.SnapshotR\x02to\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"\xc2\x01\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"\xf0\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
 	"\bprevious\x18\x02 \x01(\v2\x0f.cutline.v1.RowR\bprevious\x12!\n" +
 	"\x03row\x18\x03 \x01(\v2\x0f.cutline.v1.RowR\x03row\x12(\n" +
 	"\x10has_other_writer\x18\x04 \x01(\bR\x0ehasOtherWriter\x12(\n" +
-	"\x10is_written_later\x18\x05 \x01(\bR\x0eisWrittenLater\"\xb3\x01\n" +
+	"\x10is_written_later\x18\x05 \x01(\bR\x0eisWrittenLater\x12,\n" +
+	"\x12is_history_expired\x18\x06 \x01(\bR\x10isHistoryExpired\"\xb3\x01\n" +
 	"\fDiffResponse\x128\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x16.cutline.v1.DifferenceR\vdifferences\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12(\n" +
@@ -954,7 +969,7 @@ const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x17.cutline.v1.RevertEntryR\aentries\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12(\n" +
 	"\x04from\x18\x03 \x01(\v2\x14.cutline.v1.SnapshotR\x04from\x12$\n" +
-	"\x02to\x18\x04 \x01(\v2\x14.cutline.v1.SnapshotR\x02to*\xdf\x01\n" +
+	"\x02to\x18\x04 \x01(\v2\x14.cutline.v1.SnapshotR\x02to*\xfe\x01\n" +
 	"\rRevertOutcome\x12\x1e\n" +
 	"\x1aREVERT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVERT_OUTCOME_REVERTED\x10\x01\x12\x1c\n" +
@@ -962,7 +977,8 @@ const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\x17REVERT_OUTCOME_MODIFIED\x10\x03\x12\x1f\n" +
 	"\x1bREVERT_OUTCOME_OTHER_WRITER\x10\x04\x12\x19\n" +
 	"\x15REVERT_OUTCOME_LEASED\x10\x05\x12\x1a\n" +
-	"\x16REVERT_OUTCOME_EXPIRED\x10\x062\xdd\x02\n" +
+	"\x16REVERT_OUTCOME_EXPIRED\x10\x06\x12\x1d\n" +
+	"\x19REVERT_OUTCOME_UNVERIFIED\x10\a2\xdd\x02\n" +
 	"\x06Ranges\x12H\n" +
 	"\tListRange\x12\x1c.cutline.v1.ListRangeRequest\x1a\x1d.cutline.v1.ListRangeResponse\x12E\n" +
 	"\tScanRange\x12\x1c.cutline.v1.ScanRangeRequest\x1a\x18.cutline.v1.ScanResponse0\x01\x12B\n" +

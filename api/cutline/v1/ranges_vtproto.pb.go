@@ -150,6 +150,7 @@ func (m *Difference) CloneVT() *Difference {
 	r.Row = m.Row.CloneVT()
 	r.HasOtherWriter = m.HasOtherWriter
 	r.IsWrittenLater = m.IsWrittenLater
+	r.IsHistoryExpired = m.IsHistoryExpired
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -678,6 +679,16 @@ func (m *Difference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHistoryExpired {
+		i--
+		if m.IsHistoryExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsWrittenLater {
 		i--
 		if m.IsWrittenLater {
@@ -1182,6 +1193,9 @@ func (m *Difference) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsWrittenLater {
+		n += 2
+	}
+	if m.IsHistoryExpired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2438,6 +2452,26 @@ func (m *Difference) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWrittenLater = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4354,6 +4388,26 @@ func (m *Difference) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWrittenLater = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHistoryExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHistoryExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,8 +69,8 @@ func readDifferences(view *history.View, request *PageRequest, pageBytes, maxExa
 	return &reader.page, err
 }
 
-// markLaterWrites marks the keys that are absent at position, and have a later version. The condition of a write
-// cannot tell that a key was created and deleted again, so a resumed revert would undo that deletion.
+// markLaterWrites marks the keys that are absent at position, and have or may have a later version. A revert would
+// otherwise undo their second deletion. A restoring write checks the time after DiffOptions.CurrentPosition itself.
 func markLaterWrites(view *history.View, differences []*cutlinev1.Difference, position int64) error {
 	isPresent := func(difference *cutlinev1.Difference) bool { return difference.Previous != nil }
 	absent := slices.DeleteFunc(slices.Clone(differences), isPresent)
@@ -78,7 +78,10 @@ func markLaterWrites(view *history.View, differences []*cutlinev1.Difference, po
 	for index, difference := range absent {
 		keys[index] = difference.Key
 	}
-	return view.FindWrittenKeys(keys, position, func(index int) { absent[index].IsWrittenLater = true })
+	return view.SearchWrites(keys, position, func(index int, result history.WriteSearchResult) {
+		absent[index].IsWrittenLater = result == history.KeyWritten
+		absent[index].IsHistoryExpired = result == history.KeyHistoryExpired
+	})
 }
 
 // visitVersion attributes a restored row to the principal of the restore, and an expiry to nobody.

@@ -43,6 +43,7 @@ type fixture struct {
 
 	now                                time.Duration
 	isClockValid, isLeader, isAdmitted bool
+	reportsUnappliedEntries            bool
 	isFlushRequested                   bool
 	proposeError, corruption           error
 	growthError                        *cutlinev1.Error
@@ -108,8 +109,11 @@ func (f *fixture) SpansRegions() bool { return false }
 
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
-func (*fixture) GetAppliedTerm() uint64      { return 1 }
-func (*fixture) HasUnappliedProposals() bool { return false }
+func (*fixture) GetAppliedTerm() uint64 { return 1 }
+
+func (f *fixture) HasUnappliedProposals() bool {
+	return f.reportsUnappliedEntries && len(f.entries) > 0
+}
 
 func (f *fixture) ProposeSplit(data []byte) error { return f.Propose(data) }
 

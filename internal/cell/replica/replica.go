@@ -268,7 +268,7 @@ func (r *replica) FinishApply(data []byte) {
 	if !r.cell.IsFrozen() {
 		r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())
 	}
-	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() {
+	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() || r.writes.restores.current != nil {
 		r.group.RequestFlush() // The last Flush may have waited for this entry.
 	}
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
@@ -314,6 +314,9 @@ func (r *replica) publishPosition(data []byte) {
 // HandleVersion implements cell.Observer.
 func (r *replica) HandleVersion(version *record.Record) {
 	r.history.AppendApplied(version, r.cell.GetRevision())
+	if batch := r.writes.restores.current; batch != nil {
+		batch.observeWrite(version.Key)
+	}
 	if r.split.prepared != nil {
 		r.split.prepared.HandleVersion(version)
 	}
@@ -381,6 +384,8 @@ func (r *replica) Close() {
 	r.abandonTxns()
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
 	r.writes.unproposed = nil
+	r.failRestoreBatch(r.writes.restores.current, r.newClosedError())
+	r.failRestoreBatch(r.writes.restores.next, r.newClosedError())
 }
 
 // reportIfCorrupt makes the host replace this replica if err shows a damaged file.

@@ -38,6 +38,7 @@ type writeQueue struct {
 	usage queueUsage
 	// unproposed waits for the next Flush.
 	unproposed []Attempt
+	restores   restoreQueue
 	// waiters[finishedCount:] are the proposed attempts, in the order of the log.
 	waiters       []waiter
 	finishedCount int
@@ -73,13 +74,18 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 	if attempt.Operation.Type.HasCostLimit() && !r.admitTxn(attempt) {
 		return
 	}
-	if r.writes.usage.reserveAttempt(attempt, "writes") {
-		r.writes.unproposed = append(r.writes.unproposed, *attempt)
-		cpucache.PrefetchSpareCapacity(r.writes.unproposed, cpucache.LineBytes)
-		r.group.RequestFlush()
-		if attempt.Operation.Type == cutlinev1.OperationResolve {
-			r.queueWaitersBehind(attempt.Operation)
-		}
+	if !r.writes.usage.reserveAttempt(attempt, "writes") {
+		return
+	}
+	if attempt.Operation.GetAbsentSince() != 0 {
+		r.queueRestoringWrite(attempt)
+		return
+	}
+	r.writes.unproposed = append(r.writes.unproposed, *attempt)
+	cpucache.PrefetchSpareCapacity(r.writes.unproposed, cpucache.LineBytes)
+	r.group.RequestFlush()
+	if attempt.Operation.Type == cutlinev1.OperationResolve {
+		r.queueWaitersBehind(attempt.Operation)
 	}
 }
 
@@ -158,6 +164,9 @@ func (q *writeQueue) getEntryWindow() int {
 // proposeWrites proposes the writes that have arrived, or else an advance entry if
 // one is due.
 func (r *replica) proposeWrites() {
+	if r.writes.restores != (restoreQueue{}) && !r.checkRestoringWrites() {
+		return
+	}
 	remaining := r.writes.unproposed
 	if len(remaining) == 0 && !r.isAdvanceDue() {
 		return

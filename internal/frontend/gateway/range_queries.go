@@ -92,6 +92,8 @@ type Diff struct {
 	*Scan
 	// From is a cut or a time.
 	From *cutlinev1.Snapshot
+	// RevertTime is that of DiffOptions, raised to the highest position of From unless it is 0.
+	RevertTime int64
 }
 
 // DiffOptions are the options of a Diff that serves a revert.
@@ -132,15 +134,21 @@ func (g *Gateway) OpenDiff(request *cutlinev1.DiffRequest, options DiffOptions, 
 	}
 	openSide(request.From, func(from *Scan) {
 		openSide(request.To, func(to *Scan) {
+			revertTime := options.RevertTime
+			for _, unread := range from.segments {
+				if revertTime != 0 {
+					revertTime = max(revertTime, unread.request.Position)
+				}
+			}
 			to.segments = pairSegments(from.segments, to.segments)
 			for _, unread := range to.segments {
 				unread.request.Diff.Writers = writers
-				unread.request.Diff.CurrentPosition = options.RevertTime
+				unread.request.Diff.CurrentPosition = revertTime
 				unread.request.UsesCurrentDeadlines = options.RevertTime != 0
 			}
 			to.mayExceedReports = to.mayExceedReports || from.mayExceedReports || options.RevertTime != 0
 			to.prefetchCount = sparseSegmentCount
-			done(Diff{Scan: to, From: from.snapshot}, nil)
+			done(Diff{Scan: to, From: from.snapshot, RevertTime: revertTime}, nil)
 		})
 	})
 }

@@ -107,6 +107,7 @@ func (s *rangeService) Revert(
 	}
 	reverter := revert.Reverter{
 		Backend: backend.keys, IsDryRun: request.DryRun, Timeout: cutlinev1.GetTimeout(request.TimeoutMs),
+		SearchedRevision: diff.RevertTime,
 	}
 	err = s.server.readPages(ctx, diff, func(page *replica.Page) error {
 		return reverter.RevertPage(ctx, page.Differences, page.NextKey, sendEntries)

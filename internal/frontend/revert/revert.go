@@ -1,8 +1,11 @@
 // Package revert turns the differences between two snapshots into conditional writes.
 //
-// Each write requires the revision that its key has in the snapshot "from", so it replaces no later write. A key whose
-// condition fails is read: either an earlier run has reverted it, or it is a conflict. A revert therefore keeps no
-// state, and may be repeated with the same snapshots from any key.
+// Each write requires the revision that its key has in the snapshot "from", so it replaces no later write. A key that is
+// absent there must have no later version: the diff searches for one through Reverter.SearchedRevision, and the leader
+// of the key from that revision through the write.
+//
+// A key whose condition fails is read: either an earlier run has reverted it, or it is a conflict. A revert therefore
+// keeps no state, and may be repeated with the same snapshots from any key.
 package revert
 
 import (
@@ -37,6 +40,8 @@ type Reverter struct {
 	IsDryRun bool
 	// Timeout limits each operation, and the time without progress.
 	Timeout time.Duration
+	// Difference.IsWrittenLater covers all writes through SearchedRevision.
+	SearchedRevision int64
 
 	roundSize      int
 	mayHaveWritten bool
@@ -94,7 +99,8 @@ func (r *Reverter) planTasks(differences []*cutlinev1.Difference) []task {
 	for _, difference := range differences {
 		if !cutlinev1.IsNamespaceKey(difference.Key) {
 			entry := &cutlinev1.RevertEntry{Difference: difference, Outcome: findEarlyOutcome(difference, now)}
-			tasks = append(tasks, task{entry: entry, needsRead: r.IsDryRun || difference.IsWrittenLater})
+			needsRead := r.IsDryRun || difference.IsWrittenLater || difference.IsHistoryExpired
+			tasks = append(tasks, task{entry: entry, needsRead: needsRead})
 		}
 	}
 	return tasks
@@ -126,6 +132,9 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	for index := range tasks {
 		if tasks[index].entry.Outcome == outcomePending {
 			operation := tasks[index].buildOperation()
+			if operation.Type.IsWrite() && tasks[index].entry.Difference.Previous == nil {
+				operation.SetAbsentSince(r.SearchedRevision)
+			}
 			operation.Id = uint64(index)
 			operation.TimeoutMs = uint32(r.Timeout.Milliseconds())
 			operations = append(operations, operation)
@@ -203,6 +212,9 @@ func (t *task) handleResult(result *cutlinev1.Result, isDryRun bool) {
 	switch {
 	case !isConditionMet:
 		t.needsRead = true
+	case !t.needsRead && result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED:
+		t.entry.Difference.IsHistoryExpired = true
+		t.needsRead = true
 	case result.Error != nil:
 		t.failure = result.Error.CloneVT()
 	case t.needsRead:
@@ -220,6 +232,8 @@ func classifyCurrentRow(
 	switch {
 	case record.HaveSameContent(convertRow(current), convertRow(difference.Row)):
 		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED
+	case difference.IsHistoryExpired && current == nil:
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNVERIFIED
 	case isDryRun && !difference.IsWrittenLater && current.GetRevision() == difference.Previous.GetRevision():
 		return cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED
 	default:

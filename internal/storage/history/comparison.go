@@ -156,28 +156,6 @@ func omitTombstone(version *record.Record) *record.Record {
 	return version
 }
 
-// FindWrittenKeys visits the index of each of keys, which are sorted, that has a version above position. It searches
-// only the unflushed versions and the newest maxComparedDeltaCount deltas that are retained.
-func (v *View) FindWrittenKeys(keys [][]byte, position int64, visit func(index int)) error {
-	files, err := v.getLayout()
-	if err != nil || len(keys) == 0 || position >= v.lastRevision {
-		return err
-	}
-	firstIndex := max(countThrough(files.deltas, position), len(files.deltas)-maxComparedDeltaCount)
-	finder := newKeyFinder(v.listSources(files, chain{deltas: files.deltas[firstIndex:]}, v.lastRevision), v.lastRevision)
-	defer closeSources(finder.sources)
-	for index, key := range keys {
-		version, err := finder.findVersion(key)
-		if err != nil {
-			return err
-		}
-		if version != nil && version.Revision > position {
-			visit(index)
-		}
-	}
-	return nil
-}
-
 // keyFinder is findNewest for ascending keys. Its sources stay open, so it decodes each block at most once.
 type keyFinder struct {
 	position int64

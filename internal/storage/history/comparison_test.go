@@ -119,6 +119,33 @@ func (h *harness) checkRangeReads(random *rand.Rand, owned keyspace.Range, retai
 			requireSuccess(h, err)
 		}
 	}
+	h.checkWriteSearch(view, keys.Intersect(h.config.Range), first, retained.floor)
+}
+
+// checkWriteSearch compares SearchWrites with the model. Only below floor may the history of a key have expired.
+func (h *harness) checkWriteSearch(view *View, keys keyspace.Range, position, floor int64) {
+	expected := map[string]WriteSearchResult{}
+	for _, version := range h.versions {
+		if key := string(version.Key); keys.Contains(version.Key) && version.Revision > position {
+			expected[key] = KeyWritten
+		} else if keys.Contains(version.Key) {
+			expected[key] = max(expected[key], KeyUnwritten)
+		}
+	}
+	var searched [][]byte
+	for _, key := range slices.Sorted(maps.Keys(expected)) {
+		searched = append(searched, []byte(key))
+	}
+	results := make([]WriteSearchResult, len(searched))
+	setResult := func(index int, result WriteSearchResult) { results[index] = result }
+	requireSuccess(h, view.SearchWrites(searched, position, setResult))
+	for index, key := range searched {
+		isPermittedExpiry := results[index] == KeyHistoryExpired && position < max(floor, 1)
+		if results[index] != expected[string(key)] && !isPermittedExpiry {
+			h.Fatalf("the search for writes of %q above %d, with floor %d, gave %d; expected %d",
+				key, position, floor, results[index], expected[string(key)])
+		}
+	}
 }
 
 func TestRangeReadsMatchModel(t *testing.T) {
