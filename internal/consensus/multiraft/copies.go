@@ -68,7 +68,8 @@ func (r copiedReplica) AcquireCheckpoint(minimum transfer.Minimum, done func(*ch
 	})
 }
 
-func (r copiedReplica) RetainLog(until time.Duration) {
+func (r copiedReplica) RetainLog(receiver directory.NodeID, until time.Duration) {
+	r.group.truncation.copyReceiver.Store(uint64(receiver))
 	r.group.truncation.copiedUntil.Store(int64(until))
 }
 

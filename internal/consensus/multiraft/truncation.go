@@ -37,6 +37,8 @@ type truncation struct {
 
 	// copiedUntil is the elapsed time until which a peer may be copying or loading a checkpoint.
 	copiedUntil atomic.Int64
+	// copyReceiver is the directory.NodeID of the peer that has last extended copiedUntil.
+	copyReceiver atomic.Uint64
 	// retainedBytes is at least the size of the entries in memory that the checkpoint covers.
 	retainedBytes atomic.Int64
 
@@ -220,14 +222,15 @@ func (t *truncation) getReplicatedIndex() uint64 {
 }
 
 // limitRetainedLog drops the oldest of the entries that only a lagging replica needs, down to the
-// group's allowance. During a copy it also keeps those of the last compactionInterval. Even an empty copy takes several
-// round trips, so a remote replica would otherwise copy without end if the allowance held less than those.
+// group's allowance. During a copy to a live peer it also keeps those of the last compactionInterval. Even an empty copy
+// takes several round trips, so a remote replica would otherwise copy without end if the allowance held less.
 func (t *truncation) limitRetainedLog() {
 	g := t.group
 	// The allowance is at least this share. Computing it visits every group, which few checkpoints need.
 	shareBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
 	getAllowance := sync.OnceValue(t.getRetainedLogAllowance)
-	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load()
+	receiver := directory.NodeID(t.copyReceiver.Load())
+	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load() && g.host.config.Endpoint.IsLive(receiver)
 	retainedBytes := 0
 	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
 		isRecent := isCopied && entry.Index > t.compactableIndex

@@ -23,7 +23,7 @@ func (r storedReplica) AcquireCheckpoint(_ Minimum, done func(*checkpoint.Versio
 	done(r.store.Acquire())
 }
 
-func (storedReplica) RetainLog(time.Duration) {}
+func (storedReplica) RetainLog(directory.NodeID, time.Duration) {}
 
 func (storedReplica) ReportCorruption(err error) { panic(err) }
 

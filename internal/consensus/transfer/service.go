@@ -66,7 +66,7 @@ type Replica interface {
 	// that does not satisfy minimum. done must not block.
 	AcquireCheckpoint(minimum Minimum, done func(*checkpoint.Version))
 	// RetainLog asks for the entries that follow the checkpoint to be kept until the given elapsed time.
-	RetainLog(until time.Duration)
+	RetainLog(receiver directory.NodeID, until time.Duration)
 	// ReportCorruption reports that a file of the checkpoint is damaged.
 	ReportCorruption(err error)
 	// IsMirrorCopy reports whether a copy to receiver that is not for a move has ClassMirror.

@@ -197,7 +197,7 @@ func (s *source) admitLease(opened *lease, call checkpointCall) (held *lease, er
 func (s *source) renewLease(held *lease) {
 	now := s.config.Clock.GetElapsed()
 	held.expiresAt = now + leaseTimeout
-	held.replica.RetainLog(now + maxLoadTime)
+	held.replica.RetainLog(held.holder, now+maxLoadTime)
 }
 
 func (s *source) describeLease(held *lease) []byte {
