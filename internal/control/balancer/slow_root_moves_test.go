@@ -30,8 +30,8 @@ func TestBackoffCountsTheMovesOfEarlierLeaders(t *testing.T) {
 	if expected := []int{0, 10, 30, 70, 150, 1380, 1390}; !slices.Equal(moveSeconds, expected) {
 		t.Errorf("the moves were at the seconds %v, expected %v", moveSeconds, expected)
 	}
-	if backoff.permitsMove(1<<30, 1450*time.Second) {
-		t.Error("a cut log of 1 GiB may move again after a minute")
+	if backoff.permitsMove(1<<30, 1511*time.Second) || !backoff.permitsMove(1<<30, 1512*time.Second) {
+		t.Error("a cut log of 1 GiB does not add exactly 102 s to the delay of 20 s")
 	}
 }
 
