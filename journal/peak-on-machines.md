@@ -11,6 +11,7 @@ One machine cannot answer these, because its loopback has no cost per packet, no
 5. Which errors of the peak remain with 12 cheaper generators for each region, and [less pinned history](pinned-space.md)? Only the full run has hosts that are this contended, and the full disks took six minutes.
 6. Do the longer intervals and fewer pings of small machines keep the lag below 600 ms on about 1,000 of them, beside readers and a straggler? A simulation counts messages, but not their cost on one core.
 7. Does the lag of the peak fall below 500 ms without [the stall of concurrent pins](bugs/concurrent-pins-stall-cuts.md), and does it survive a dead root leader and the other faults? If so, do 120 servers carry twice the peak?
+8. One run met the error target, and the next nearly met the lag target. Does a single run meet both, with 18 generators for each region, so that one with half of its CPU time keeps up?
 
 All runs used TLS and a retention of 2 minutes. [Performance](../docs/performance.md#many-machines) has the main figures; this file has every run. *Steal* is in cores of a server's eight.
 
