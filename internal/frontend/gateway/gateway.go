@@ -57,7 +57,7 @@ type Config struct {
 	GetDiskFreeBytes func() int64
 	// BuildHealthReport is safe for concurrent use.
 	BuildHealthReport func() health.Report
-	// StatusWorkers decode and combine the answers for a status. The loop that receives those also carries cuts.
+	// StatusWorkers is serial, and combines the answers for a status. The loop that receives those also carries cuts.
 	StatusWorkers executor.Executor
 	// RefreshDirectory asks the root for a newer directory, and calls done within a second, on any goroutine. It is
 	// safe for concurrent use.

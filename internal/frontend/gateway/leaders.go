@@ -121,18 +121,37 @@ func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, ti
 		g.askEachNode(nodes, withPins, min(timeout, statusCallTimeout), done)
 		return
 	}
-	// A delegate gets two parts of timeout. If it fails, its members get the third.
 	callTimeout := min(timeout/3, statusCallTimeout)
 	gatherAnswers(divideStatusNodes(current, nodes), func(members []directory.NodeID, addAnswers func(leaderAnswers)) {
 		request := statusRequest{Nodes: members, WithPins: withPins, Timeout: callTimeout}
-		g.callForAnswers(selectDelegate(current, members), request, 2*callTimeout, func(answers leaderAnswers) {
-			if answers == nil {
-				g.askEachNode(members, withPins, callTimeout, addAnswers)
-			} else {
-				addAnswers(answers)
-			}
-		})
+		g.askDelegate(selectDelegate(current, members), request, addAnswers)
 	}, done)
+}
+
+// askDelegate calls done within three times request.Timeout. Without an answer after two of them, it also asks
+// request.Nodes directly. A later answer still counts, because a direct call to a distant region is no faster.
+func (g *Gateway) askDelegate(delegate directory.NodeID, request statusRequest, done func(leaderAnswers)) {
+	// isFinished belongs to Config.StatusWorkers.
+	isFinished := false
+	finishOnce := func(answers leaderAnswers) {
+		if !isFinished {
+			isFinished = true
+			done(answers)
+		}
+	}
+	askDirectly := sync.OnceFunc(func() {
+		if !isFinished {
+			g.askEachNode(request.Nodes, request.WithPins, request.Timeout, finishOnce)
+		}
+	})
+	g.config.StatusWorkers.PostAfter(2*request.Timeout, askDirectly)
+	g.callForAnswers(delegate, request, 3*request.Timeout, func(answers leaderAnswers) {
+		if answers == nil {
+			askDirectly()
+		} else {
+			finishOnce(answers)
+		}
+	})
 }
 
 // divideStatusNodes returns sets of at most statusFanOut nodes, each within one region.

@@ -43,3 +43,16 @@ func TestReadersOnAllSmallMachinesNeedFewMessages(t *testing.T) {
 		s.require(described.Live, "%s is not live", described.Name)
 	}
 }
+
+// The dial and the call to the farthest delegate take more than two thirds of the timeout.
+func TestStatusWithShortTimeoutReachesDistantRegions(t *testing.T) {
+	s := &scenario{Cluster: StartCluster(t, Config{Seed: 1, NodesPerRegion: 12})}
+	s.Scheduler.RunFor(time.Second)
+	status, err := awaitRequest(s, s.Nodes[22], func(running *node.Node, respond func(*cutlinev1.Status, error)) {
+		running.Gateway.GetStatus(400*time.Millisecond, respond)
+	})
+	s.requireSuccess(err)
+	for _, described := range status.Nodes {
+		s.require(described.Live, "%s is not live", described.Name)
+	}
+}
