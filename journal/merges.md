@@ -64,5 +64,4 @@ transaction of a group that was declared across it. The limit on the parts of a 
 
 - Cells with different lost intervals never merge. That needs intervals by key range.
 - Tombstones in the directory, boundary changes in the root and the left cell's list of splits only grow.
-- One sequence has no remedy, and was reasoned, not run. A recovery of the root loses a merge and its intent, the left cell is unreachable, and an
-  operator restarts only the right cell with `--allow-empty`. If the left cell returns, the root refuses its merge, and its range lags in cuts.
+- A cell that has split after a [lost merge](bugs/lost-merge-lists-outdated-rows.md) cannot be recovered.

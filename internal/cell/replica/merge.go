@@ -169,6 +169,25 @@ func (r *replica) newFrozenError() *cutlinev1.Error {
 	return newUnavailableError("cell %d is merging into cell %d", r.id, r.cell.GetMergeState().Open.Left)
 }
 
+// hasLostMerge reports whether the cell shares keys with a recovered one. It is safe for concurrent use.
+//
+// A list or a batch of rows continues to the end of the cell, so it would read outdated rows of that other cell, or
+// write rows that no get finds. Gets and reads of history stay within the routes of this node. Other writes are
+// refused too, so that the recovery of this cell loses none.
+func (r *replica) hasLostMerge() bool {
+	cluster := r.manager.cluster.Load()
+	if cluster == nil || cluster.RecoveryVersion == 0 {
+		return false
+	}
+	described := r.descriptor.Load()
+	return cluster.HasLostMerge(r.id, r.group.GetMembership().GetEpoch(), described.keys, len(described.splits))
+}
+
+func (r *replica) newLostMergeError() *cutlinev1.Error {
+	return newUnavailableError("cell %d has absorbed keys that a recovery has given to another cell; "+
+		"run `cutline recover` for its prefix", r.id)
+}
+
 // hasUnsavedMerge reports whether a merge is open, and the last checkpoint precedes that.
 func (r *replica) hasUnsavedMerge() bool {
 	return r.descriptor.Load().merge.OpenRevision > r.history.GetFlushedRevision()

@@ -192,6 +192,8 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		operation = &r.getOperation
 		operation.Key = read.Key
 		r.results.KeyHint = read.keyHint
+	case target.hasLostMerge():
+		return &cutlinev1.Result{Error: target.newLostMergeError()}
 	}
 	result := queue.cell.Read(operation, r.manager.config.PageBytes, &r.results)
 	if isPaced(operation) {

@@ -104,6 +104,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
+	if r.hasLostMerge() {
+		return r.newLostMergeError()
+	}
 	if operation.Type.IsCommitStep() {
 		return r.checkCommitStep(operation)
 	}

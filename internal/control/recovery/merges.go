@@ -8,11 +8,13 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// Package control/merge has the steps of a merge. A recovery meets one in two states.
+// Package control/merge has the steps of a merge. A recovery meets one in three states.
 //
 //   - The root has recorded it. Each replica of the left cell has staged it, and commits it as a source.
 //   - It is undecided. If the left cell has a majority, that decides it first. Otherwise its lost voters may have
 //     committed it and accepted writes, so both cells start new epochs, with lost intervals that cover those writes.
+//   - A recovered root has lost it, and the right cell has a new epoch. The left cell then refuses writes until it has
+//     one too.
 
 // applyRecordedMerge gives described the keys that it has as a source, if it has staged a merge that the root has
 // recorded.
@@ -59,13 +61,39 @@ func (s *survey) listUndecidedMerges() []directory.Merge {
 
 // findOpenMerge returns the open merge of the most recent replica of a cell, or nil.
 func (s *survey) findOpenMerge(id directory.GroupID) *directory.Merge {
+	if newest := s.findNewestReplica(id); newest != nil {
+		return newest.OpenMerge
+	}
+	return nil
+}
+
+// findNewestReplica returns the replica of a cell with the highest epoch and position, or nil.
+func (s *survey) findNewestReplica(id directory.GroupID) *replicaReport {
 	if len(s.replicas[id]) == 0 {
 		return nil
 	}
 	return slices.MaxFunc(s.replicas[id], func(left, right *replicaReport) int {
 		epochOrder := cmp.Compare(left.Membership.GetEpoch(), right.Membership.GetEpoch())
 		return cmp.Or(epochOrder, cmp.Compare(left.Position, right.Position))
-	}).OpenMerge
+	})
+}
+
+// hasLostMerge reports whether the cell with id has absorbed cells that have all been recovered without it. Its source
+// drops their keys, like those of a split that it has missed.
+func (s *survey) hasLostMerge(id directory.GroupID) bool {
+	newest := s.findNewestReplica(id)
+	if id == directory.RootGroupID || newest == nil || !newest.hasKnownKeys() {
+		return false
+	}
+	epoch := newest.Membership.GetEpoch()
+	isUnrecovered := func(cell directory.Cell) bool { return cell.Membership.GetEpoch() <= epoch }
+	return s.cluster.HasLostMerge(id, epoch, newest.Keys, newest.SplitCount) &&
+		!slices.ContainsFunc(s.cluster.ListCellsInside(newest.Keys), isUnrecovered)
+}
+
+// isBlockedByMerge reports whether the cell with id needs a recovery even if it has a leader.
+func (s *survey) isBlockedByMerge(id directory.GroupID) bool {
+	return s.isFrozenForGood(id) || s.hasLostMerge(id)
 }
 
 // getLeftCell returns the predecessor of the right cell of merge. That is merge.Left, unless the root has lost its

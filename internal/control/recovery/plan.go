@@ -260,7 +260,7 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 	for _, survivor := range s.replicas[group] {
 		name := s.cluster.GetNode(survivor.ID.GetNode()).Name
 		switch {
-		case survivor.HasLeader && !s.isFrozenForGood(group):
+		case survivor.HasLeader && !s.isBlockedByMerge(group):
 			// A leader without a majority steps down within two seconds, and the client tries again.
 			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:

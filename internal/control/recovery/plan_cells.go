@@ -122,7 +122,7 @@ func (s *survey) findOrigin(source *replicaReport) *replicaReport {
 func (s *survey) isLost(cell *directory.Cell) bool {
 	membership := s.getNewestMembership(cell.ID, cell.Membership)
 	if cell.Recovery == nil || !membership.IsEpochStart() {
-		return !s.hasMajority(cell.ID, membership) || s.isFrozenForGood(cell.ID)
+		return !s.hasMajority(cell.ID, membership) || s.isBlockedByMerge(cell.ID)
 	}
 	// The last recovery is decided, and the question is whether its source can carry it out.
 	node := cell.Recovery.SourceNode
@@ -148,6 +148,9 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 // checkSplitsAreRecorded fails while a replica has applied a split of cell that the directory lacks. Its node
 // reports that split within a second. The new epoch would otherwise fence the child, whose keys may be newer.
 func (s *survey) checkSplitsAreRecorded(cell *directory.Cell) error {
+	if s.hasLostMerge(cell.ID) {
+		return nil
+	}
 	for group, survivors := range s.replicas {
 		for _, survivor := range survivors {
 			isInspected := survivor.Data == multiraft.DataUnverified && !survivor.Keys.Equal(keyspace.Range{})
