@@ -113,6 +113,8 @@ type Config struct {
 	ObserveDerivation func(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)
+	// ObserveMembershipProposal, if set, sees each membership that a leader proposes.
+	ObserveMembershipProposal func(directory.GroupID, directory.Membership)
 	// ObserveLeadership, if set, sees each term that a replica begins to lead.
 	ObserveLeadership func(group directory.GroupID, epoch directory.Epoch, term uint64)
 	// ObserveApply, if set, sees each log entry before it is applied.
@@ -310,6 +312,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ApplyHelpers: n.Loops.Client[:len(n.Loops.Client)-n.Loops.OverflowCount],
 		IsEligible:   n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
+		ObserveMembershipProposal: config.ObserveMembershipProposal,
 	}, records)
 	if err != nil {
 		return err

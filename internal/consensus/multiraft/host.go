@@ -102,6 +102,8 @@ type Config struct {
 	OnRollback func(error)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)
+	// ObserveMembershipProposal, if set, sees each membership that a leader proposes.
+	ObserveMembershipProposal func(directory.GroupID, directory.Membership)
 	// ObserveLeadership, if set, sees each term that a replica begins to lead.
 	ObserveLeadership func(group directory.GroupID, epoch directory.Epoch, term uint64)
 	// ObserveApply, if set, sees each entry before it is applied; data is empty unless

@@ -198,6 +198,9 @@ func (c *membershipChanges) proposeMembership(next directory.Membership) {
 			g.id, next.Generation, current.Generation, c.isProposed))
 	}
 	next.Term = g.hardState.Term
+	if observe := g.host.config.ObserveMembershipProposal; observe != nil {
+		observe(g.id, next)
+	}
 	change := raftpb.ConfChangeV2{Context: next.AppendTo(nil)}
 	if current.IsJoint() {
 		change.Transition = exitMarker

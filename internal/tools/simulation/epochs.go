@@ -26,7 +26,7 @@ type epochLog struct {
 	startTerm uint64
 	// isEmptyStart marks an epoch that has started without the log of the earlier one.
 	isEmptyStart bool
-	// ruleRegionCount is the number of regions that the rule named when the last change of membership began.
+	// ruleRegionCount is the number of regions that the rule named at the proposal of the last change of membership.
 	ruleRegionCount int
 	// isLost marks a child whose split a recovery has lost.
 	isLost bool

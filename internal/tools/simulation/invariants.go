@@ -43,6 +43,8 @@ type invariants struct {
 	runningTTLs map[string]runningTTL
 	// termLeaders names the node that has led each term.
 	termLeaders map[groupTerm]string
+	// proposalRegionCounts has the result of countRuleRegions at the proposal of each membership of a cell.
+	proposalRegionCounts map[membershipID]int
 	// root has applied the entries of the root, and children lists the cells from splits.
 	root     *state.State
 	children []directory.GroupID
@@ -94,6 +96,7 @@ func newInvariants(cluster *Cluster) invariants {
 	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
 	created.derivedLogs = make(map[derivedReplica]*referenceLog)
 	created.runningTTLs = make(map[string]runningTTL)
+	created.proposalRegionCounts = make(map[membershipID]int)
 	created.termLeaders = make(map[groupTerm]string)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)

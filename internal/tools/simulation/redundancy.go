@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -27,12 +28,25 @@ func (c *Cluster) checkSuccessors(group directory.GroupID, previous, next direct
 	}
 }
 
-// checkRegionCount requires that the change that ends with the last of memberships has not reduced the number of
-// regions with a replica of cell below that of its rule. Any node's version of the rule may have caused the change.
-func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directory.Membership) {
-	next := memberships[len(memberships)-1]
-	settled := slices.DeleteFunc(slices.Clone(memberships), directory.Membership.IsChanging)
-	log := c.invariants.groups[cell]
+type membershipID struct {
+	groupTerm
+	generation uint32
+}
+
+func getMembershipID(group directory.GroupID, membership directory.Membership) membershipID {
+	return membershipID{groupTerm{group, membership.GetEpoch(), membership.Term}, membership.Generation}
+}
+
+// recordMembershipProposal reads the rules at the start of a change. By the time its first step commits, all nodes
+// may have a later rule.
+func (c *Cluster) recordMembershipProposal(group directory.GroupID, proposed directory.Membership) {
+	if log := c.invariants.groups[group]; log != nil && log.cell != nil {
+		c.invariants.proposalRegionCounts[getMembershipID(group, proposed)] = c.countRuleRegions(log)
+	}
+}
+
+// countRuleRegions returns the lowest number of regions in any node's version of the rule for the cell of log.
+func (c *Cluster) countRuleRegions(log *referenceLog) int {
 	start := log.cell.GetRange().Start
 	minCount := len(policy.ListRuleRegions(c.GetDirectory().Rules, start))
 	for _, holder := range c.Nodes {
@@ -40,8 +54,18 @@ func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directo
 			minCount = min(minCount, len(policy.ListRuleRegions(holder.running.GetDirectory().Rules, start)))
 		}
 	}
+	return minCount
+}
+
+// checkRegionCount requires that the change that ends with the last of memberships has not reduced the number of
+// regions with a replica of cell below that of its rule. Any node's version of the rule may have caused the change.
+func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directory.Membership) {
+	next := memberships[len(memberships)-1]
+	settled := slices.DeleteFunc(slices.Clone(memberships), directory.Membership.IsChanging)
+	log := c.invariants.groups[cell]
+	minCount := c.countRuleRegions(log)
 	if !memberships[len(memberships)-2].IsChanging() {
-		log.ruleRegionCount = minCount
+		log.ruleRegionCount = cmp.Or(c.invariants.proposalRegionCounts[getMembershipID(cell, next)], minCount)
 	}
 	if next.IsChanging() || len(settled) < 2 {
 		return
