@@ -29,6 +29,12 @@ var voterRuleMutations = []mutation{
 		replacement: "isPlaced(voters) || isPlaced(finalVoters)",
 	},
 	{
+		name: "report_placement_before_step_commits", path: "internal/consensus/multiraft/membership.go",
+		scenario:    "TestUncommittedMoveKeepsCellMisplaced",
+		original:    "g.changes.requestCount.Load() > 0 || g.changes.isProposed.Load()",
+		replacement: "g.changes.requestCount.Load() > 0",
+	},
+	{
 		name: "remove_region_of_future_mirror", path: "internal/control/placement/rules.go",
 		scenario:    "TestVoterThatIsDownBecomesMirror",
 		original:    "if r.keepsRegionCount(cell, voters) {",

@@ -372,6 +372,7 @@ type CellStatus struct {
 	TableBytes uint64    `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	State      CellState `protobuf:"varint,15,opt,name=state,proto3,enum=cutline.v1.CellState" json:"state,omitempty"`
 	// Set while a rule requires other voters or mirrors for keys of the cell, or its leader does not know that rule yet.
+	// Also set while the leader may have a step of a move that it has not applied.
 	Misplaced bool            `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
 	Mirrors   []*MirrorStatus `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The names of the retired nodes that have a voting replica. replicas omits them.

@@ -65,7 +65,7 @@ func (l *leadership) handleTick(now time.Duration) {
 	}
 	g.changes.proposeNextStep(now)
 	// A follower ignores a transfer while it has a membership change to apply.
-	if l.isTransferring() || g.changes.isProposed {
+	if l.isTransferring() || g.changes.isProposed.Load() {
 		return
 	}
 	if successor := l.selectSuccessor(membership, isDraining, now); successor != 0 {
@@ -87,7 +87,7 @@ func (l *leadership) shedLeadership(lagging directory.ReplicaID, now time.Durati
 	if l.isTransferring() {
 		return true
 	}
-	if g.spansRegions.Load() || g.changes.isProposed || g.isAvoided(lagging) {
+	if g.spansRegions.Load() || g.changes.isProposed.Load() || g.isAvoided(lagging) {
 		return false
 	}
 	for _, voter := range g.membership.Load().Voters {

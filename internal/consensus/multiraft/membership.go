@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,7 +34,9 @@ type membershipChanges struct {
 	// committed is the newest membership that peers or the directory have shown to be committed.
 	committed directory.Membership
 	// isProposed is set once this leader has proposed the step that follows the applied membership.
-	isProposed bool
+	isProposed atomic.Bool
+	// requestCount counts the calls of ChangeMembershipIf that may still propose a step.
+	requestCount atomic.Int32
 	// waitingSince is when this leader began to wait for the joining replicas, or 0.
 	waitingSince time.Duration
 	// congestedAt is when a joining replica last reported congestion, as it does during a slow copy.
@@ -47,7 +50,19 @@ type membershipChanges struct {
 // Config.PlanChange asks for takes precedence. Nothing happens unless this replica leads and its membership
 // has generation. It is safe for concurrent use.
 func (g *Group) ChangeMembership(generation uint32, voters, learners []directory.NodeID) {
+	g.ChangeMembershipIf(func() bool { return true }, generation, voters, learners)
+}
+
+// ChangeMembershipIf is ChangeMembership if isRequired returns true. MayHaveUnappliedChange is already true while
+// isRequired runs, so whoever invalidates the condition and then finds no change knows that none follows.
+func (g *Group) ChangeMembershipIf(isRequired func() bool, generation uint32, voters, learners []directory.NodeID) {
+	g.changes.requestCount.Add(1)
+	if !isRequired() {
+		g.changes.requestCount.Add(-1)
+		return
+	}
 	g.loop.executor.Post(func() {
+		defer g.changes.requestCount.Add(-1)
 		switch current := g.GetMembership(); {
 		case current.Generation != generation || current.IsJoint() || !g.changes.canPropose():
 		case current.IsChanging():
@@ -60,6 +75,17 @@ func (g *Group) ChangeMembership(generation uint32, voters, learners []directory
 	})
 }
 
+// MayHaveUnappliedChange reports whether a requested change may be missing from the next result of GetMembership.
+// It is safe for concurrent use, because it reads the stages of a step in the order in which the step passes them.
+func (g *Group) MayHaveUnappliedChange() bool {
+	if g.changes.requestCount.Load() > 0 || g.changes.isProposed.Load() {
+		return true
+	}
+	// The log of a new leader may have a step of its predecessor.
+	status := g.readStatus.Load()
+	return status.leader != g.replicaID || !status.hasAppliedInTerm || !g.IsLeader()
+}
+
 // ObserveMembership tells the local replica of a committed membership of its group, such as
 // the one in the directory. It is safe for concurrent use.
 func (g *Group) ObserveMembership(membership directory.Membership) {
@@ -70,7 +96,7 @@ func (g *Group) ObserveMembership(membership directory.Membership) {
 
 // resetStep follows each change of the leader, the term or the applied membership.
 func (c *membershipChanges) resetStep() {
-	c.isProposed = false
+	c.isProposed.Store(false)
 	c.waitingSince = 0
 	c.firstCaughtUpAt = 0
 	c.group.jointExit.barrierIndex = 0
@@ -79,7 +105,7 @@ func (c *membershipChanges) resetStep() {
 // canPropose reports whether the applied membership is the newest in the log of this leader, and could be changed.
 func (c *membershipChanges) canPropose() bool {
 	g := c.group
-	hasAppliedAllSteps := g.applied.term == g.hardState.Term && !c.isProposed
+	hasAppliedAllSteps := g.applied.term == g.hardState.Term && !c.isProposed.Load()
 	return g.IsLeader() && hasAppliedAllSteps && !g.leadership.isTransferring() && g.hasLiveQuorum()
 }
 
@@ -193,9 +219,9 @@ func (c *membershipChanges) proposeMembership(next directory.Membership) {
 	g := c.group
 	current := g.membership.Load()
 	// commitMembership relies on this: the term and the generation of a membership identify its entry.
-	if c.isProposed || next.Generation != current.Generation+1 {
+	if c.isProposed.Load() || next.Generation != current.Generation+1 {
 		panic(fmt.Sprintf("group %d: proposal of generation %d at generation %d with isProposed %t",
-			g.id, next.Generation, current.Generation, c.isProposed))
+			g.id, next.Generation, current.Generation, c.isProposed.Load()))
 	}
 	next.Term = g.hardState.Term
 	if observe := g.host.config.ObserveMembershipProposal; observe != nil {
@@ -209,7 +235,7 @@ func (c *membershipChanges) proposeMembership(next directory.Membership) {
 		// The library takes an entry without changes for the end of a joint configuration.
 		change.Changes = []raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode}}
 	}
-	c.isProposed = g.node.ProposeConfChange(change) == nil
+	c.isProposed.Store(g.node.ProposeConfChange(change) == nil)
 	g.markDirty()
 }
 

@@ -5,7 +5,7 @@ package multiraft
 // It belongs to the loop of the group.
 func (g *Group) YieldLeadership(cause error) {
 	l, now := &g.leadership, g.loop.getNow()
-	if !g.IsLeader() || l.isTransferring() || g.changes.isProposed {
+	if !g.IsLeader() || l.isTransferring() || g.changes.isProposed.Load() {
 		return
 	}
 	for _, voter := range g.membership.Load().Voters {

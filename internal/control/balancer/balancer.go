@@ -107,8 +107,8 @@ func (s *Service) requestMove(move placement.Move) {
 func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 	var move placement.Move
 	err := json.Unmarshal(request, &move)
-	if group := s.config.Host.GetGroup(move.Cell); err == nil && group != nil && s.matchesRule(move) {
-		group.ChangeMembership(move.Generation, move.Voters, move.Mirrors)
+	if group := s.config.Host.GetGroup(move.Cell); err == nil && group != nil {
+		group.ChangeMembershipIf(func() bool { return s.matchesRule(move) }, move.Generation, move.Voters, move.Mirrors)
 	}
 	respond(nil, err)
 }

@@ -36,6 +36,8 @@ type ledGroup struct {
 	LaggingVoters []directory.ReplicaID `json:"lagging_voters,omitempty"`
 	// IsQuorumLive is set if the leader reaches a quorum, whether or not the caller does.
 	IsQuorumLive bool `json:"is_quorum_live,omitempty"`
+	// MayHaveUnappliedChange is the result of multiraft.Group.MayHaveUnappliedChange before Membership was read.
+	MayHaveUnappliedChange bool `json:"may_have_unapplied_change,omitempty"`
 	// RuleSummary is that of the leader of a cell.
 	policy.RuleSummary
 }
@@ -86,7 +88,9 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 	rules := g.GetRoutedDirectory().Rules
 	for _, group := range g.config.Host.ListGroups() {
 		if group.IsLeader() {
-			described := ledGroup{Membership: group.GetMembership(), FormerVoters: group.GetFormerVoters()}
+			described := ledGroup{MayHaveUnappliedChange: group.MayHaveUnappliedChange()}
+			described.Membership = group.GetMembership()
+			described.FormerVoters = group.GetFormerVoters()
 			if group.GetID() >= directory.FirstChildID {
 				described.Start = g.config.Replicas.GetRange(group.GetID()).Start
 			}

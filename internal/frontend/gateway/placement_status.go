@@ -70,6 +70,8 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		default:
 			cell.State = cutlinev1.CellState_CELL_STATE_HEALTHY
 		}
+		// The unapplied step may begin a move for the previous rule. Usually it does not, so the state ignores it.
+		cell.Misplaced = cell.Misplaced || group.MayHaveUnappliedChange
 	}
 	for _, name := range status.Root.Replicas {
 		nodes[name].ReplicaCount++

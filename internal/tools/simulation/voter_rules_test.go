@@ -206,6 +206,46 @@ func TestRuleChangesVotersInEveryDirection(t *testing.T) {
 	})
 }
 
+// The leader proposes a move into one region, and the rule returns to three regions before that step commits.
+func TestUncommittedMoveKeepsCellMisplaced(t *testing.T) {
+	runScenario(t, newSpanningOptions(), func(s *scenario) {
+		observer := s.Nodes[0]
+		regions := []string{"r03", "r02", "r01"}
+		s.setVoters("r03", 3, regions...)
+		s.waitForHealth()
+		s.waitForLeader(RecoveryTimeout, s.cell.ID, s.ListRegionNodes(3)...)
+		leader := s.FindLeader(s.cell.ID)
+		followers := excludeNodes(s.ListReplicaNodes(s.cell.ID), leader)
+		generation := s.GetMembership(s.cell.ID).Generation
+		firstStep := membershipID{groupTerm{group: s.cell.ID, term: s.GetTerm(s.cell.ID)}, generation + 1}
+		s.NewClient("operator", observer).SetVoters("r03", 3, nil, s.requireSuccess)
+		s.stepUntil(RecoveryTimeout, "the leader has proposed the move", func() bool {
+			return s.invariants.proposalRegionCounts[firstStep] != 0
+		})
+		for _, follower := range followers {
+			s.Network.SetBlocked(follower.Machine, leader.Machine, true)
+		}
+		s.NewClient("operator", observer).SetVoters("r03", 3, regions, s.requireSuccess)
+		s.WaitUntil(failoverTimeout, "all nodes have the rule", func() bool {
+			return !slices.ContainsFunc(s.Nodes, func(holder *Node) bool {
+				return !holder.GetRunning().GetDirectory().ResolveRule(s.cell.Range.Start).SpansRegions()
+			})
+		})
+		status := s.getCellStatus(observer)
+		s.require(s.GetMembership(s.cell.ID).Generation == generation, "the first step of the move has committed")
+		s.require(status.Leader == leader.Identity.Name, "the leader has changed: %v", status)
+		s.require(status.Misplaced, "the cell is not misplaced before its move into one region: %v", status)
+		for _, follower := range followers {
+			s.Network.SetBlocked(follower.Machine, leader.Machine, false)
+		}
+		s.WaitUntil(RecoveryTimeout, "the move has begun", func() bool {
+			return s.GetMembership(s.cell.ID).Generation > generation
+		})
+		s.WaitUntil(RecoveryTimeout, "the cell is placed", func() bool { return !s.getCellStatus(observer).Misplaced })
+		s.requireVoterRegions(regions...)
+	})
+}
+
 // The balancer of r02 keeps a rule with the same three regions, of which two only have mirrors.
 func TestOutdatedBalancerKeepsSpanningVoters(t *testing.T) {
 	options := newSpanningOptions()
