@@ -27,7 +27,7 @@ At 78f1b917, on quieter hosts, the write p99 was 124 ms. [Packets, bytes and wak
 
 ## Six regions
 
-**No run met the error target.** No answer was wrong.
+**Only run 7 met the error target.** No answer was wrong.
 
 | Run | Commit | Generators | Mean steal | Million writes; reads/s | Errors | Late scans | Cut lag p99, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -37,6 +37,11 @@ At 78f1b917, on quieter hosts, the write p99 was 124 ms. [Packets, bytes and wak
 | 4 | 23fd6cab, new machines | 60 | 1.43 | 2.56; 17.3 | 12.9% | 4 | 2,302 |
 | 5 | 91c948f2, new machines | 48 | 1.18 | 2.95; 19.8 | 0.88% | 3 | 1,032 |
 | 6, with faults, 45 s | The same cluster | 48 | | 2.84; 19.7 | 1.7% | 0 | 4,043 |
+| 7 | 7a56d92b, new machines | 72 | 0.30 | 2.99; 20.0 | **0.0087%** | 0 | 2,202 |
+| 8, with faults, 115 s | The same cluster | 72 | | 2.98; 19.9 | 0.57% | 157 | Infinite in the partition |
+| 9 | 948cab8c, new machines | 72 | 0.75 | 2.99; 20.0 | 0.11% | 8 | 1,605 |
+| 10, with faults, 35 s | The same cluster | 72 | | 2.99; 20.0 | None | 0 | 1,672 |
+| 11, 240 s | 02c40737, older processors | 108 | 0.63 | 2.97; 19.9 | 0.39% | Unknown | Unknown |
 
 **Run 1.** Six generators for each region were a wrong guess, made from their 2 cores in one region. Seven of them collapsed, and had 99% of the errors.
 [A stall sustained itself](generator-loops.md#a-stall-that-sustained-itself), which f2cdee18 fixes. Eighteen generators had 30 to 66 errors each in 191M requests, at a write p99 of 185-314 ms.
@@ -76,11 +81,25 @@ but was inconclusive, because the cluster did not become healthy within two minu
 | A silent server for 15 s | Two sampled generators of its region failed up to 4% and 9% of their requests until it resumed, mostly as overloaded. Their errors began 7 s before the pause, so another server was probably slow too. This was not traced. |
 | The root leader killed | A new leader after 0.3 s |
 
+**Run 7** had [cheaper generators](generator-loops.md) and [less pinned history](pinned-space.md); every disk kept over 8 GB free. All 602,543 errors fell into 13 s, in which one generator had up to 5.4 cores of steal.
+It and two others shed requests after missed pings, which [they no longer do](bypassed-nodes.md). [Concurrent pins](bugs/concurrent-pins-stall-cuts.md) set the lag. `cutline check` had no violation, but one successful feed too few.
+
+**Run 8.** A server that was silent for 15 s cost 2,466 errors, and a killed one 9,125. The kill missed the root leader, which had moved. During the partition of a region, about 259,000 requests failed each second,
+and the p99 of the others was 90-200 ms after the first seconds. The scan of all policies failed, because it could not get its cut; we infer the same stall of the root. The `check` of this run was not awaited.
+
+**Run 9** had the fixes for pins and for [slow nodes](bypassed-nodes.md). 71 generators had 309 errors together, no late scan, and a lag p99 of 364, 439, 442, 474, 502 and 514 ms by region. `cutline check` passed.
+The other generator had 3-4 cores of steal for most of the run, and 7.7M errors. It failed over half of its requests for 30 s, at twice its usual user time, although its steal had fallen to 2.6 cores.
+Its clients missed pings on many connections, and each such failure costs a handshake and repeated requests. We infer that this sustained the stall. A local generator on two CPUs, without TLS, recovered by itself.
+
+**Run 10** had a server that was silent for 12 s and a killed root leader, and no error. The root had a new leader after 0.5 s. The longest write outage of a generator was between 1.1 and 2.7 s.
+
+**Run 11** had 18 generators for each region, and none of them fell behind by itself. The machines were withdrawn a minute before its end, so only the progress logs remain. Two servers of one zone had 4-5 cores of steal for over a minute,
+and their region failed 21M requests. The loop delay of its other nodes rose too, to as much as 220 ms. The slow nodes then no longer exceeded four times the median, and **took their work back**.
+
 Next steps:
 
-- Repeat the run with the later changes for [pinned history](pinned-space.md) and [the generator](generator-loops.md), and with 12 generators for each region.
-- A client that bypasses a node loads the three others of its zone, and each of those requests is forwarded. Test routes to the replicas in the other zones.
-- Trace the silent server in one region, beside a slow one.
+- Compare a starved node with its region by the CPU time that it lacks, which does not spread as a queue does.
+- Do not let a client fail over while all its connections are equally late.
 
 ## One-core machines
 
