@@ -93,7 +93,7 @@ Its clients missed pings on many connections, and each such failure costs a hand
 
 **Run 10** had a server that was silent for 12 s and a killed root leader, and no error. The root had a new leader after 0.5 s. The longest write outage of a generator was between 1.1 and 2.7 s.
 
-**Run 11** had 18 generators for each region, and none of them fell behind by itself. The machines were withdrawn a minute before its end, so only the progress logs remain. Two servers of one zone had 4-5 cores of steal for over a minute,
+**Run 11** had 18 generators for each region, and none of them fell behind by itself. Its allotted machine time ran out a minute before its end, so only the progress logs remain. Two servers of one zone had 4-5 cores of steal for over a minute,
 and their region failed 21M requests. The loop delay of its other nodes rose too, to as much as 220 ms. The slow nodes then no longer exceeded four times the median, and **took their work back**.
 
 Next steps:
