@@ -42,7 +42,7 @@ It runs on a node, so that every language has it. It is a diff and one condition
 - **Which writes are "later"?** Without a principal or a second snapshot, nothing distinguishes a bad write from a good one. So the default undoes all, and both are flags.
 - **`--principal` reads every version.** The last writer alone would undo the write of another principal that the bad job has overwritten. That is now a conflict.
 - **A deleted key has no revision.** A resumed revert would restore a key that someone had deleted after the first run restored it. The replica now searches its history for later versions of absent keys.
-  Closing the remaining window would need tombstones in the table.
+  The first guess was that the remaining window needed tombstones in the table. [The leader closes it](restoring-writes.md) without them.
 - **From another region** it took 7.6 to 8.2 s for 100,000 keys, against 0.8 to 1.1 s. The Go client now sends it to the leader of its first cell: 1.2 to 2.9 s. Moving a running revert, as large scans do, was
   rejected, because the closed stream may have written keys that it has not reported.
 
