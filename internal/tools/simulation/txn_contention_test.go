@@ -10,7 +10,7 @@ import (
 
 // countContendedCommits returns how many transactions callerCount closed loops commit in one second. Each increments
 // all of keys, in a random order.
-func (s *scenario) countContendedCommits(callerCount int, keys []string) (commitCount int) {
+func (s *scenario) countContendedCommits(callerCount int, keys []string, gateways ...*Node) (commitCount int) {
 	const timeout = 10 * time.Second
 	endsAt, activeCount := s.Scheduler.GetTime()+time.Second, callerCount
 	var sendTxn func(gateway *Node)
@@ -27,15 +27,15 @@ func (s *scenario) countContendedCommits(callerCount int, keys []string) (commit
 		})
 	}
 	for index := range callerCount {
-		sendTxn(s.Nodes[index%len(s.Nodes)])
+		sendTxn(gateways[index%len(gateways)])
 	}
 	s.WaitUntil(2*timeout, "the callers have stopped", func() bool { return activeCount == 0 })
 	return commitCount
 }
 
-// Without the claims of their coordinators, the attempts abort each other, and commit a quarter of the serial rate.
-func TestContendedTransactionsOfFourGroupsKeepTheirRate(t *testing.T) {
-	options := scenarioOptions{Config: Config{CellsPerRegion: 4}}
+// runContentionScenario passes one cross-cell key of each cell of an idle cluster to run.
+func runContentionScenario(t *testing.T, config Config, run func(s *scenario, keys []string)) {
+	options := scenarioOptions{Config: config}
 	options.Budgets.DiskReserveBytes = 64 << 20
 	runSeeds(t, options, func(s *scenario) {
 		s.StopLoad()
@@ -43,10 +43,18 @@ func TestContendedTransactionsOfFourGroupsKeepTheirRate(t *testing.T) {
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { caller.DeclareCrossCell("r00/", done) }))
 		s.Scheduler.RunFor(time.Second)
 		var keys []string
-		for index := range options.CellsPerRegion {
+		for index := range config.CellsPerRegion {
 			keys = append(keys, fmt.Sprintf("r00/c%04d~/counter", index))
 		}
-		serialCount, contendedCount := s.countContendedCommits(1, keys), s.countContendedCommits(256, keys)
+		run(s, keys)
+	})
+}
+
+// Without the claims of their coordinators, the attempts abort each other, and commit a quarter of the serial rate.
+func TestContendedTransactionsOfFourGroupsKeepTheirRate(t *testing.T) {
+	runContentionScenario(t, Config{CellsPerRegion: 4}, func(s *scenario, keys []string) {
+		serialCount := s.countContendedCommits(1, keys, s.Nodes...)
+		contendedCount := s.countContendedCommits(256, keys, s.Nodes...)
 		t.Logf("1 caller commits %d transactions per second, and 256 callers %d", serialCount, contendedCount)
 		s.require(contendedCount > 0, "no contended transaction has committed")
 		s.require(2*contendedCount >= serialCount, "256 callers reach less than half the rate of one")

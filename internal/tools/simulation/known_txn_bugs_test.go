@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// startContinuousTransfers keeps s.partKey locked by three closed loops, until stop.
+func (s *twoPhaseScenario) startContinuousTransfers() (stop func()) {
+	isStopped := false
+	var sendTransfer func(*cutlinev1.Result)
+	sendTransfer = func(previous *cutlinev1.Result) {
+		s.require(previous.GetError() == nil, "a transaction has failed: %v", previous.GetError())
+		if !isStopped {
+			startUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 10*time.Second, sendTransfer)
+		}
+	}
+	for range 3 {
+		sendTransfer(nil)
+	}
+	s.Scheduler.RunFor(time.Second)
+	return func() { isStopped = true }
+}
+
+// The home has voters in three regions, so each lock outlasts several attempts of a get. The attempt after its release
+// can find the next holder.
+func TestKnownBugContinuousTransactionsStarveGets(t *testing.T) {
+	const getCount, getTimeout = 300, time.Second
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.setVoters("r02", 3, "r02", "r00", "r01")
+		s.startContinuousTransfers()
+		lockedCount := 0
+		for range getCount {
+			s.Scheduler.RunFor(17 * time.Millisecond)
+			get := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.partKey)
+			startUnrecorded(s.homeNodes[0], get, getTimeout, func(result *cutlinev1.Result) {
+				if result.Error.IsKeyLocked() {
+					lockedCount++
+				}
+			})
+		}
+		s.Scheduler.RunFor(2 * getTimeout)
+		t.Logf("%d of %d gets have timed out", lockedCount, getCount)
+		s.require(lockedCount > 0, "no get with a timeout of %v has failed as KEY_LOCKED", getTimeout)
+	})
+}
+
+func TestKnownBugContinuousTransactionsPostponeMerge(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.splitAt(s.partKey, s.Nodes...)
+		s.waitForHealth()
+		stopTransfers := s.startContinuousTransfers()
+		operator := s.NewClient("operator", s.Nodes...)
+		for range 4 {
+			err := Await(s.Cluster, func(done func(error)) { operator.MergeCell([]byte(s.partKey), done) })
+			s.require(strings.Contains(fmt.Sprint(err), "has an unresolved transaction"), "the merge has the error %v", err)
+		}
+		stopTransfers()
+		s.mergeAt(s.partKey, s.Nodes...)
+	})
+}
+
+// The claims of coordinators queue only the transactions of one node.
+func TestKnownBugTransactionsOfManyGroupsAbortThoseOfOtherNodes(t *testing.T) {
+	const callerCount = 256
+	runContentionScenario(t, Config{NodesPerRegion: 9, CellsPerRegion: 8}, func(s *scenario, keys []string) {
+		oneNodeCount := s.countContendedCommits(callerCount, keys, s.Nodes[0])
+		allNodesCount := s.countContendedCommits(callerCount, keys, s.Nodes...)
+		t.Logf("1 node commits %d transactions per second, and %d nodes %d", oneNodeCount, len(s.Nodes), allNodesCount)
+		s.require(4*allNodesCount < 3*oneNodeCount, "all nodes reach three quarters of the rate of one")
+	})
+}
