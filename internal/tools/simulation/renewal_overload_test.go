@@ -11,21 +11,24 @@ import (
 	"github.com/muralto/cutline/internal/node"
 )
 
-// requireRenewalsUnderLoad requires that holders renew their leases promptly and lose none, while writerCount closed
-// loops of unary puts overload each node.
-func requireRenewalsUnderLoad(t *testing.T, seed uint64, writerCount int) {
+// renewUnderLoad renews leases in the first of regionCount regions. Meanwhile, writerCount closed loops on each node of
+// the last region overload a cell of the first with unary puts.
+func renewUnderLoad(
+	t *testing.T, seed uint64, regionCount, writerCount int,
+) (longestRenewal time.Duration, expiredCount, servedCount int) {
 	const ttl, holderCount, renewalRetryDelay = 3 * time.Second, 40, 50 * time.Millisecond
 	const valueBytes, putRetryDelay = 16 << 10, 500 * time.Millisecond
 	hardware := smallMachine
 	hardware.CPU.BytesPerSecond = 16 << 20
-	c := newSeededLimitedCluster(t, seed, 3, 2, hardware)
-	store := c.newLeaseStore(c.Nodes...)
-	var longestRenewal time.Duration
-	var expiredCount, servedCount, failedCount int
+	config := Config{Seed: seed, RegionCount: regionCount, NodesPerRegion: 3, CellsPerRegion: 2}
+	c := newConfiguredLimitedCluster(t, config, hardware)
+	holderNodes, writerNodes := c.ListRegionNodes(0), c.ListRegionNodes(regionCount-1)
+	store := c.newLeaseStore(holderNodes...)
+	failedCount := 0
 	var renewLease func(id int64)
 	renewLease = func(id int64) {
 		renewAt := c.Scheduler.GetTime() + ttl/3
-		Request(chooseElement(store.random, c.Nodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.RenewLeasesResponse, error)) {
+		Request(chooseElement(store.random, holderNodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.RenewLeasesResponse, error)) {
 			running.Leases.RenewLeases(leases.Caller{}, &cutlinev1.RenewLeasesRequest{Ids: []int64{id}}, attemptTimeout, respond)
 		}, func(response *cutlinev1.RenewLeasesResponse, err error) {
 			longestRenewal = max(longestRenewal, c.Scheduler.GetTime()-renewAt+ttl/3)
@@ -62,11 +65,17 @@ func requireRenewalsUnderLoad(t *testing.T, seed uint64, writerCount int) {
 			}
 		})
 	}
-	for index := range writerCount * len(c.Nodes) {
-		sendPut(c.Nodes[index%len(c.Nodes)])
+	for index := range writerCount * len(writerNodes) {
+		sendPut(writerNodes[index%len(writerNodes)])
 	}
 	c.Scheduler.RunFor(5 * ttl)
 	t.Logf("the longest renewal took %v; %d puts succeeded and %d failed", longestRenewal, servedCount, failedCount)
+	return longestRenewal, expiredCount, servedCount
+}
+
+// requireRenewalsUnderLoad requires that the holders in a single region renew their leases promptly and lose none.
+func requireRenewalsUnderLoad(t *testing.T, seed uint64, writerCount int) {
+	longestRenewal, expiredCount, servedCount := renewUnderLoad(t, seed, 1, writerCount)
 	if expiredCount > 0 || longestRenewal >= attemptTimeout || servedCount < writerCount {
 		t.Fatalf("%d leases have expired; expected none, renewals within %v and %d puts", expiredCount, attemptTimeout, writerCount)
 	}
@@ -117,6 +126,19 @@ func TestOverloadByUnaryPutsExpiresNoRenewedLease(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			reserveClusterSlot(t)
 			requireRenewalsUnderLoad(t, seed, 1000)
+		})
+	}
+}
+
+// Forwarded writes are not deferred, so renewals wait behind them.
+func TestKnownBugOverloadFromOtherRegionExpiresRenewedLeases(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= cmp.Or(*scenarioSeedCount, 1); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			reserveClusterSlot(t)
+			if _, expiredCount, _ := renewUnderLoad(t, seed, 2, 1000); expiredCount == 0 {
+				t.Fatal("no lease has expired")
+			}
 		})
 	}
 }

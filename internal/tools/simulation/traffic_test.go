@@ -39,12 +39,16 @@ func newLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardware
 }
 
 func newSeededLimitedCluster(t *testing.T, seed uint64, nodeCount, cellCount int, hardware Hardware) *Cluster {
-	config := Config{
-		Seed: seed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount, Retention: time.Minute,
-		Tuning: node.Tuning{
-			LogSegmentBytes: 8 << 20, LogTargetBytes: 1 << 30, RetainedLogBytes: 1 << 30,
-			FlushBytes: 16 << 20, FlushInterval: time.Minute, PageBytes: cutlinev1.PageBytes,
-		},
+	config := Config{Seed: seed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount}
+	return newConfiguredLimitedCluster(t, config, hardware)
+}
+
+// newConfiguredLimitedCluster replaces config.Retention and config.Tuning.
+func newConfiguredLimitedCluster(t *testing.T, config Config, hardware Hardware) *Cluster {
+	config.Retention = time.Minute
+	config.Tuning = node.Tuning{
+		LogSegmentBytes: 8 << 20, LogTargetBytes: 1 << 30, RetainedLogBytes: 1 << 30,
+		FlushBytes: 16 << 20, FlushInterval: time.Minute, PageBytes: cutlinev1.PageBytes,
 	}
 	if *isLogged {
 		config.Log = t.Output()
