@@ -22,3 +22,21 @@ The balancer already moved cells off a low disk. A root replica stayed, although
 The root leader now asks the root's replicas for their free space every 10 s, and moves one within its region. Without this change,
 the low node of `TestReplicasLeaveLowDisk` still had a replica after a minute. The target must be a node on which the regular
 placement of the root would leave the replica; otherwise the two would undo each other's moves.
+
+## Rejoining on a nearly full disk
+
+A node with a corrupt WAL rejoined on a disk of 1,000 MiB that was three quarters full, and in 4 of 21 runs its nine cells stayed degraded.
+The first guess was that two concurrent copies both pass `CheckSpace` and neither fits. Samples of the directory sizes refuted it: a copy that
+does not fit is removed, and the other one finishes. On the stuck disks the copies were complete, and had left 0 to 18 MiB free. That is below a
+quarter of the reserve, so the new learners paused, were never promoted, and the abandoned checkpoints of their cells were never removed.
+
+| Option | Result |
+| --- | --- |
+| Reserve space for concurrent copies | Not built. A single copy can also end below the limit of the pause. |
+| Remove the abandoned checkpoint when its copy is installed | Not built. That copy may lack acknowledged writes that the abandoned data has. |
+| Do not pause a follower while its group lists the predecessor of its node | Chosen. The exemption ends with the promotion, or when the WAL has no spare segment. |
+
+Removal also followed a successful save of the directory, which fails without a free block. It now follows that failure too.
+
+With a filler file that left 140 to 168 MiB free, three of four runs still stopped before the last copies, which did not fit: each copy of about 53 MiB
+exceeds its abandoned checkpoint by the writes that only the old WAL holds, and that WAL stays until the last replica is replaced.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,8 +119,20 @@ func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
 	if !n.isDiskExhausted.Load() || follower.GetID() == directory.RootGroupID || n.canApplyDeletes(follower.GetID()) {
 		return false
 	}
-	return follower.GetMembership().HasQuorum(func(voter directory.ReplicaID) bool {
+	membership := follower.GetMembership()
+	return !n.canReplacePredecessor(membership) && membership.HasQuorum(func(voter directory.ReplicaID) bool {
 		return voter.GetNode() != n.endpoint.GetNodeID() && n.hasSpace(voter)
+	})
+}
+
+// canReplacePredecessor reports whether membership still lists a retired node with the name of this node, and the
+// WAL has room for entries. The abandoned checkpoint of that node is removed only once the local replica has caught
+// up. If the copy for that replica has exhausted the disk, a pause would therefore never end.
+func (n *Node) canReplacePredecessor(membership directory.Membership) bool {
+	current := n.GetDirectory()
+	return !n.log.IsDiskFull() && slices.ContainsFunc(membership.ListReplicas(), func(member directory.ReplicaID) bool {
+		holder := current.GetNode(member.GetNode())
+		return holder != nil && holder.Retired && holder.Name == n.config.Identity.Name
 	})
 }
 

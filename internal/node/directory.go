@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const (
@@ -103,6 +104,9 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
 			n.directoryOnDisk.Store(current)
 			err = errors.Join(disk.removeReplacedData(current), disk.upgradeIdentity(current))
+		} else if filesystem.IsNoSpace(err) {
+			// The next attempt may need the space of the replaced data.
+			err = errors.Join(err, disk.removeReplacedStores(current))
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {
 		if err = disk.saveIdentity(disk.identity); !disk.isRestored {
