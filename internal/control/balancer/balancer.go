@@ -114,8 +114,10 @@ func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]b
 }
 
 // matchesRule reports whether this node has the rule from which move follows, if there is one.
+// It uses the rules that a status reports. GetDirectory is updated later, so with its rules a move for the previous rule
+// could begin after a status has shown the cell as placed.
 func (s *Service) matchesRule(move placement.Move) bool {
-	return move.MatchesRules(s.config.GetDirectory().Rules, s.config.Replicas.GetRange(move.Cell).Start)
+	return move.MatchesRules(s.config.GetRoutedDirectory().Rules, s.config.Replicas.GetRange(move.Cell).Start)
 }
 
 func (s *Service) listNames(nodes []directory.NodeID) (names []string) {
