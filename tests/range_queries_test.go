@@ -246,6 +246,14 @@ func TestRangeCommands(t *testing.T) {
 	requireNoError(t, err)
 
 	owner.runCommandLines("put p/c 2")
+	for _, command := range []string{"list p/", "scan p/ --pin good"} {
+		for _, bounds := range []string{"--start q", "--after q", "--start q --after r", "--reverse --after a"} {
+			reader.requireOutput(command+" "+bounds, 0)
+		}
+		reader.requireOutput(command+" --start p0 --count", 0, "0")
+	}
+	reader.requireOutput("diff p/ --from-pin good --start q", 0)
+	owner.requireOutput("revert p/ --to-pin good --start q", 0)
 	job.runCommandLines("put p/a 9", "put p/b 9", "put p/c 9", "delete p/d", "put p/e 9", "put p/t 1")
 	owner.runCommandLines("delete p/b", "put p/f 2")
 	lease, err := job.GrantLease(t.Context(), time.Hour)

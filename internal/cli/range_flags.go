@@ -25,7 +25,17 @@ func (b *keyBounds) selectKeys(prefix string) (client.Range, error) {
 	if b.End != "" && b.Start > b.End {
 		return client.Range{}, newUsageError("--start %q is above --end %q", b.Start, b.End)
 	}
-	return client.Prefix(prefix).Intersect(client.Range(*b)), nil
+	return narrowRange(client.Prefix(prefix), client.Range(*b)), nil
+}
+
+// narrowRange returns the intersection of keys and bounds. A node requires a grant for the start of even an empty
+// range, so an empty result starts within keys, unless keys.Start is "", which as an end means unbounded.
+func narrowRange(keys, bounds client.Range) client.Range {
+	narrowed := keys.Intersect(bounds)
+	if keys.Start != "" && !keys.Contains(narrowed.Start) {
+		return client.Between(keys.Start, keys.Start)
+	}
+	return narrowed
 }
 
 // pageFlags holds the flags that list and scan share.
@@ -65,7 +75,7 @@ func (f *pageFlags) selectKeys(prefix string) (client.Range, error) {
 		unread.Start = f.afterKey + "\x00"
 	}
 	keys, err := f.bounds.selectKeys(prefix)
-	return keys.Intersect(unread), err
+	return narrowRange(keys, unread), err
 }
 
 // appendOptions omits the limit, which List takes as an argument.
