@@ -110,7 +110,8 @@ func (c *call) explainRefusal(result *cutlinev1.Result) {
 	if result.Error.IsKeyLocked() {
 		result.Error = routes.nameHomeCell(result.Error)
 	}
-	if !cell.IsKeyGroupError(result.Error) {
+	// A Decide gets the stored refusal of an earlier attempt. Its coordinator passes that to the call of the client.
+	if !cell.IsKeyGroupError(result.Error) || !c.operation.GetType().IsTxn() {
 		return
 	}
 	result.Error = result.Error.CloneVT()
