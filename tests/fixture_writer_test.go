@@ -42,6 +42,8 @@ var fixtureQueries = [][]string{
 	{"history", "tenant/1/expired"},
 	{"history", "tenant/1/revoked"},
 	{"history", "tenant/4/slow"},
+	{"history", "ledger/b"},
+	{"history", "journal/b"},
 	{"recover", "--root"},
 	{"recover", "--prefix", "r01/"},
 }
@@ -65,8 +67,10 @@ func TestWriteFixture(t *testing.T) {
 	state := &clientState{HasNamespace: true, EtcdLeaseKeys: map[int64][]string{}}
 	cluster.writeFixtureLocks(state, "tenant/8/")
 	cluster.writeFixtureRegistry(state, "checkpointed", 0x1234)
+	cluster.writeFixtureMerge("ledger/")
 	cluster.writeFixtureHistory()
 	firstCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
+	cluster.writeFixtureMerge("journal/")
 	cluster.writeFixtureTail()
 	cluster.writeFixtureSlowCommit("tenant/5/slow")
 	cluster.writeFixtureLocks(state, "tenant/9/")
@@ -178,6 +182,13 @@ func (c *testCluster) writeFixtureSlowCommit(key string) {
 	})
 }
 
+// writeFixtureMerge gives prefix a quota, commits a transaction across two of its cells, and merges them.
+func (c *testCluster) writeFixtureMerge(prefix string) {
+	c.runFixtureCommands(
+		"rule set "+prefix+" --cross-cell --quota 1GiB --retention 87600h --wait", "cell split "+prefix+"b",
+		fmt.Sprintf("txn increment %[1]sa 1 increment %[1]sb 1", prefix), "cell merge "+prefix+"b --timeout 1m")
+}
+
 // writeFixtureTenantPins creates pins and a schedule as the administrators of two prefixes.
 func (c *testCluster) writeFixtureTenantPins() {
 	c.changeAccess("grant", "set", "tenant-a", "tenant/1/", "admin")
@@ -234,7 +245,7 @@ func (c *testCluster) writeFixtureHistory() {
 		"grant set billing tenant/ read", "grant set dns policy/ write", "limit set billing 1000",
 		"pin schedule create close --every month --time-zone Europe/Berlin --prefix tenant/ --ttl 8760h",
 		"put policy/1 allow", "put \xff\x01 \xfe", "put tenant/1/deleted x", "put r01/remote 1", "put moved/1 1",
-		"txn if-absent tenant/1/vm increment tenant/1/cpus 4 put tenant/1/vm 4")
+		"put first-cell/1 1", "txn if-absent tenant/1/vm increment tenant/1/cpus 4 put tenant/1/vm 4")
 	c.importFixtureRows("tenant/4/", 400, "first")
 	c.createFixturePin("before-split")
 	c.runFixtureCommands(
@@ -273,6 +284,7 @@ func (c *testCluster) writeFixtureTail() {
 		"put tenant/3/vm "+walOnlyValue+" --if-absent",
 		"increment tenant/3/count --by 5 --max 9",
 		"delete tenant/5/row/007",
+		"txn increment ledger/b 2 increment journal/b 2",
 		"txn if-exists tenant/5/row/001 delete-prefix tenant/5/row/01 "+
 			"put tenant/5/then "+walOnlyValue+" list tenant/5/",
 		"put r01/remote 2", "grant set auditor tenant/5/ admin", "rule set tenant/6/ --retention 87600h")
