@@ -44,6 +44,7 @@ var frozenFixtureChecksums = map[string]string{
 	"7437957.tar.gz":        "6973bd097f80ffea1c7206266a084ab18f46efeedcf48305abec8a266ed301ba",
 	"a30d092.tar.gz":        "c7050bb1eb9178ef886c9aa8041e3cc637fee11031d23695f792f558f40700ba",
 	"14cca3b.tar.gz":        "f3fcb89bb25c4ac2ff5af1f4030a00ec91cde3cc54023dc35de62c98af3b7a21",
+	"v0.4.tar.gz":           "e0b2dd3d98923e6e7325a87b4f2592679296d2d17d6a2c0e20f7e737640cdd22",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {

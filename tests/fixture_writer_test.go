@@ -108,10 +108,12 @@ func TestWriteFixture(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, name), content, 0o600))
 	}
-	// The certificates are left out; the launcher creates a new authority.
+	// The certificates are left out; the launcher creates a new authority. A restored cluster accepts only certificates
+	// that name it, so the archive keeps the files from which the new ones get its ID.
 	runProgram(t, ".", nil, "tar", append([]string{
 		"--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", cluster.directory,
 		"-czf", archive, observationsName, clientStateName, "backup",
+		"certs/client-admin.cluster", "certs/client-tenant-a.cluster",
 	}, cluster.listNames()...)...)
 }
 
