@@ -55,7 +55,7 @@ make bench CELLS=192 CPUS_PER_NODE=4 KEYS=6000000 RATE=1840000 WARMUP=3 DURATION
 | | Read p99, ms | 28, 22, **29** | **87**, 33, 43 |
 | | Cores of the generator | 7.1, **7.2**, 7.2 | 13.3, 13.9, **14.0** |
 
-The [saturated](#against-other-stores) loads last alternated at 318c2b5e:
+The [saturated](#against-other-stores) loads last alternated with 14cca3b at 318c2b5e:
 
 | Thousands/s | 318c2b5e | 14cca3b |
 | --- | --- | --- |
