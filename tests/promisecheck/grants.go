@@ -63,6 +63,8 @@ func (e *CallChecker) checkRevocations() {
 		switch {
 		case call.Outcome != outcomeSucceeded:
 			continue
+		case call.Page != nil: // The administrator reads the pages.
+			continue
 		case len(call.Puts) > 0:
 			key = call.Puts[0].Key
 		case len(call.Reads) > 0 && call.Reads[0].IsCurrent: // The administrator reads the snapshots.
