@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -110,7 +111,10 @@ func (c *Client) runAttempts(operation *cutlinev1.Operation, attemptCount int, o
 		if code == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL {
 			c.cluster.Failf("%v failed: %v", operation, result.Error)
 		}
-		isUnknown := code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN || attemptCount > 1 && code.IsRefusal()
+		// As in the Go client, this settles no earlier attempt: a node with newer rules may have committed that.
+		lacksDeclaration := result.Error != nil && cell.IsKeyGroupError(result.Error) && result.Revision == 0
+		isRefusal := code.IsRefusal() || lacksDeclaration
+		isUnknown := code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN || attemptCount > 1 && isRefusal
 		switch {
 		case !isUnknown || !operation.Type.IsWrite():
 			done(result)
