@@ -31,7 +31,7 @@ func (e *CallChecker) checkReads() {
 				read.Rows, expected = selectRestoredFields(read.Rows), selectRestoredFields(expected)
 			}
 			if difference := describeDifference(read.Rows, applyMovedDeadlines(call, read, expected)); difference != "" {
-				e.addViolation("exact_read", "%s of %.99q on %s at time %d, revision %d, is not exact: %s", call.Kind, read.Keys,
+				e.addViolation("exact_read", "%s of %q on %s at time %d, revision %d, is not exact: %s", call.Kind, read.Keys,
 					call.Node, call.CallTime, read.Revision, difference)
 			}
 		}

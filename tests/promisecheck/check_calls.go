@@ -78,8 +78,7 @@ func (c *Checker) createCallChecker(history *CallHistory) *CallChecker {
 }
 
 func (e *CallChecker) addViolation(promise, format string, arguments ...any) {
-	e.base.violations = append(e.base.violations,
-		Violation{promise, fmt.Sprintf("%.1500s", fmt.Sprintf(format, arguments...))})
+	e.base.violations = append(e.base.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 }
 
 func (e *CallChecker) addObservation(key string, revision, time int64) {

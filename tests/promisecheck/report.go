@@ -161,7 +161,7 @@ func printViolations(violations []Violation) map[string]int {
 	countByCheck := map[string]int{}
 	for _, violation := range violations {
 		if countByCheck[violation.Check]++; countByCheck[violation.Check] <= maxPrintedViolations {
-			fmt.Printf("violation of %s: %s\n", violation.Check, violation.Message)
+			fmt.Printf("violation of %s: %.1500s\n", violation.Check, violation.Message)
 		}
 	}
 	return countByCheck
