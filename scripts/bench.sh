@@ -9,13 +9,7 @@ cd "$(dirname "$0")/.."
 node_count=$((REGIONS * NODES_PER_REGION))
 pinning_command=
 if [ "$CPUS_PER_NODE" -gt 0 ]; then
-	first_cpu=$((node_count * CPUS_PER_NODE))
-	cpu_count=$(getconf _NPROCESSORS_ONLN)
-	if [ "$first_cpu" -ge "$cpu_count" ]; then
-		echo "$node_count nodes with CPUS_PER_NODE=$CPUS_PER_NODE leave none of the $cpu_count CPUs for the generator." >&2
-		exit 2
-	fi
-	pinning_command="taskset -c $first_cpu-$((cpu_count - 1))"
+	pinning_command="taskset -c $(list_generator_cpus "$node_count")"
 fi
 
 run_generator() {

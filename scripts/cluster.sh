@@ -47,6 +47,19 @@ list_node_field() {
 	sed -n "s/^ *\"$1\": \"\{0,1\}\([^\",]*\).*/\1/p" "$cluster_directory/cluster.json"
 }
 
+# list_generator_cpus NODE_COUNT prints the range of CPUs that the pinned nodes leave, of
+# the consecutive CPUs that this script may use.
+list_generator_cpus() {
+	allowed_cpus=$(awk '$1 == "Cpus_allowed_list:" { print $2 }' /proc/self/status)
+	first_cpu=$((${allowed_cpus%%[-,]*} + $1 * CPUS_PER_NODE))
+	last_cpu=${allowed_cpus##*[-,]}
+	if [ "$first_cpu" -gt "$last_cpu" ]; then
+		echo "$1 nodes with CPUS_PER_NODE=$CPUS_PER_NODE leave none of the CPUs $allowed_cpus for the generator." >&2
+		exit 2
+	fi
+	echo "$first_cpu-$last_cpu"
+}
+
 stop_cluster() {
 	if [ -n "$launcher_pid" ]; then
 		kill "$launcher_pid" 2>/dev/null || true

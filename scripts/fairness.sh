@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 workload=workloads/read-mostly.json
 pinning_command=
 if [ "$CPUS_PER_NODE" -gt 0 ]; then
-	pinning_command="taskset -c $((3 * CPUS_PER_NODE))-$(($(getconf _NPROCESSORS_ONLN) - 1))"
+	pinning_command="taskset -c $(list_generator_cpus 3)"
 fi
 
 run_generator() {

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const defaultLoadFactor = 4
@@ -115,7 +117,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.cellCount, "cells", 0, "the number of cells; 0 selects 2 per node")
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
-	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
+	s.firstCPU = devcluster.FindFirstCPU()
 	flag.IntVar(&s.basePort, "base-port", 0, "the first of three consecutive ports for each node; 0 selects free ports")
 	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of the scenarios that do not always have three")
 	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start, 1m for zone-loss and 5m for long-outage")

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package devcluster
+
+// FindFirstCPU returns 0, because only Linux pins nodes.
+func FindFirstCPU() int { return 0 }
