@@ -125,9 +125,10 @@ func (r *settingsRestorer) applyChange(ctx context.Context, sendChange func() er
 
 // retryRequest repeats sendRequest, which must be idempotent, while its outcome is unknown or a node is
 // unavailable. timeout starts at the first failure, because that attempt may itself have taken as long.
+// Once an attempt may have taken effect, the result is never a refusal.
 func retryRequest(ctx context.Context, timeout time.Duration, sendRequest func() error) error {
 	err := sendRequest()
-	for deadline := time.Now().Add(timeout); ; err = sendRequest() {
+	for deadline := time.Now().Add(timeout); ; {
 		code := cutlinev1.FindError(err).GetCode()
 		isRetried := code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN || code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
 		if !isRetried || time.Now().After(deadline) {
@@ -137,6 +138,10 @@ func retryRequest(ctx context.Context, timeout time.Duration, sendRequest func()
 		case <-time.After(changeRetryDelay):
 		case <-ctx.Done():
 			return err
+		}
+		nextErr := sendRequest()
+		if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(nextErr, client.ErrRefused) {
+			err = nextErr
 		}
 	}
 }

@@ -85,7 +85,8 @@ initialized, nothing changes and the exit code is 4.`,
 			ctx, cancel := context.WithTimeout(command.Context(), max(readinessTimeout, options.timeout))
 			defer cancel()
 			if err := provision.WaitUntilReady(ctx, options.endpoints, options.tls); err != nil {
-				return fmt.Errorf("the cluster is initialized but not ready; check that the nodes reach each other's peer addresses: %w", err)
+				// The initialization has taken effect, so err must not set the exit code of a refusal.
+				return fmt.Errorf("the cluster is initialized but not ready; check that the nodes reach each other's peer addresses: %s", err.Error())
 			}
 			text := "The cluster is initialized and ready."
 			if plan.IsForRestore {

@@ -119,10 +119,15 @@ func bootstrapNodes(ctx context.Context, nodes []*node, clusterID string, encode
 			return target.attemptBootstrap(ctx, clusterID, encoded)
 		})
 	}
-	if err := bootstrap(ctx, nodes[0]); err != nil {
-		return err
+	err := bootstrap(ctx, nodes[0])
+	if err == nil {
+		err = callNodes(ctx, nodes[1:], bootstrap)
 	}
-	return callNodes(ctx, nodes[1:], bootstrap)
+	if cutlinev1.FindError(err).GetCode().IsRefusal() {
+		// Another node, or one whose response was lost, may have saved the directory.
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the initialization is incomplete; repeat it: %v", err)
+	}
+	return err
 }
 
 func (n *node) attemptBootstrap(ctx context.Context, clusterID string, encoded []byte) error {

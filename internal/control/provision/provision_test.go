@@ -41,6 +41,8 @@ type fakeNode struct {
 	description *cutlinev1.DescribeNodeResponse
 	// failures are returned by the next calls of Bootstrap.
 	failures []cutlinev1.ErrorCode
+	// reportFailure, if set, runs before each of failures is returned.
+	reportFailure func()
 }
 
 func (n *fakeNode) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
@@ -65,6 +67,9 @@ func (n *fakeNode) Bootstrap(_ context.Context, request *cutlinev1.BootstrapRequ
 	if len(n.failures) > 0 {
 		code := n.failures[0]
 		n.failures = n.failures[1:]
+		if n.reportFailure != nil {
+			n.reportFailure()
+		}
 		return nil, cutlinev1.Errorf(code, "injected failure")
 	}
 	initial, err := directory.Decode(request.Directory)
@@ -131,6 +136,20 @@ func TestInterruptedInitializationResumes(t *testing.T) {
 	checkOneCluster(t, nodes)
 	if initial, err := directory.Decode(nodes[2].getDescription().InitialDirectory); err != nil || len(initial.Cells) != 4 {
 		t.Fatalf("directory is %+v, %v; expected the 4 cells of the first call", initial, err)
+	}
+}
+
+func TestPartialInitializationIsNoRefusal(t *testing.T) {
+	nodes, endpoints := startFakeNodes(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	nodes[2].resetState(buildIdentities(1)[2], cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	nodes[2].mutex.Lock()
+	nodes[2].reportFailure = cancel
+	nodes[2].mutex.Unlock()
+	checkErrorCode(t, Initialize(ctx, endpoints, Plan{}), cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	if nodes[0].getDescription().ClusterId == "" {
+		t.Fatal("the first node has no cluster ID; expected it to be initialized")
 	}
 }
 
