@@ -19,20 +19,21 @@ import (
 	"github.com/muralto/cutline/internal/tools/bench"
 )
 
-// These make collections rare, each of which adds up to 20 ms to the measured latencies. The live
+// These make collections rare, each of which adds up to 120 ms to the measured latencies. The live
 // heap of a generator is small, so it also holds benchBallastBytes that it never touches.
 const (
 	benchGCPercent    = 400
 	benchBallastBytes = 128 << 20
 )
 
-// A generator of at least minHugeHeapRate requests/s maps the heap up to its first collection before the run. Misses
+// A generator of at least minHugeHeapRate requests/s maps the start of its heap before the run. Misses
 // of the TLB cost it CPU time, and each page fault delays the requests of a loop (journal/generator-loops.md).
 const (
 	minHugeHeapRate      = 100_000
 	benchMappedHeapBytes = benchBallastBytes * benchGCPercent / 100
 	// A stall of the nodes adds requests to the heap, and their pools reuse them for the rest of the run. Huge pages
-	// therefore cover hugeHeapBytesPerRate for each request per second, up to maxBenchHugeHeapBytes.
+	// therefore cover hugeHeapBytesPerRate for each request per second, up to maxBenchHugeHeapBytes. The first
+	// collection waits until the heap has filled them (journal/collections.md).
 	hugeHeapBytesPerRate  = 4 << 10
 	maxBenchHugeHeapBytes = 2 << 30
 )
@@ -87,6 +88,7 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 			if !runOptions.LoadOnly && rate >= minHugeHeapRate {
 				hugeBytes := min(max(rate*hugeHeapBytesPerRate, benchMappedHeapBytes), maxBenchHugeHeapBytes)
 				heap.MapHugeHeap(int64(hugeBytes), benchMappedHeapBytes)
+				defer heap.PostponeCollection(int64(hugeBytes))()
 			}
 		}
 		var samples []byte

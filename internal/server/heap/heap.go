@@ -4,9 +4,11 @@ package heap
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -66,6 +68,25 @@ func reserveHugeHeap(size int64) addressRange {
 // of them now. It is for a process that does not call StartTuning.
 func MapHugeHeap(hugeBytes, mappedBytes int64) {
 	mapPages(addressRange{reserveHugeHeap(hugeBytes).start, uintptr(min(mappedBytes, hugeBytes))})
+}
+
+// PostponeCollection lets the memory of the runtime grow by headroomBytes before the next collection. Any GC percentage
+// would also start one every two minutes. That collection restores the present settings, and so does restore.
+// It is for a process that does not call StartTuning.
+func PostponeCollection(headroomBytes int64) (restore func()) {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	usedBytes := int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+	previousLimit := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(previousLimit, usedBytes+headroomBytes))
+	previousPercent := debug.SetGCPercent(-1)
+	restore = sync.OnceFunc(func() {
+		debug.SetGCPercent(previousPercent)
+		debug.SetMemoryLimit(previousLimit)
+	})
+	// An object with a pointer shares its allocation with no other, so the next collection frees it.
+	runtime.AddCleanup(new(*byte), func(struct{}) { restore() }, struct{}{})
+	return restore
 }
 
 // heapUsage is what the tuning depends on.

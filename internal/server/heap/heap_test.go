@@ -1,6 +1,12 @@
 package heap
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
 
 const mebibyte = 1 << 20
 
@@ -62,5 +68,30 @@ func TestDefaultBudgetKeepsHeadroom(t *testing.T) {
 				t.Errorf("the percentage for %+v is %d; expected %d", usage, actual, expected)
 			}
 		}
+	}
+}
+
+// readGCPercent returns -1 if collections are disabled.
+func readGCPercent() int {
+	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
+}
+
+func TestFirstCollectionEndsPostponement(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(123))
+	previousLimit := debug.SetMemoryLimit(-1)
+	runtime.GC()
+	defer PostponeCollection(1024 * mebibyte)()
+	if percent, limit := readGCPercent(), debug.SetMemoryLimit(-1); percent != -1 || limit >= previousLimit {
+		t.Fatalf("the GC percentage is %d and the limit %d; expected -1 and below %d", percent, limit, previousLimit)
+	}
+	for deadline := time.Now().Add(time.Minute); debug.SetMemoryLimit(-1) != previousLimit; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatal("no collection restored the memory limit")
+		}
+	}
+	if percent := readGCPercent(); percent != 123 {
+		t.Errorf("the GC percentage is %d after a collection, expected 123", percent)
 	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,7 +91,11 @@ func (r *request) handleList(result *cutlinev1.Result) {
 			r.submitOperation(outcome.time)
 			return
 		}
-		outcome.violation = checkList(&r.list.keys, append(r.list.rows, result.Rows...), r.key, r.knownRevision)
+		rows := result.Rows
+		if len(r.list.rows) > 0 {
+			rows = slices.Concat(r.list.rows, rows)
+		}
+		outcome.violation = checkList(r.list, rows, r.key, r.knownRevision)
 	}
 	r.recordAnswer(outcome)
 	r.finishRequest()

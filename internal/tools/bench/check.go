@@ -116,12 +116,13 @@ func checkStableCount(keys *workload.PrefixRange, stableCount uint64) error {
 
 // checkList checks all rows of a list of keys. drawnKey is a stable key in that
 // range, whose revision is at least knownRevision.
-func checkList(keys *workload.PrefixRange, rows []*cutlinev1.Row, drawnKey []byte, knownRevision int64) error {
+func checkList(list *listState, rows []*cutlinev1.Row, drawnKey []byte, knownRevision int64) error {
+	keys := &list.keys
 	limit := keys.KeySet.ListLimit
 	if len(rows) > limit {
 		return fmt.Errorf("prefix %q returned %d rows; the limit is %d", keys.Prefix, len(rows), limit)
 	}
-	checker := rowChecker{keys: keys, bounds: keyspace.NewPrefixRange(keys.Prefix)}
+	checker := rowChecker{keys: keys, bounds: keyspace.Range{Start: keys.Prefix, End: list.end}, previousKey: list.keyBuffer[:0]}
 	// verified is the part of the stable keys for which omissions are detected.
 	verified := *keys
 	verified.StableCount = min(keys.StableCount, maxVerifiedListKeys)

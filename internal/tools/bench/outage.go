@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -48,11 +49,12 @@ func (t *outageTracker) recordAnswer(arrival, now time.Duration) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for len(t.pending) > 0 && t.pending[0] <= arrival {
-		t.longest = max(t.longest, now-t.pending[0])
-		t.answeredBefore.Store(int64(t.pending[0] + outageResolution))
-		t.pending = t.pending[1:]
+	answeredCount := 0
+	for ; answeredCount < len(t.pending) && t.pending[answeredCount] <= arrival; answeredCount++ {
+		t.longest = max(t.longest, now-t.pending[answeredCount])
+		t.answeredBefore.Store(int64(t.pending[answeredCount] + outageResolution))
 	}
+	t.pending = slices.Delete(t.pending, 0, answeredCount)
 }
 
 // getLongestOutage counts an outage that has not ended as lasting until now.

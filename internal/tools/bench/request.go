@@ -55,18 +55,23 @@ type request struct {
 	operation *cutlinev1.Operation
 	// condition is the memory of Operation.IfRevision or Operation.Min.
 	condition int64
-	value     []byte
+	// value is nil unless the request writes one. Most requests are reads, and need no such buffer.
+	value *[]byte
 	// done is handleResult, bound once for all uses of this memory.
 	done func(*cutlinev1.Result)
 	// keyBuffer is the memory of a short key, which is therefore prefetched with the request.
 	keyBuffer [64]byte
 }
 
-// maxRetainedValueBytes bounds the buffer that an unused request keeps.
+// maxRetainedValueBytes bounds the buffers of valuePool.
 const maxRetainedValueBytes = 16 << 10
 
-// requestPool makes steady traffic free of allocations, and so of garbage collections.
-var requestPool sync.Pool
+// The pools make steady traffic nearly free of allocations, and so of garbage collections.
+var (
+	requestPool sync.Pool
+	valuePool   = sync.Pool{New: func() any { return new([]byte) }}
+	listPool    = sync.Pool{New: func() any { return new(listState) }}
+)
 
 func takeRequest() *request {
 	r, isReused := requestPool.Get().(*request)
@@ -79,17 +84,26 @@ func takeRequest() *request {
 }
 
 func (r *request) releaseRequest() {
-	if cap(r.value) > maxRetainedValueBytes {
-		r.value = nil
+	if r.value != nil && cap(*r.value) <= maxRetainedValueBytes {
+		valuePool.Put(r.value)
 	}
+	if r.list != nil {
+		listPool.Put(r.list)
+	}
+	r.value, r.list = nil, nil
 	requestPool.Put(r)
 }
 
 type listState struct {
 	keys workload.PrefixRange
+	// end is that of the range of keys.
+	end []byte
+	// rows holds the earlier pages.
 	rows []*cutlinev1.Row
 	// nextKey is the start of the current page.
 	nextKey []byte
+	// keyBuffer is the memory of rowChecker.previousKey.
+	keyBuffer [64]byte
 }
 
 // drawRequest returns a request of class, or nil if that is a skipped delete.
@@ -97,7 +111,7 @@ func (w *worker) drawRequest(class *classState, arrival time.Duration) *request 
 	g := w.generator
 	r := takeRequest()
 	*r = request{
-		key: r.key, value: r.value, done: r.done, operation: r.operation,
+		key: r.key, done: r.done, operation: r.operation,
 		worker: w, class: class, arrival: arrival, start: arrival, writeID: w.nextWriteID,
 		kind:       workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight)),
 		connection: w.drawConnection(),
@@ -194,7 +208,9 @@ func (r *request) drawStableKey() {
 	r.presence = presenceRequired
 	r.isStable = true
 	if r.kind == workload.List {
-		r.list = &listState{keys: keys.GetListRange(r.key, region, index)}
+		r.list = listPool.Get().(*listState)
+		*r.list = listState{keys: keys.GetListRange(r.key, region, index)}
+		r.list.end = keyspace.NewPrefixRange(r.list.keys.Prefix).End
 		r.list.nextKey = r.list.keys.Prefix
 	}
 }
@@ -202,7 +218,8 @@ func (r *request) drawStableKey() {
 func (r *request) startWrite() {
 	r.isWriting = true
 	if r.kind != workload.Delete && r.kind != workload.Increment {
-		r.value = r.class.keys.AppendValue(r.value[:0], r.key, r.writeID)
+		r.value = valuePool.Get().(*[]byte)
+		*r.value = r.class.keys.AppendValue((*r.value)[:0], r.key, r.writeID)
 	}
 }
 
@@ -213,7 +230,7 @@ func (r *request) buildOperation(operation *cutlinev1.Operation) {
 	case r.kind == workload.List:
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
 		operation.Key = r.list.nextKey
-		operation.End = keyspace.NewPrefixRange(r.list.keys.Prefix).End
+		operation.End = r.list.end
 		operation.Limit = uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows))
 	case !r.isWriting:
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_GET
@@ -226,7 +243,7 @@ func (r *request) buildOperation(operation *cutlinev1.Operation) {
 		operation.Max = &r.class.keys.CounterLimit
 	default:
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_PUT
-		operation.Value = r.value
+		operation.Value = *r.value
 		if r.kind == workload.Insert || r.kind == workload.CompareAndSwap {
 			operation.IfRevision = &r.condition
 		}
