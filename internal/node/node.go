@@ -297,6 +297,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
+		Memory:               n.Replicas.GetArena(),
 		ReadSplits:           replica.ReadSplits,
 		CopyPlanner:          history.CopyPlanner{SkipsCompression: config.UsesTLS},
 		AcquireAncestorFiles: n.acquireAncestorFiles,

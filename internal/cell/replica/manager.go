@@ -211,3 +211,6 @@ func (r *registry) findReplica(id directory.GroupID) (*replica, *cutlinev1.Error
 	}
 	return found, nil
 }
+
+// GetArena returns the allocator of the bulk memory of the node.
+func (m *Manager) GetArena() *arena.Arena { return m.memory }

@@ -140,14 +140,20 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 func (g *Group) restartRaft(image *replicaImage) {
 	membership := image.base.Membership
 	g.changes.publishMembership(membership)
+	entries := image.entries
+	if g.node != nil {
+		entries = g.node.ReleaseMemory(entries)
+	}
 	g.node = raftnode.New(raftnode.Config{
 		ID:               uint64(g.replicaID),
 		Applied:          raftnode.EntryID{Term: image.base.Term, Index: image.base.Index},
 		Members:          convertMembership(membership),
-		Entries:          image.entries,
+		Entries:          entries,
 		HardState:        image.hardState,
 		CheckQuorumTicks: g.getTiming().checkQuorumHeartbeats,
 		ReleaseChunk:     g.loop.releaseChunk,
+		MaxHeapEntries:   g.host.getMaxHeapEntries(),
+		Memory:           g.host.config.Memory,
 	})
 	g.hardState = image.hardState
 	g.base = image.base

@@ -23,6 +23,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -91,6 +92,8 @@ type Config struct {
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers, and separately those for followers that copy a checkpoint; 0 selects the default.
 	RetainedLogBytes int
+	// Memory holds most of those entries; nil selects a new arena.
+	Memory *arena.Arena
 	// MinAppendLimitBytes is the argument of flow.NewAppendCredit.
 	MinAppendLimitBytes int64
 	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
@@ -180,6 +183,7 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.Memory = cmp.Or(config.Memory, new(arena.Arena))
 	config.ParallelApplyBytes = cmp.Or(config.ParallelApplyBytes, defaultParallelApplyBytes)
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.tombstones = make(map[directory.GroupID]directory.Membership)

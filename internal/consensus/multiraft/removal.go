@@ -116,6 +116,7 @@ func (r *removal) deleteReplica() {
 	g.host.wakeConfirmers(^uint64(0))
 	// Nothing steps the library from here on, so it writes no record after the tombstone.
 	g.epoch++
+	g.node.ReleaseMemory(nil)
 	l := g.loop
 	// The loop may be iterating over the slice.
 	l.groups = slices.DeleteFunc(slices.Clone(l.groups), func(other *Group) bool { return other == g })

@@ -14,6 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
@@ -179,6 +180,7 @@ func (s *script) startReplica(command arguments) {
 func newTestLoop(process *environment.Process, self directory.NodeID, config Config, earlierStarts ...peer.Stamp) *loop {
 	nodeClock := clock.NewCluster(process, 0)
 	config.Clock = nodeClock
+	config.Memory = new(arena.Arena)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Workers = process.NewExecutor("workers", 1)
 	config.Endpoint = peer.NewEndpoint(peer.Config{

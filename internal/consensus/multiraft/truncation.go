@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,9 @@ const (
 	compactionInterval = time.Second
 	// maxReplicatedEntries bounds those of them that all replicas have. Each is a pointer for the collector to follow.
 	maxReplicatedEntries = 128
+	// A log archives its applied entries beyond maxHeapEntries, which it reaches only while a replica lags.
+	maxHeapEntries = 6 * maxReplicatedEntries
+	minHeapEntries = 6
 	// Entries count as many from 1/largeLogDivisor of the WAL's target size on: 1 MiB by default.
 	largeLogDivisor = 1024
 	// checkpointLogBytes starts a checkpoint whatever the schedule of the Machine, early enough for it to finish
@@ -232,13 +234,14 @@ func (t *truncation) limitRetainedLog() {
 	receiver := directory.NodeID(t.copyReceiver.Load())
 	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load() && g.host.config.Endpoint.IsLive(receiver)
 	retainedBytes := 0
-	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
-		isRecent := isCopied && entry.Index > t.compactableIndex
-		if sizeBytes := retainedBytes + entry.Size(); !isRecent && sizeBytes > shareBytes && sizeBytes > getAllowance() {
-			t.compactLog(entry.Index)
+	for index := g.base.Index; index > g.getCompactedEntry().index; index-- {
+		isRecent := isCopied && index > t.compactableIndex
+		sizeBytes := retainedBytes + g.node.GetEntryBytes(index)
+		if !isRecent && sizeBytes > shareBytes && sizeBytes > getAllowance() {
+			t.compactLog(index)
 			break
 		}
-		retainedBytes += entry.Size()
+		retainedBytes = sizeBytes
 	}
 	t.retainedBytes.Store(int64(retainedBytes))
 }
@@ -260,6 +263,11 @@ func (t *truncation) getRetainedLogAllowance() int {
 	}
 	unusedBytes := budget - int(host.GetRetainedLogBytes()-t.retainedBytes.Load())
 	return min(max(budget/max(1, sharingCount), unusedBytes), budget/4)
+}
+
+// getMaxHeapEntries returns maxHeapEntries, or fewer in proportion to a small Config.RetainedLogBytes.
+func (h *Host) getMaxHeapEntries() int {
+	return min(max(h.config.RetainedLogBytes/(defaultRetainedLogBytes/maxHeapEntries), minHeapEntries), maxHeapEntries)
 }
 
 // GetRetainedLogBytes returns the size of the entries that the node keeps only for lagging replicas.

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/muralto/cutline/internal/storage/arena"
 )
 
 const (
@@ -21,7 +23,12 @@ const (
 var chunkPools [bits.UintSize]sync.Pool
 
 // Chunk is reusable memory for the data of consecutive entries of one log.
-type Chunk struct{ data []byte }
+type Chunk struct {
+	data []byte
+	// If memory is set, data is its page.
+	memory *arena.Arena
+	page   arena.Page
+}
 
 func getSizeClass(byteCount int) int { return bits.Len(uint(byteCount - 1)) }
 
@@ -34,7 +41,13 @@ func acquireChunk(minBytes int) *Chunk {
 }
 
 // Recycle lets any log overwrite c. It is safe for concurrent use.
-func (c *Chunk) Recycle() { chunkPools[getSizeClass(len(c.data))].Put(c) }
+func (c *Chunk) Recycle() {
+	if c.memory != nil {
+		c.memory.FreePages(c.page)
+		return
+	}
+	chunkPools[getSizeClass(len(c.data))].Put(c)
+}
 
 // usedChunk holds no data of an entry after lastIndex.
 type usedChunk struct {

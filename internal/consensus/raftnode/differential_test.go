@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/muralto/cutline/internal/storage/arena"
 )
 
 const replicaCount = 5
@@ -55,7 +57,7 @@ type pairCluster struct {
 func newTestConfig(id uint64, members raftpb.ConfState) Config {
 	return Config{
 		ID: id, Applied: EntryID{Term: 1, Index: 1}, Members: members, HardState: raftpb.HardState{Term: 1, Commit: 1},
-		CheckQuorumTicks: 4, ReleaseChunk: (*Chunk).Recycle,
+		CheckQuorumTicks: 4, ReleaseChunk: (*Chunk).Recycle, MaxHeapEntries: 1 << 10, Memory: new(arena.Arena),
 	}
 }
 
@@ -72,6 +74,7 @@ func newPairCluster(t *testing.T, seed uint64, members raftpb.ConfState) *pairCl
 	c := &pairCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), applied: make(map[uint64][]byte)}
 	for id := uint64(1); id <= replicaCount; id++ {
 		config := newTestConfig(id, members)
+		config.MaxHeapEntries = 1 << (2 * ((seed + id) % replicaCount))
 		// An entry that still refers to a released chunk then differs from that of the reference.
 		config.ReleaseChunk = func(chunk *Chunk) {
 			clear(chunk.data)

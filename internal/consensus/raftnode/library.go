@@ -98,15 +98,14 @@ func (v *libraryView) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error
 	if low <= v.log.previous.Index {
 		return nil, raft.ErrCompacted
 	}
-	entries := v.log.listEntries(low, high)
 	var byteCount uint64
-	for index := range entries {
-		byteCount += uint64(entries[index].Size())
-		if index > 0 && byteCount > maxBytes {
-			return entries[:index:index], nil
+	for index := low; index < high; index++ {
+		byteCount += uint64(v.log.getEntryBytes(index))
+		if index > low && byteCount > maxBytes {
+			return v.log.listEntries(low, index), nil
 		}
 	}
-	return entries, nil
+	return v.log.listEntries(low, high), nil
 }
 
 // Snapshot implements raft.Storage. It only names the entry that precedes the log.

@@ -5,23 +5,43 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/storage/arena"
 )
 
-// minShrunkCapacity is the number of entries up to which a log keeps its unused capacity.
-const minShrunkCapacity = 4 * maxReplayEntries
+const (
+	// minShrunkCapacity is the number of entries up to which a log keeps its unused capacity.
+	minShrunkCapacity = 4 * maxReplayEntries
+	// Entries whose mean size exceeds maxArchivedMeanBytes are not archived. They are few for their size, and reading
+	// them would copy many.
+	maxArchivedMeanBytes = arena.PageBytes / 8
+)
 
 // EntryID names a log entry.
 type EntryID struct{ Term, Index uint64 }
 
 // entryLog is the suffix of a Raft log that is in memory.
 type entryLog struct {
-	// entries follow previous, and end at last.
+	// The log follows previous, and ends at last. It consists of archive and then entries.
 	previous, last EntryID
 	entries        []raftpb.Entry
 	chunks         chunkList
 	// peakLength is the recent maximum of len(entries). The log of a busy group is long and short in turn within each
 	// second, so shrinking by its current length would reallocate it in each.
 	peakLength int
+	archive    archive
+}
+
+// getHeapIndex returns the index of the first of l.entries.
+func (l *entryLog) getHeapIndex() uint64 { return l.last.Index + 1 - uint64(len(l.entries)) }
+
+// getArchiveOffset returns the offset in l.archive of the entry at index.
+func (l *entryLog) getArchiveOffset(index uint64) int { return int(index - l.previous.Index - 1) }
+
+func (l *entryLog) assertRange(low, high uint64) {
+	if low <= l.previous.Index || high > l.last.Index+1 {
+		panic(fmt.Sprintf("entries [%d, %d) are outside the log [%d, %d]", low, high, l.previous.Index+1, l.last.Index))
+	}
 }
 
 // getTerm requires an index from previous through last.
@@ -29,19 +49,38 @@ func (l *entryLog) getTerm(index uint64) uint64 {
 	if index == l.previous.Index {
 		return l.previous.Term
 	}
-	return l.listEntries(index, index+1)[0].Term
+	l.assertRange(index, index+1)
+	if heapIndex := l.getHeapIndex(); index >= heapIndex {
+		return l.entries[index-heapIndex].Term
+	}
+	return l.archive.getHeader(l.getArchiveOffset(index)).term
 }
 
-// listEntries returns the entries in [low, high), which are valid until dropPrefix.
+// getEntryBytes returns the encoded size of the entry at index.
+func (l *entryLog) getEntryBytes(index uint64) int {
+	l.assertRange(index, index+1)
+	if heapIndex := l.getHeapIndex(); index >= heapIndex {
+		return l.entries[index-heapIndex].Size()
+	}
+	return int(l.archive.getHeader(l.getArchiveOffset(index)).encodedBytes)
+}
+
+// listEntries returns the entries in [low, high), which are valid until dropPrefix or archiveEntries.
+// It allocates only if some of them are archived.
 func (l *entryLog) listEntries(low, high uint64) []raftpb.Entry {
 	if low >= high {
 		return nil
 	}
-	firstIndex := l.previous.Index + 1
-	if low < firstIndex || high > l.last.Index+1 {
-		panic(fmt.Sprintf("entries [%d, %d) are outside the log [%d, %d]", low, high, firstIndex, l.last.Index))
+	l.assertRange(low, high)
+	heapIndex := l.getHeapIndex()
+	if low >= heapIndex {
+		return slices.Clip(l.entries[low-heapIndex : high-heapIndex])
 	}
-	return slices.Clip(l.entries[low-firstIndex : high-firstIndex])
+	entries := make([]raftpb.Entry, 0, high-low)
+	for index := low; index < min(high, heapIndex); index++ {
+		entries = append(entries, l.archive.getEntry(l.getArchiveOffset(index), index))
+	}
+	return append(entries, l.listEntries(heapIndex, high)...)
 }
 
 // appendCopy appends entry, which follows last, with a copy of its data.
@@ -59,10 +98,13 @@ func (l *entryLog) replaceSuffix(entries []raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	if heapIndex := l.getHeapIndex(); entries[0].Index < heapIndex {
+		panic(fmt.Sprintf("entry %d replaces an applied entry; expected at least index %d", entries[0].Index, heapIndex))
+	}
 	if entries[0].Index != l.last.Index+1 {
 		// An unsent message of a deposed leader may refer to the replaced entries. The clipped
 		// slice makes append use a new array, so that the message keeps its content.
-		l.entries = l.listEntries(l.previous.Index+1, entries[0].Index)
+		l.entries = l.listEntries(l.getHeapIndex(), entries[0].Index)
 	}
 	l.entries = append(l.entries, entries...)
 	last := &entries[len(entries)-1]
@@ -75,6 +117,10 @@ func (l *entryLog) dropPrefix(previous EntryID, releaseChunk func(*Chunk)) {
 		return
 	}
 	droppedCount := int(previous.Index - l.previous.Index)
+	if archivedCount := min(droppedCount, l.archive.getLength()); archivedCount > 0 {
+		l.archive.dropEntries(archivedCount, releaseChunk)
+		droppedCount -= archivedCount
+	}
 	l.peakLength = max(len(l.entries), l.peakLength*15/16)
 	if cap(l.entries) > max(4*l.peakLength, minShrunkCapacity) {
 		l.entries = append([]raftpb.Entry(nil), l.entries[droppedCount:]...)
@@ -83,4 +129,24 @@ func (l *entryLog) dropPrefix(previous EntryID, releaseChunk func(*Chunk)) {
 	}
 	l.previous = previous
 	l.chunks.releaseChunks(previous.Index, releaseChunk)
+}
+
+// archiveEntries moves the oldest of l.entries to the archive, if over maxAppliedCount of them are at most appliedIndex.
+func (l *entryLog) archiveEntries(appliedIndex uint64, maxAppliedCount int, releaseChunk func(*Chunk)) {
+	if appliedIndex < l.getHeapIndex()+uint64(maxAppliedCount) {
+		return
+	}
+	moved := l.entries[:maxAppliedCount-maxAppliedCount/3]
+	dataBytes := 0
+	for index := range moved {
+		dataBytes += len(moved[index].Data)
+	}
+	if dataBytes > len(moved)*maxArchivedMeanBytes {
+		return
+	}
+	for index := range moved {
+		l.archive.appendEntry(&moved[index])
+	}
+	l.entries = slices.Delete(l.entries, 0, len(moved))
+	l.chunks.releaseChunks(l.getHeapIndex()-1, releaseChunk)
 }

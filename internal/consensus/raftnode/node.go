@@ -17,6 +17,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/storage/arena"
 )
 
 const (
@@ -42,6 +44,9 @@ type Config struct {
 	// ReleaseChunk receives the memory of compacted entries. The caller recycles it once nothing, such
 	// as a pending write, refers to the data of an earlier Output.
 	ReleaseChunk func(*Chunk)
+	// Beyond MaxHeapEntries applied entries, which is positive, the log moves its oldest ones to Memory.
+	MaxHeapEntries int
+	Memory         *arena.Arena
 }
 
 // Output is the work that a Node asks of its caller. Its slices are valid until the next
@@ -72,23 +77,25 @@ type Node struct {
 	appliedIndex   uint64
 	unappliedBytes int
 
-	library      *raft.RawNode
-	view         libraryView
-	isJoint      bool
-	compacted    EntryID
-	releaseChunk func(*Chunk)
+	library        *raft.RawNode
+	view           libraryView
+	isJoint        bool
+	compacted      EntryID
+	releaseChunk   func(*Chunk)
+	maxHeapEntries int
 }
 
 // New returns a follower without a leader.
 func New(config Config) *Node {
 	n := &Node{
-		id:           config.ID,
-		log:          entryLog{previous: config.Applied, last: config.Applied},
-		hardState:    config.HardState,
-		appliedIndex: config.Applied.Index,
-		isJoint:      len(config.Members.VotersOutgoing) > 0,
-		compacted:    config.Applied,
-		releaseChunk: config.ReleaseChunk,
+		id:             config.ID,
+		log:            entryLog{previous: config.Applied, last: config.Applied, archive: newArchive(config.Memory)},
+		hardState:      config.HardState,
+		appliedIndex:   config.Applied.Index,
+		isJoint:        len(config.Members.VotersOutgoing) > 0,
+		compacted:      config.Applied,
+		releaseChunk:   config.ReleaseChunk,
+		maxHeapEntries: config.MaxHeapEntries,
 	}
 	n.log.replaceSuffix(config.Entries)
 	n.view = libraryView{log: &n.log, lastIndex: n.log.last.Index, hardState: config.HardState, members: config.Members}
@@ -165,6 +172,7 @@ func (n *Node) CollectOutput(output *Output) bool {
 	default:
 		// Only here does the library know the whole log, and have no message that refers to it.
 		n.log.dropPrefix(n.compacted, n.releaseChunk)
+		n.log.archiveEntries(n.appliedIndex, n.maxHeapEntries, n.releaseChunk)
 		n.enterSteadyState()
 		return false
 	}
@@ -251,6 +259,25 @@ func (n *Node) GetTerm(index uint64) (term uint64, isKnown bool) {
 
 // ListEntries returns the entries in [low, high), which are valid for as long as those of an Output.
 func (n *Node) ListEntries(low, high uint64) []raftpb.Entry { return n.log.listEntries(low, high) }
+
+// GetEntryBytes returns the encoded size of the entry at index, which ListEntries could return.
+func (n *Node) GetEntryBytes(index uint64) int { return n.log.getEntryBytes(index) }
+
+// ReleaseMemory compacts the entries that are in Config.Memory. It must precede the disposal of n. It returns kept,
+// which may be a result of ListEntries, with a copy of any data that it has released.
+func (n *Node) ReleaseMemory(kept []raftpb.Entry) []raftpb.Entry {
+	if n.log.archive.getLength() == 0 {
+		return kept
+	}
+	lastIndex := n.log.getHeapIndex() - 1
+	kept = slices.Clone(kept)
+	for offset := 0; offset < len(kept) && kept[offset].Index <= lastIndex; offset++ {
+		kept[offset].Data = bytes.Clone(kept[offset].Data)
+	}
+	n.CompactLog(lastIndex)
+	n.log.dropPrefix(EntryID{Term: n.log.getTerm(lastIndex), Index: lastIndex}, n.releaseChunk)
+	return kept
+}
 
 // CompactLog gives up the entries through index, which is applied. Their memory is released after the
 // next input for the library, such as a heartbeat.

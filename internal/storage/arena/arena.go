@@ -171,10 +171,11 @@ func (a *Arena) GetBytes(page Page) []byte {
 
 // GetElements returns the memory of page as elements of T, which must be pointer-free.
 func GetElements[T any](memory *Arena, page Page) []T {
-	return unsafe.Slice((*T)(unsafe.Pointer(&memory.GetBytes(page)[0])), getElementsPerPage[T]())
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory.GetBytes(page)[0])), GetElementsPerPage[T]())
 }
 
-func getElementsPerPage[T any]() uint {
+// GetElementsPerPage returns the length of the result of GetElements.
+func GetElementsPerPage[T any]() uint {
 	var element T
 	return PageBytes / uint(unsafe.Sizeof(element))
 }

@@ -21,7 +21,7 @@ type Vector[T any] struct {
 // NewVector returns an empty vector. If expectedLength is large, it starts with a page.
 func NewVector[T any](memory *Arena, expectedLength int) Vector[T] {
 	vector := Vector[T]{memory: memory}
-	if uint(expectedLength) >= getElementsPerPage[T]()/4 {
+	if uint(expectedLength) >= GetElementsPerPage[T]()/4 {
 		vector.pages = []Page{memory.AllocatePage()}
 	}
 	return vector
@@ -62,7 +62,7 @@ func (v *Vector[T]) RemoveLast() {
 	switch last := len(v.pages) - 1; {
 	case last < 0:
 		v.small = v.small[:v.length]
-	case last > 0 && v.length == last*int(getElementsPerPage[T]()):
+	case last > 0 && v.length == last*int(GetElementsPerPage[T]()):
 		v.memory.FreePages(v.pages[last])
 		v.pages = v.pages[:last]
 	}
