@@ -58,6 +58,14 @@ Let D exceed the time from the isolated start to that write. With a real downtim
 majority has the same inputs, and so gives the same R. The survivors have the inputs of a run with correct clocks, and so give the same N. Then R > N, and by premise 4 a request with R
 equals a valid request for the time R.
 
+The second row was also built, for one run of the simulation: a region that no other answered started at its last recorded time. After a power loss of 60 s with correct clocks, a put got a revision 62 s in the past,
+below that of a write which another region had acknowledged before. A put with that write as its `after_revision`, which the Go client sends by itself, was refused for being too far ahead.
+So a tolerated fault gave a wrong snapshot as of a time, and a cell with a majority refused writes in a partition. Catching up at a bounded rate r does not help: that state lasts D/r,
+and every recovery must wait r times the silence of its cell.
+
+Nor is one witness enough for either of the first two rows. `recover --root` can continue from any single root replica, so a step is covered only if all of them have stored it. After a power loss that one of those
+machines does not survive, the whole cluster would wait for an operator.
+
 These further options were rejected on paper.
 
 - An epoch beside each revision drops premise 4. It would protect new clients in `cut wait` and watches, but no existing client, no read as of a time and no resource that compares tokens.
