@@ -64,4 +64,4 @@ transaction of a group that was declared across it. The limit on the parts of a 
 
 - Cells with different lost intervals never merge. That needs intervals by key range.
 - Tombstones in the directory, boundary changes in the root and the left cell's list of splits only grow.
-- A cell that has split after a [lost merge](bugs/lost-merge-lists-outdated-rows.md) cannot be recovered.
+- A cell that has absorbed an unrecovered one after a [lost merge](bugs/lost-merge-lists-outdated-rows.md) cannot be recovered.

@@ -84,8 +84,8 @@ func (n *Node) reportSplits() {
 
 // reportSplitsOf leaves the report to the leader of parent, if that has one.
 func (n *Node) reportSplitsOf(parent directory.GroupID) {
-	splits := directory.FlattenSplits(n.Replicas.ListSplits(parent))
 	report, group, current := n.splitReports[parent], n.Host.GetGroup(parent), n.GetDirectory()
+	splits := current.OmitLostSplits(n.Replicas.ListSplits(parent))
 	for ; report.recordedCount < len(splits); report.recordedCount++ {
 		if !current.HasRecordedSplit(splits[report.recordedCount]) {
 			break

@@ -16,5 +16,18 @@ absorbed keys. The root refused the merge, and no mechanism removed those keys. 
 
 **Test.** `TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered`.
 
-**What remains.** If the left cell has split since the merge, no single replica has all the keys that the directory gives it, so it has no source.
-`TestKnownBugCellThatSplitAfterLostMergeCannotBeRecovered` shows that outage, and that the list is still refused.
+## A split after the merge
+
+The root refused each later split, because its generation followed that of the merge. No replica then had all keys that the directory gave the left cell, so it had no source.
+
+| Option | Result |
+| --- | --- |
+| The root counts the lost merge as an empty step | Not built. The first part would need no recovery, but applying a report of splits changes, which needs a feature level. |
+| The cell omits the merge from its generation for good | Not built. Merges and recoveries compare that generation with the length of its list of splits. |
+| The cell omits it only when it reports the splits, and a recovery then corrects its generation | Chosen. The first part, which had accepted writes that reached no cut, now refuses them until that recovery. |
+
+A recorded child with absorbed keys has the generation of the directory, so the refusal had to include that case. It also stops its reports, which would prevent its recovery.
+`TestCellThatSplitAfterLostMergeIsRecovered` has nine sequences of splits and merges.
+
+**What remains.** The left cell may also have absorbed a later cell that was not recovered. It could be the donor of that cell, but a frozen replica on its node would block the new one.
+`TestKnownBugCellThatAbsorbedAnotherAfterLostMergeCannotBeRecovered` shows that outage, and that the list is still refused.

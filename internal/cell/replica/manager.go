@@ -142,7 +142,7 @@ func NewManager(config Config) *Manager {
 // ordered by cell ID.
 func (m *Manager) AppendReports(reports []cut.Report) []cut.Report {
 	for _, hosted := range m.registry.Load().sorted {
-		if hosted.group.IsLeader() && hosted.group.IsAdmitted() {
+		if hosted.group.IsLeader() && hosted.group.IsAdmitted() && !hosted.hasLostMerge() {
 			// A position from after a split is not one of the range before it, so it is read first.
 			position := hosted.position.Load()
 			generation := hosted.group.GetMembership().GetEpoch().GetReportGeneration(uint32(len(hosted.ListSplits())))

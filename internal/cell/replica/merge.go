@@ -169,18 +169,19 @@ func (r *replica) newFrozenError() *cutlinev1.Error {
 	return newUnavailableError("cell %d is merging into cell %d", r.id, r.cell.GetMergeState().Open.Left)
 }
 
-// hasLostMerge reports whether the cell shares keys with a recovered one. It is safe for concurrent use.
+// hasLostMerge reports whether the cell has absorbed keys of a recovered one. It is safe for concurrent use.
 //
 // A list or a batch of rows continues to the end of the cell, so it would read outdated rows of that other cell, or
 // write rows that no get finds. Gets and reads of history stay within the routes of this node. Other writes are
-// refused too, so that the recovery of this cell loses none.
+// refused too, so that the recovery of this cell loses none. That recovery also needs a cell that neither splits nor
+// reports positions.
 func (r *replica) hasLostMerge() bool {
 	cluster := r.manager.cluster.Load()
 	if cluster == nil || cluster.RecoveryVersion == 0 {
 		return false
 	}
-	described := r.descriptor.Load()
-	return cluster.HasLostMerge(r.id, r.group.GetMembership().GetEpoch(), described.keys, len(described.splits))
+	described, epoch := r.descriptor.Load(), r.group.GetMembership().GetEpoch()
+	return cluster.HasLostMerge(r.id, epoch, described.keys, len(described.splits), described.splits)
 }
 
 func (r *replica) newLostMergeError() *cutlinev1.Error {

@@ -115,7 +115,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 		return
 	}
 	entryTime, isValid := r.config.Clock.GetClusterTime()
-	if !isValid || !r.group.CanSplit() || r.cell.GetMergeState().Open != nil {
+	if !isValid || !r.group.CanSplit() || r.cell.GetMergeState().Open != nil || r.hasLostMerge() {
 		s.requestedKey = nil
 		return
 	}

@@ -87,7 +87,7 @@ func (s *survey) hasLostMerge(id directory.GroupID) bool {
 	}
 	epoch := newest.Membership.GetEpoch()
 	isUnrecovered := func(cell directory.Cell) bool { return cell.Membership.GetEpoch() <= epoch }
-	return s.cluster.HasLostMerge(id, epoch, newest.Keys, newest.SplitCount) &&
+	return s.cluster.HasLostMerge(id, epoch, newest.Keys, newest.SplitCount, newest.UnrecordedSplits) &&
 		!slices.ContainsFunc(s.cluster.ListCellsInside(newest.Keys), isUnrecovered)
 }
 

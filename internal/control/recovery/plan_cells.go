@@ -148,7 +148,7 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 // checkSplitsAreRecorded fails while a replica has applied a split of cell that the directory lacks. Its node
 // reports that split within a second. The new epoch would otherwise fence the child, whose keys may be newer.
 func (s *survey) checkSplitsAreRecorded(cell *directory.Cell) error {
-	if s.hasLostMerge(cell.ID) {
+	if s.hasLostMerge(cell.ID) && s.findNewestReplica(cell.ID).Keys.Includes(cell.Range) {
 		return nil
 	}
 	for group, survivors := range s.replicas {

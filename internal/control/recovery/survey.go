@@ -52,6 +52,8 @@ type replicaReport struct {
 	EarlierLosses []directory.LostInterval `json:"earlier_losses,omitempty"`
 
 	OpenMerge *directory.Merge `json:"open_merge,omitempty"`
+	// UnrecordedSplits holds the splits and merges of the cell that the directory of its node lacks.
+	UnrecordedSplits []directory.Split `json:"unrecorded_splits,omitempty"`
 
 	// The remaining fields concern unverified replicas; see inspection.
 
@@ -61,10 +63,11 @@ type replicaReport struct {
 	Ancestor directory.GroupID `json:"ancestor,omitempty"`
 }
 
-func (r *replicaReport) setOutline(outline replica.Outline) {
+func (r *replicaReport) setOutline(outline replica.Outline, cluster *directory.Directory) {
 	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
 	r.LogTime = outline.LogTime
 	r.OpenMerge = outline.OpenMerge
+	r.UnrecordedSplits = slices.DeleteFunc(slices.Clone(outline.Splits), cluster.HasRecordedSplit)
 	r.ResolvedRevision = outline.ResolvedRevision
 	r.setIntents(outline.Intents)
 	if last := len(outline.LostIntervals) - 1; last >= 0 {
@@ -106,7 +109,7 @@ func (s *Service) describeReplica(status multiraft.ReplicaStatus) *replicaReport
 		return described
 	}
 	described := &replicaReport{ReplicaStatus: status}
-	described.setOutline(s.config.Replicas.GetOutline(status.Group))
+	described.setOutline(s.config.Replicas.GetOutline(status.Group), s.config.GetDirectory())
 	return described
 }
 

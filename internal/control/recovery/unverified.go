@@ -56,7 +56,7 @@ func (s *Service) describeInspected(
 		}})
 	}
 	described := report.Replicas[index]
-	described.setOutline(outline)
+	described.setOutline(outline, s.config.GetDirectory())
 	if described != origin {
 		described.Data, described.Ancestor = multiraft.DataUnverified, origin.Group
 	}

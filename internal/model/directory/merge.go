@@ -139,19 +139,6 @@ func (d *Directory) HasCancelledMerge(merge *Merge) bool {
 	return d.Root.GetEpoch() == merge.RootEpoch || d.FindMergedCell(merge.Left) != nil
 }
 
-// HasLostMerge reports whether a replica of the cell with id has absorbed keys that d has since given to a later epoch.
-// The replica is in epoch, has keys, and has applied splitCount splits and merges.
-//
-// A recovery of the root can lose a merge. If the absorbed cell is then recovered while the replica is unreachable, d
-// can never record that merge.
-func (d *Directory) HasLostMerge(id GroupID, epoch Epoch, keys keyspace.Range, splitCount int) bool {
-	recorded := &d.Cells[d.FindCellIndex(keys.Start)]
-	isAhead := recorded.ID != id || splitCount > int(recorded.Generation)
-	hasLaterEpoch := func(cell Cell) bool { return cell.Membership.GetEpoch() > epoch }
-	return isAhead && recorded.Membership.GetEpoch() == epoch &&
-		slices.ContainsFunc(d.ListCellsInside(keys), hasLaterEpoch)
-}
-
 // CloseMerge removes the merge with id from OpenMerges. d must not be published.
 func (d *Directory) CloseMerge(id uint64) {
 	d.OpenMerges = slices.DeleteFunc(slices.Clone(d.OpenMerges), func(open Merge) bool { return open.ID == id })
@@ -181,9 +168,9 @@ func (d *Directory) HasRecordedSplit(split Split) bool {
 	return d.FindMergedCell(split.Child) != nil || d.GetMembership(split.Parent).GetEpoch() > split.Merge.Epoch
 }
 
-// ListUnrecordedSplits returns those of FlattenSplits(splits) that d lacks.
+// ListUnrecordedSplits returns those of OmitLostSplits(splits) that d lacks.
 func (d *Directory) ListUnrecordedSplits(splits []Split) []Split {
-	return slices.DeleteFunc(FlattenSplits(splits), d.HasRecordedSplit)
+	return slices.DeleteFunc(d.OmitLostSplits(splits), d.HasRecordedSplit)
 }
 
 // FlattenSplits returns a copy of splits in which the inherited splits of each merge precede that merge.

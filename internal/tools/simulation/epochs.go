@@ -143,6 +143,9 @@ func (i *invariants) startEpoch(applier *Node, group directory.GroupID, first di
 		log.cell = i.replayCell(log, len(log.proposals))
 		log.splitIndexes = slices.Clone(source.splitIndexes[:len(log.cell.ListSplits())])
 		i.markLostChildren(applier, replaced.cell.ListSplits(), log.cell.ListSplits())
+		if replaced.isMerged && described != nil {
+			i.markChildrenOfLostMerge(applier, described.Range)
+		}
 	}
 	i.groups[group] = log
 	if i.onMembership != nil {
@@ -190,6 +193,17 @@ func (i *invariants) markLostChildren(source *Node, splits, kept []directory.Spl
 		case cluster.FindCellByID(split.Child) == nil:
 			child.isLost = true
 			i.markLostChildren(source, child.cell.ListSplits(), nil)
+		}
+	}
+}
+
+// markChildrenOfLostMerge marks the unrecorded children that start in keys, the range of a cell that is recovered
+// although another has absorbed it.
+func (i *invariants) markChildrenOfLostMerge(source *Node, keys keyspace.Range) {
+	for _, id := range i.children {
+		child := i.groups[id]
+		if keys.Contains(child.cell.GetRange().Start) && !child.isMerged && source.started.GetDirectory().FindCellByID(id) == nil {
+			child.isLost = true
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,16 +10,14 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// recoverWithoutMerge merges at boundary and splits at splitKeys, while region 0 is cut off. That region then recovers
+// recoverWithoutMerge merges at boundary and calls changeCells, while region 0 is cut off. That region then recovers
 // the root, and restarts the absorbed cell without keys. At the end, the other regions return.
-func (s *scenario) recoverWithoutMerge(boundary string, splitKeys ...string) {
+func (s *scenario) recoverWithoutMerge(boundary string, changeCells func(gateways []*Node)) {
 	survivors := s.ListRegionNodes(0)
 	others := excludeNodes(s.Nodes, survivors...)
 	s.partitionNodes(survivors...)
 	s.mergeAt(boundary, others...)
-	for _, key := range splitKeys {
-		s.splitAt(key, others...)
-	}
+	changeCells(others)
 	s.Scheduler.RunFor(2 * time.Second)
 	startOthers := cutPower(others)
 	s.Network.Heal()
@@ -45,7 +44,7 @@ func TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered(t *testing.T) {
 	runScenario(t, options, func(s *scenario) {
 		boundary, writes := s.splitWithWrites()
 		leftKey, rightKey := string(writes[0].Key), string(writes[1].Key)
-		s.recoverWithoutMerge(boundary)
+		s.recoverWithoutMerge(boundary, func([]*Node) {})
 		writes[1] = s.waitForPut(RecoveryTimeout, rightKey, s.Nodes...)
 		listed := s.listFromKey(leftKey)
 		s.require(listed.Outcome == checker.OutcomeRefused && strings.Contains(listed.Error, "cutline recover"),
@@ -62,16 +61,63 @@ func TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered(t *testing.T) {
 	})
 }
 
-// The root can record neither the merge nor the split.
-func TestKnownBugCellThatSplitAfterLostMergeCannotBeRecovered(t *testing.T) {
+// The merge removes the boundary "m". Each step then splits at its key, or merges there if it repeats an earlier step.
+func TestCellThatSplitAfterLostMergeIsRecovered(t *testing.T) {
+	for _, steps := range []string{"c", "m", "t", "c f", "f c", "c m", "t c", "c m c", "c t f"} {
+		t.Run(steps, func(t *testing.T) {
+			runSeeds(t, newLostMergeOptions(), func(s *scenario) {
+				boundary, writes := s.splitWithWrites()
+				s.StopLoad()
+				rightKey := string(writes[1].Key)
+				writes = writes[:1]
+				s.recoverWithoutMerge(boundary, func(gateways []*Node) {
+					names := strings.Fields(steps)
+					for index, name := range names {
+						if slices.Contains(names[:index], name) {
+							s.mergeAt(formatKey(s.cell, name), gateways...)
+						} else {
+							s.splitAt(formatKey(s.cell, name), gateways...)
+						}
+					}
+					for _, name := range []string{"b", "d", "g"} {
+						writes = append(writes, s.waitForPut(failoverTimeout, formatKey(s.cell, name), gateways...))
+					}
+				})
+				for _, write := range writes {
+					for _, row := range s.listFromKey(string(write.Key)).Rows {
+						s.require(string(row.Key) < boundary, "a list from %q has the outdated row %q", write.Key, row.Key)
+					}
+				}
+
+				s.RecoverGroups(newPrefixRecovery(""), s.Nodes...)
+				s.waitForHealth()
+				for _, write := range append(writes, s.waitForPut(RecoveryTimeout, rightKey, s.Nodes...)) {
+					s.requireValue(write, s.Nodes...)
+					// The root must also record the splits of the new epoch.
+					s.splitAt(string(write.Key), s.Nodes...)
+					s.waitForContainingCut(s.waitForPut(RecoveryTimeout, string(write.Key), s.Nodes...), s.Nodes...)
+				}
+			})
+		})
+	}
+}
+
+func newLostMergeOptions() scenarioOptions {
 	options := recoveryOptions
 	options.CellsPerRegion = 1
 	options.seedCount = 1
-	runSeeds(t, options, func(s *scenario) {
+	return options
+}
+
+// The left cell has the only copy of the third cell, which the root still lists.
+func TestKnownBugCellThatAbsorbedAnotherAfterLostMergeCannotBeRecovered(t *testing.T) {
+	runSeeds(t, newLostMergeOptions(), func(s *scenario) {
 		boundary, writes := s.splitWithWrites()
 		s.StopLoad()
+		s.splitAt(formatKey(s.cell, "t"), s.Nodes...)
+		s.waitForHealth()
+		s.recoverWithoutMerge(boundary, func(gateways []*Node) { s.mergeAt(formatKey(s.cell, "t"), gateways...) })
 		leftKey := string(writes[0].Key)
-		s.recoverWithoutMerge(boundary, leftKey)
 		listed := s.listFromKey(leftKey)
 		s.require(listed.Outcome == checker.OutcomeRefused, "the list has the rows %v; expected a refusal", listed.Rows)
 		_, err := s.requestRecovery(newPrefixRecovery(leftKey), s.Nodes...)
