@@ -111,7 +111,7 @@ func (m *machine) handleMaintenanceError(err error) {
 func (*machine) TolerateCorruptFiles() {}
 
 // RebuildFile implements multiraft.DegradableMachine.
-func (*machine) RebuildFile(store *checkpoint.Store, corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error) {
+func (*machine) RebuildFile(store *checkpoint.Store, corrupt checkpoint.CorruptFile, writer *checkpoint.FileWriter) (checkpoint.File, error) {
 	return cutlog.RebuildFile(store, corrupt, writer)
 }
 

@@ -6,10 +6,10 @@
 
 **Cause.** A copy failed at the first file with a wrong checksum. Replicas write their files at different cuts, so a third replica cannot supply that file.
 
-**Fix.** A replica under repair rebuilds such a file from its own checkpoint, whose segments have their own checksums. The description in the peer's manifest names the first cut and the header of
-the last one, and both must match. No format or protocol changes.
+**Fix.** A replica under repair keeps the intact segments of such a file, and rebuilds the others from its own checkpoint. The index of the file names the header of the last cut of each segment, which must match.
+If that index is corrupt, all cuts of the file come from the own checkpoint. No format or protocol changes. The first version always did the latter, so unrelated local damage or a lag of one cut prevented the repair.
 
-**Cost and limits.** After a rebuild the source is not told of its corrupt file, and finds it by its own verification. The copy still fails if the local files lack a cut of that file or
-have a corrupt one, so damage to the cuts of one file on all replicas stays until they expire. A file that the peer cannot read is not rebuilt.
+**Cost and limits.** After a rebuild the source is not told of its corrupt file, and finds it by its own verification. One copy combines two replicas, so each cut must be readable on the repairing node or on
+one and the same peer. A file that the peer cannot read is not rebuilt.
 
-**Tests.** `TestCutLogIsRepairedFromPartlyIntactPeers`, `TestCorruptFilesOfCopyAreRebuiltFromLocalFiles`. `TestKnownBugRebuildNeedsAllCutsOfFile` shows the limit.
+**Tests.** `TestCutLogIsRepairedFromPartlyIntactPeers`, `TestCorruptFilesOfCopyAreRebuiltFromLocalFiles`, `TestRebuildKeepsIntactSegmentsOfCorruptFile`, `TestRebuildFailsWithoutIntactCopyOfCut`.

@@ -79,7 +79,7 @@ type DegradableMachine interface {
 	TolerateCorruptFiles()
 	// RebuildFile is a checkpoint.RebuildFunc for the file of a peer, which reads the own checkpoint in store.
 	// It runs on a worker, possibly after Close.
-	RebuildFile(store *checkpoint.Store, corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error)
+	RebuildFile(store *checkpoint.Store, corrupt checkpoint.CorruptFile, writer *checkpoint.FileWriter) (checkpoint.File, error)
 }
 
 // isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint, or any Machine on an unreadable one.
@@ -225,7 +225,7 @@ func (r *recovery) fetchCopy() {
 		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
 		if machine, isDegradable := g.machine.(DegradableMachine); isDegradable {
 			store := r.store
-			request.Rebuild = func(corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error) {
+			request.Rebuild = func(corrupt checkpoint.CorruptFile, writer *checkpoint.FileWriter) (checkpoint.File, error) {
 				return machine.RebuildFile(store, corrupt, writer)
 			}
 		}

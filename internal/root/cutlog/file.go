@@ -98,8 +98,13 @@ func writeSegments(writer *checkpoint.FileWriter, summary logFile, segments iter
 	return writer.Finish(summary.encodeDescription())
 }
 
+// fileReader is implemented by checkpoint.Version.
+type fileReader interface {
+	ReadFileAt(number uint64, buffer []byte, offset int64) error
+}
+
 // readIndex returns the segments of file, without their data.
-func readIndex(version *checkpoint.Version, file *logFile) ([]segment, error) {
+func readIndex(version fileReader, file *logFile) ([]segment, error) {
 	encoded, err := readSealed(version, location{fileNumber: file.Number, offset: file.Size - file.indexBytes, size: file.indexBytes})
 	if err != nil {
 		return nil, fmt.Errorf("read the index of cut log file %d: %w", file.Number, err)
@@ -123,7 +128,7 @@ func decodeIndex(encoded []byte, file *logFile) ([]segment, error) {
 	return segments, nil
 }
 
-func readSealed(version *checkpoint.Version, source location) ([]byte, error) {
+func readSealed(version fileReader, source location) ([]byte, error) {
 	sealed := make([]byte, source.size)
 	if err := version.ReadFileAt(source.fileNumber, sealed, source.offset); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/filesystem"
@@ -34,8 +35,14 @@ type Import struct {
 	rebuild      RebuildFunc
 }
 
+// CorruptFile is a received file whose Content does not match its checksum.
+type CorruptFile struct {
+	File
+	Content io.ReaderAt
+}
+
 // RebuildFunc writes a file that is equivalent to corrupt, and returns the result of writer.Finish.
-type RebuildFunc func(corrupt File, writer *FileWriter) (File, error)
+type RebuildFunc func(corrupt CorruptFile, writer *FileWriter) (File, error)
 
 // SetRebuild makes WriteChunk call rebuild, unless it is nil, for a file with a wrong checksum.
 func (i *Import) SetRebuild(rebuild RebuildFunc) { i.rebuild = rebuild }
@@ -187,7 +194,13 @@ func (i *Import) WriteChunk(data []byte) error {
 }
 
 func (i *Import) rebuildFile(corrupt File) error {
-	if err := i.store.fs.Remove(i.store.getFilePath(corrupt.Number)); err != nil {
+	path := i.store.getFilePath(corrupt.Number)
+	content, err := i.store.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = content.Close() }()
+	if err := i.store.fs.Remove(path); err != nil {
 		return err
 	}
 	writer, err := i.store.createWriter(corrupt.Number)
@@ -195,7 +208,7 @@ func (i *Import) rebuildFile(corrupt File) error {
 		return err
 	}
 	defer writer.Abort()
-	rebuilt, err := i.rebuild(corrupt, writer)
+	rebuilt, err := i.rebuild(CorruptFile{File: corrupt, Content: content}, writer)
 	if err == nil {
 		i.rebuiltFiles[corrupt.Number] = rebuilt
 	}

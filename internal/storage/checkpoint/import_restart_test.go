@@ -147,7 +147,7 @@ func TestLinkedFileDoesNotInheritRebuiltFile(t *testing.T) {
 	const copyPath = "/copy"
 	imported, err := NewImport(fileSystem, copyPath, remote.Manifest)
 	requireSuccess(t, err)
-	imported.SetRebuild(func(corrupt File, writer *FileWriter) (File, error) { return writer.Finish(corrupt.Description) })
+	imported.SetRebuild(func(corrupt CorruptFile, writer *FileWriter) (File, error) { return writer.Finish(corrupt.Description) })
 	requireSuccess(t, copyChunks(remote, imported, func(chunk []byte) { chunk[0]++ }))
 
 	requireSuccess(t, imported.Continue(new(Manifest)))
