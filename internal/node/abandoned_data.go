@@ -8,10 +8,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/durable"
 )
+
+// abandonedDataDelay is how long disk space must be short before abandoned data is freed. It exceeds cut.LagThreshold,
+// so a cell that is not lagging then has committed an entry without the abandoned replica.
+const abandonedDataDelay = 10 * time.Second
 
 // setJoinTarget makes i join the cluster of known, the directory of the data with diskID.
 func (i *identity) setJoinTarget(known *directory.Directory, diskID string) {
@@ -83,4 +91,56 @@ func (d *Disk) removeReplacedStoresOf(former directory.NodeID, groupsPath string
 		isNeeded = isNeeded && len(storeNames[cell.ID]) == 0
 	}
 	return err
+}
+
+// freeAbandonedData deletes abandoned replicas before they are replaced, if their replacements lack disk space. It keeps
+// those of each cell that commits nothing, because they may be the last copies. It runs on diskLoop.
+func (n *Node) freeAbandonedData() {
+	if !n.GetUsage().IsDiskLow && !slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).LacksSpace) {
+		n.shortageTime = 0
+		return
+	}
+	n.shortageTime += diskUpdateInterval
+	if n.shortageTime < abandonedDataDelay {
+		return
+	}
+	n.shortageTime = 0
+	if !n.config.Disk.hasAbandonedData() {
+		return
+	}
+	// A majority of the root confirms this cut.
+	n.Root.GetCut(&cutlinev1.GetCutRequest{RequireCurrent: true}, rootCallTimeout, func(latest *cutlinev1.Cut, err error) {
+		n.diskLoop.Post(func() {
+			if err == nil {
+				err = n.config.Disk.removeReplacedData(n.omitCommittingGroups(latest))
+			}
+			if err != nil {
+				n.config.Logger.Warn("could not free the space of abandoned data", "error", err)
+			}
+		})
+	})
+}
+
+// omitCommittingGroups returns the directory without the members of the root, and of the cells that have a majority and
+// do not lag in latest.
+func (n *Node) omitCommittingGroups(latest *cutlinev1.Cut) *directory.Directory {
+	remaining := n.GetDirectory().Clone()
+	remaining.Root = directory.Membership{}
+	for index := range remaining.Cells {
+		cell := &remaining.Cells[index]
+		isLagging := slices.ContainsFunc(latest.Lagging, func(lagging *cutlinev1.RangePosition) bool {
+			return cell.Range.Overlaps(keyspace.Range{Start: lagging.Start, End: lagging.End})
+		})
+		if !isLagging && n.hasResponsiveMajority(cell.Membership) {
+			cell.Membership = directory.Membership{}
+		}
+	}
+	return remaining
+}
+
+func (d *Disk) hasAbandonedData() bool {
+	names, _ := d.config.FS.List(d.config.Path)
+	return slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, dataPrefix) && name != dataPrefix+d.GetID()
+	})
 }

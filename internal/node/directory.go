@@ -94,6 +94,7 @@ func (n *Node) updateDiskLazily() {
 	})
 	n.reportLostChanges()
 	n.checkConfirmation()
+	n.freeAbandonedData()
 }
 
 func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool) {

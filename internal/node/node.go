@@ -170,6 +170,8 @@ type Node struct {
 	savedAt        time.Duration
 	// hasRequestedConfirmation is set once checkConfirmation has logged its request.
 	hasRequestedConfirmation bool
+	// shortageTime is how long disk space has been short since the last attempt of freeAbandonedData.
+	shortageTime time.Duration
 }
 
 // Start recovers the node's state and starts it. To stop it, also after an error,

@@ -14,10 +14,20 @@ The old data was removed only after all replicas were replaced, and the copies n
 The abandoned checkpoint of a cell is removed once that cell no longer lists the former node. It stays while it may hold the rows
 of an unreplaced child of a split.
 
+That still stalled for good if one copy did not fit. After 10 s with a low disk, or with a copy that lacks space, the node now asks the root for
+a confirmed cut. It deletes the checkpoint of each cell that does not lag in that cut, and the old WAL too if none of its cells lags. Such a cell
+has committed an entry without the abandoned replica, so a majority has all its writes.
+
+| Option | Why not |
+| --- | --- |
+| Delete everything at the start | After a second failure, the abandoned files may be the last copy. |
+| Require only that the other voters answer | They may be unable to elect a leader. |
+
 ## Cost and limits
 
-The disk still needs room for a new WAL and one copy, because nothing is deleted before its replacement exists.
+The disk still needs room for a new WAL. While one of its cells lags, the old WAL stays.
 
-## Test
+## Tests
 
-`node.TestAbandonedCheckpointIsRemovedOnceItsCellIsReplaced`.
+`node.TestAbandonedCheckpointIsRemovedOnceItsCellIsReplaced`, `TestRejoinedNodeFreesAbandonedDataForCopyThatDoesNotFit` and
+`TestRejoinedNodeKeepsAbandonedDataOfCellThatCommitsNothing`.

@@ -41,6 +41,7 @@ type Group struct {
 	leaderNode    atomic.Uint32
 	membership    atomic.Pointer[directory.Membership]
 	needsCopy     atomic.Bool
+	lacksSpace    atomic.Bool
 	needsRepair   atomic.Bool
 	isVoter       atomic.Bool
 	isMirror      atomic.Bool

@@ -56,8 +56,6 @@ type recovery struct {
 	isRunning     bool
 	nextAttemptAt time.Duration
 	failureCount  int
-	// lacksSpace is set while the last failed attempt had checkpoint.ErrInsufficientSpace.
-	lacksSpace bool
 	// needsWholeCopy is set once a copy that built on local files could not use them, as after their corruption.
 	needsWholeCopy bool
 }
@@ -258,11 +256,15 @@ func (r *recovery) isCopyingSlowly() bool {
 	return r.runningCopy != nil && r.group.machine == nil && r.group.loop.getNow()-r.copyStartedAt >= slowCopyTime
 }
 
+// LacksSpace reports whether the last attempt to get a Machine has failed with checkpoint.ErrInsufficientSpace. It is
+// safe for concurrent use.
+func (g *Group) LacksSpace() bool { return g.lacksSpace.Load() }
+
 // isBlockingSoleVoter reports whether a cell with one voter waits for the first copy of this replica, which does not fit.
 func (r *recovery) isBlockingSoleVoter() bool {
 	// An attempt that does not fit fails as soon as it has the manifest.
 	hasPassedCheck := r.isRunning && r.group.loop.getNow()-r.copyStartedAt > noSpaceRetryInterval
-	if !r.lacksSpace || hasPassedCheck || r.group.storeNumber != 0 {
+	if !r.group.LacksSpace() || hasPassedCheck || r.group.storeNumber != 0 {
 		return false
 	}
 	known := r.group.changes.getNewestMembership()
@@ -434,8 +436,8 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
 	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles)
-	r.lacksSpace = errors.Is(err, checkpoint.ErrInsufficientSpace)
-	if r.lacksSpace {
+	g.lacksSpace.Store(errors.Is(err, checkpoint.ErrInsufficientSpace))
+	if g.LacksSpace() {
 		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
 	}
 	if r.isDegraded() && !r.isBehindOffer() {
@@ -479,6 +481,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 		group: g, store: loaded.store, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
 		partial: r.partial,
 	}
+	g.lacksSpace.Store(false)
 	g.truncation.handleMachineLoad()
 	state := storageBranch
 	if loaded.storeNumber != 0 {
