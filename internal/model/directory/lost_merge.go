@@ -61,7 +61,9 @@ func (d *Directory) HasLostMerge(id GroupID, epoch Epoch, keys keyspace.Range, s
 		return false
 	}
 	hasLaterEpoch := func(cell Cell) bool { return cell.Membership.GetEpoch() > epoch }
-	isLost := func(split Split) bool { return split.Parent == id && split.GetEpoch() == epoch && d.hasLostSplit(split) }
+	isLost := func(split Split) bool {
+		return split.Parent == id && split.GetEpoch() == epoch && d.hasLostSplit(split)
+	}
 	return slices.ContainsFunc(d.ListCellsInside(keys), hasLaterEpoch) ||
 		splitCount > int(recorded.Generation) && slices.ContainsFunc(splits, isLost)
 }
