@@ -21,6 +21,8 @@ type deletionBatch struct {
 	// The batch grows beyond deletionBatchSize, up to the size of a transaction, to complete one of groups.
 	groups keyspace.KeyGroups
 	keys   [][]byte
+	// buffer holds the latest keys. Earlier ones remain in its previous arrays.
+	buffer []byte
 }
 
 // addKey copies key, or returns false if the batch is full.
@@ -28,7 +30,11 @@ func (b *deletionBatch) addKey(key []byte) bool {
 	if len(b.keys) > 0 && isBatchFull(b.groups, len(b.keys), b.keys[len(b.keys)-1], key) {
 		return false
 	}
-	b.keys = append(b.keys, bytes.Clone(key))
+	if cap(b.buffer)-len(b.buffer) < len(key) {
+		b.buffer = make([]byte, 0, len(key)*min(4*len(b.keys)+1, deletionBatchSize))
+	}
+	b.buffer = append(b.buffer, key...)
+	b.keys = append(b.keys, slices.Clip(b.buffer[len(b.buffer)-len(key):]))
 	return true
 }
 
@@ -52,11 +58,28 @@ func (c *Cell) deleteKey(key []byte, principal uint32, isExpired bool, observer 
 	c.commitVersion(entry, &current, observer)
 }
 
+// deleteKeys is deleteKey for ascending keys, whose records leave the table together.
+func (c *Cell) deleteKeys(keys [][]byte, principal uint32, observer Observer) {
+	entries := make([]table.Entry, 0, deletionBatchSize)
+	for batch := range slices.Chunk(keys, table.PrefetchBatchSize) {
+		c.table.PrefetchHashSlots(batch)
+		for _, key := range batch {
+			var current record.Record
+			entries = append(entries, c.table.Find(key, &current))
+			c.startVersion(key, &current, principal)
+			c.version.Deleted = true
+			// The zero Entry leaves the table unchanged, so entries remain valid.
+			c.commitVersion(table.Entry{}, &current, observer)
+		}
+	}
+	c.table.Delete(entries...)
+}
+
 // deleteRange deletes the first keys from write.key to write.value.
 func (c *Cell) deleteRange(write *command, observer Observer) Outcome {
 	requested := keyspace.Range{Start: write.key, End: write.value}
 	result := &cutlinev1.Result{NextKey: c.findNextCellKey(requested)}
-	batch := deletionBatch{groups: c.keyGroups}
+	batch := deletionBatch{groups: c.keyGroups, keys: make([][]byte, 0, deletionBatchSize)}
 	for row := range c.scanRows(requested.Intersect(c.keys), write.seesReservedRows()) {
 		if prefix := keyspace.FindNamespacePrefix(row.Key); prefix != nil {
 			// Only the etcd API writes a namespace, so the deletion continues after it.
@@ -73,12 +96,7 @@ func (c *Cell) deleteRange(write *command, observer Observer) Outcome {
 	if lock, isLocked := c.endDeletionBeforeLock(requested, &batch, result); isLocked {
 		return c.reportLock(lock)
 	}
-	for keys := range slices.Chunk(batch.keys, table.PrefetchBatchSize) {
-		c.table.PrefetchDeletions(keys)
-		for _, key := range keys {
-			c.deleteKey(key, write.principal, false, observer)
-		}
-	}
+	c.deleteKeys(batch.keys, write.principal, observer)
 	result.Counter = int64(len(batch.keys))
 	return c.storeResult(write, result)
 }

@@ -140,3 +140,28 @@ func BenchmarkRowWrites(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRangeDeletion measures the apply of one deleted row, by the order in which the rows were written. It needs
+// about 1M iterations.
+func BenchmarkRangeDeletion(b *testing.B) {
+	for name, multiplier := range map[string]uint64{"ascending": 1 << 16, "shuffled": 0x9e3779b97f4a7c15} {
+		b.Run(name, func(b *testing.B) {
+			subject := newHarness(b, keyspace.Range{}).cell
+			row := record.Record{Value: make([]byte, 67), Revision: 1, Version: 1}
+			for index := range uint64(b.N) {
+				row.Key = fmt.Appendf(row.Key[:0], "vm/%012x", index*multiplier>>16)
+				subject.LoadRecord(&row)
+			}
+			b.ResetTimer()
+			for start := 0; start < b.N; start += deletionBatchSize {
+				write := newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, start, "vm/", "")
+				if err := subject.Apply(encodeEntry(0, write), discardingObserver{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			if rowCount := subject.countRows(keyspace.Range{}); rowCount != 0 {
+				b.Fatalf("%d rows remain", rowCount)
+			}
+		})
+	}
+}

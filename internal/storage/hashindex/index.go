@@ -133,16 +133,28 @@ func (x *Index) Insert(hash, id uint32) {
 	owner.occupancy++
 }
 
+// ReplaceID replaces previousID, which must have been inserted with hash, by nextID.
+func (x *Index) ReplaceID(hash, previousID, nextID uint32) {
+	slots := x.getSegment(hash).slots
+	slots[slots.findIndex(hash, previousID)] = uint64(hash)<<32 | uint64(nextID)
+}
+
+// findIndex returns the index of id, which must have been inserted with hash.
+func (s slotArray) findIndex(hash, id uint32) int {
+	index := s.getHomeIndex(hash)
+	for ; uint32(s[index]) != id; index = s.wrapIndex(index + 1) {
+		if s[index] == 0 {
+			panic(fmt.Sprintf("hash index has no ID %d with hash %#x", id, hash))
+		}
+	}
+	return index
+}
+
 // Delete removes id, which must have been inserted with hash.
 func (x *Index) Delete(hash, id uint32) {
 	owner := x.getFirstSegment(hash)
 	slots := owner.slots
-	hole := slots.getHomeIndex(hash)
-	for ; uint32(slots[hole]) != id; hole = slots.wrapIndex(hole + 1) {
-		if slots[hole] == 0 {
-			panic(fmt.Sprintf("hash index has no ID %d with hash %#x", id, hash))
-		}
-	}
+	hole := slots.findIndex(hash, id)
 	// Backward-shift deletion leaves no tombstones, so churn does not lengthen probes.
 	for index := slots.wrapIndex(hole + 1); slots[index] != 0; index = slots.wrapIndex(index + 1) {
 		home := slots.getHomeIndex(uint32(slots[index] >> 32))

@@ -14,37 +14,52 @@ func (t *Table) compactIDs() {
 		return
 	}
 	slices.Sort(records.unusedIDs)
-	for _, unusedID := range slices.Backward(records.unusedIDs[keptCount:]) {
-		if lastID := records.getLastID(); lastID != unusedID {
-			t.replaceIndexedID(lastID, unusedID)
-			records.replaceID(lastID, unusedID)
+	var precedingIDs []recordID
+	for len(records.unusedIDs) > keptCount {
+		start := max(len(records.unusedIDs)-PrefetchBatchSize, keptCount)
+		batch := records.unusedIDs[start:]
+		records.unusedIDs = records.unusedIDs[:start]
+		var hashes [PrefetchBatchSize]uint32
+		firstMovedID := records.getLastID() - recordID(len(batch)) + 1
+		for index := range batch {
+			if slot := records.findSlot(firstMovedID + recordID(index)); slot != nil {
+				hashes[index] = t.hashKey(decodeKey(slot))
+				t.hashed.PrefetchSlots(hashes[index])
+			}
 		}
-		records.locations.RemoveLast()
+		for index, unusedID := range slices.Backward(batch) {
+			if lastID := records.getLastID(); lastID != unusedID {
+				if unusedID >= firstMovedID {
+					// The record moves again within this batch.
+					hashes[unusedID-firstMovedID] = hashes[index]
+				}
+				t.hashed.ReplaceID(hashes[index], lastID, unusedID)
+				precedingIDs = t.ordered.replaceID(lastID, unusedID, precedingIDs)
+				records.replaceID(lastID, unusedID)
+			}
+			records.locations.RemoveLast()
+		}
 	}
-	records.unusedIDs = records.unusedIDs[:keptCount]
 }
 
-// PrefetchDeletions loads the hash slots that deleting keys changes: theirs, and those of the records that compactIDs
-// then moves.
-func (t *Table) PrefetchDeletions(keys [][]byte) {
-	movedID := t.records.getLastID()
+// PrefetchHashSlots loads the hash slots of keys.
+func (t *Table) PrefetchHashSlots(keys [][]byte) {
 	for _, key := range keys {
 		t.hashed.PrefetchSlots(t.hashKey(key))
-		if slot := t.records.findSlot(movedID); slot != nil {
-			t.hashed.PrefetchSlots(t.hashKey(decodeKey(slot)))
-		}
-		movedID = max(movedID, 1) - 1
 	}
 }
 
-// replaceIndexedID makes both indexes refer to the record with previousID by nextID.
-func (t *Table) replaceIndexedID(previousID, nextID recordID) {
-	key := t.records.getKey(previousID)
-	hash := t.hashKey(key)
-	t.hashed.Delete(hash, previousID)
-	t.hashed.Insert(hash, nextID)
-	ids := t.ordered.getLeaf(*t.ordered.findLeafReference(key)).getIDs()
-	ids[slices.Index(ids, previousID)] = nextID
+// replaceID makes x refer to the record with previousID by nextID, and returns the IDs before it in its leaf.
+// precedingIDs is nil, or that result of the last call. It ends with previousID if the two records were written in key
+// order, which saves the search.
+func (x *orderedIndex) replaceID(previousID, nextID recordID, precedingIDs []recordID) []recordID {
+	ids, index := precedingIDs, len(precedingIDs)-1
+	if index < 0 || ids[index] != previousID {
+		ids = x.getLeaf(*x.findLeafReference(x.records.getKey(previousID))).getIDs()
+		index = slices.Index(ids, previousID)
+	}
+	ids[index] = nextID
+	return ids[:index]
 }
 
 // findLeafReference returns the field that holds the ID of the leaf of key.

@@ -1,7 +1,5 @@
 package table
 
-import "slices"
-
 // FindMiddleKey returns a key with about half of the records below it, or nil if the table
 // is empty. It takes time proportional to a hundredth of the number of records.
 func (t *Table) FindMiddleKey() []byte {
@@ -31,21 +29,13 @@ func (t *Table) FindMiddleKey() []byte {
 // DeleteFrom removes up to maxCount of the lowest records whose keys are at least start, and
 // reports whether it has found that many.
 func (t *Table) DeleteFrom(start []byte, maxCount int) (mayHaveMore bool) {
-	ids := make([]recordID, 0, maxCount)
+	entries := make([]Entry, 0, maxCount)
 	t.ordered.visitFrom(start, func(id recordID) bool {
-		ids = append(ids, id)
-		return len(ids) < maxCount
+		hash := t.hashKey(t.records.getKey(id))
+		t.hashed.PrefetchSlots(hash)
+		entries = append(entries, Entry{id: id, hash: hash})
+		return len(entries) < maxCount
 	})
-	// The slots of a loaded table are in the order of their IDs, so descending order moves the fewest.
-	slices.Sort(ids)
-	entries := make([]Entry, len(ids))
-	for index, id := range ids {
-		entries[index] = Entry{id: id, hash: t.hashKey(t.records.getKey(id))}
-		t.hashed.PrefetchSlots(entries[index].hash)
-	}
-	for _, entry := range slices.Backward(entries) {
-		t.removeEntry(entry)
-	}
-	t.compactIDs()
-	return len(ids) == maxCount
+	t.Delete(entries...)
+	return len(entries) == maxCount
 }

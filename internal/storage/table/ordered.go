@@ -203,31 +203,38 @@ func getShortestSeparator(low, high []byte) []byte {
 	return high[:length+1]
 }
 
-func (x *orderedIndex) deleteKey(key []byte, id recordID) {
-	x.deleteBelow(x.root, x.height, key, id)
+// deleteAdjacent removes the first of entries and those that directly follow it in its leaf, and returns their number.
+func (x *orderedIndex) deleteAdjacent(entries []Entry) (deletedCount int) {
+	deletedCount = x.deleteBelow(x.root, x.height, x.records.getKey(entries[0].id), entries)
 	for ; x.height > 0 && x.getFanOut(x.root, x.height) == 1; x.height-- {
 		previousRoot := x.root
 		x.root = x.innerNodes[previousRoot].children[0].node
 		x.freeNode(previousRoot, x.height)
 	}
 	x.removeUnusedLeaves()
+	return deletedCount
 }
 
-func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, id recordID) {
+func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, entries []Entry) (deletedCount int) {
 	if height == 0 {
 		current := x.getLeaf(node)
 		cpucache.PrefetchValue(current)
-		index := slices.Index(current.getIDs(), id)
-		current.count = uint32(len(slices.Delete(current.getIDs(), index, index+1)))
-		return
+		ids := current.getIDs()
+		start := slices.Index(ids, entries[0].id)
+		for deletedCount < min(len(entries), len(ids)-start) && ids[start+deletedCount] == entries[deletedCount].id {
+			deletedCount++
+		}
+		current.count = uint32(len(slices.Delete(ids, start, start+deletedCount)))
+		return deletedCount
 	}
 	current := x.innerNodes[node]
 	index := current.findChildIndex(key)
 	childID := current.children[index].node
-	x.deleteBelow(childID, height-1, key, id)
+	deletedCount = x.deleteBelow(childID, height-1, key, entries)
 	if x.getFanOut(childID, height-1) < getCapacity(height-1)/3 && !x.mergeChildren(current, index, height-1) {
 		x.mergeChildren(current, index-1, height-1)
 	}
+	return deletedCount
 }
 
 // mergeChildren merges the children of parent at index and index+1, if both exist

@@ -13,6 +13,7 @@ package table
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -94,17 +95,17 @@ func (t *Table) putBefore(successor recordID, entry Entry, row *record.Record) {
 	t.ordered.insertKey(row.Key, id, successor)
 }
 
-// Delete removes the record of entry, which must exist.
-func (t *Table) Delete(entry Entry) {
-	t.removeEntry(entry)
+// Delete removes the records of entries, which must exist and be in ascending key order. Adjacent records share their
+// search of the ordered index.
+func (t *Table) Delete(entries ...Entry) {
+	for remaining := entries; len(remaining) > 0; {
+		remaining = remaining[t.ordered.deleteAdjacent(remaining):]
+	}
+	for _, entry := range slices.Backward(entries) {
+		t.hashed.Delete(entry.hash, entry.id)
+		t.records.removeRecord(entry.id)
+	}
 	t.compactIDs()
-}
-
-// removeEntry changes the ID of no other record. compactIDs must follow.
-func (t *Table) removeEntry(entry Entry) {
-	t.ordered.deleteKey(t.records.getKey(entry.id), entry.id)
-	t.hashed.Delete(entry.hash, entry.id)
-	t.records.removeRecord(entry.id)
 }
 
 // Scan yields the records in keys, in key order. The table must not change

@@ -164,6 +164,47 @@ func TestPrefetchedWritesMatchModel(t *testing.T) {
 	}
 }
 
+// The order of the puts decides whether the records that a deletion renumbers are adjacent.
+func TestBatchedDeletionsMatchModel(t *testing.T) {
+	const keyCount = 20_000
+	for _, runLength := range []int{1, 50, keyCount} {
+		random := rand.New(rand.NewPCG(1, uint64(runLength)))
+		memory := new(arena.Arena)
+		table, model := New(1, memory), map[string]*record.Record{}
+		for _, run := range random.Perm(keyCount / runLength) {
+			for number := run * runLength; number < (run+1)*runLength; number++ {
+				row := &record.Record{Key: appendKey(nil, number), Value: make([]byte, number%40), Revision: int64(number)}
+				putRecord(table, row)
+				model[string(row.Key)] = row
+			}
+		}
+		var found record.Record
+		for step := 0; len(model) > 0; step++ {
+			var entries []Entry
+			start, stride := random.IntN(keyCount+600)-600, 1+random.IntN(2)
+			for number := max(start, 0); number < start+600; number += stride {
+				if entry := table.Find(appendKey(nil, number), &found); entry.Exists() {
+					entries = append(entries, entry)
+					delete(model, string(found.Key))
+				}
+			}
+			table.Delete(entries...)
+			if step%20 != 0 {
+				continue
+			}
+			checkScan(t, table, model, keyspace.Range{})
+			for _, expected := range model {
+				if !table.Find(expected.Key, &found).Exists() || !areEqual(&found, expected) {
+					t.Fatalf("with runs of %d puts, key %q differs from the model at step %d", runLength, expected.Key, step)
+				}
+			}
+		}
+		if size := memory.GetAllocatedBytes(); size != 0 {
+			t.Fatalf("with runs of %d puts, the empty table holds %d bytes of the arena", runLength, size)
+		}
+	}
+}
+
 func TestAscendingInsertsWithSlidingWindow(t *testing.T) {
 	const windowSize = 20_000
 	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
