@@ -56,7 +56,8 @@ func getSampleWeight(isRegularSample bool) int {
 
 // reportToThrottle requires that a cell has answered c. Refusals are fast, and would hide congestion.
 func (c *call) reportToThrottle(duration time.Duration) {
-	if c.isForeground() {
+	// The unpaced step of a range deletion waits behind its background steps, so the deletion would throttle itself.
+	if c.isForeground() && c.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
 		c.front.config.Background.RecordRequest(duration, getSampleWeight(c.origin == nil && c.random == 0))
 	}
 }
