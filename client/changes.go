@@ -97,41 +97,85 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 		if options.Partition != (Partition{}) {
 			request.Partition = &cutlinev1.FeedPartition{Index: options.Partition.Index, Count: options.Partition.Count}
 		}
-		hasYielded, isResuming := false, false
-		isPartitionIgnored := false
-		var completedCut uint64
-		invalidBounds := cutlinev1.ValidateBounds(request.Range.Start, request.Range.End)
-		err := ConvertError(cmp.Or(invalidBounds, request.Partition.Validate()))
-		if err == nil {
-			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
-				hasHeartbeats: true,
-				open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
-					isResuming = hasYielded
-					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)
-				},
-				handleResponse: func(response *cutlinev1.ChangesResponse) (isProgress, isLast bool) {
-					if request.Partition != nil && response.Partition == nil {
-						isPartitionIgnored = true
-						return false, true
-					}
-					// A heartbeat keeps this attempt alive. As progress, it would let retries continue without end.
-					isHeartbeat := hasYielded && len(response.Cuts) == 0 && response.CompletedCut == completedCut
-					if isResuming || isHeartbeat {
-						isResuming = false
-						return false, false
-					}
-					hasYielded, completedCut, request.ResumeToken = true, response.CompletedCut, response.ResumeToken
-					return true, !yield(c.convertChangeBatch(response), nil) || options.ToCut != nil && response.CompletedCut == *options.ToCut
-				},
-			})
-		}
-		if isPartitionIgnored {
-			err = ConvertError(newUnavailable("the node runs a release without partitions of feeds; upgrade all nodes"))
-		}
-		if err != nil {
+		read := changeRead{client: c, request: request, yield: yield}
+		if err := read.readChanges(ctx, keys); err != nil {
 			yield(ChangeBatch{}, err)
 		}
 	}
+}
+
+// changeRead is one iteration of Client.Changes, across all its streams.
+type changeRead struct {
+	client  *Client
+	request *cutlinev1.ChangesRequest
+	yield   func(ChangeBatch, error) bool
+
+	completedCut uint64
+	// changeCount estimates the changes that nodes have read, which include those of the other partitions.
+	changeCount                                uint64
+	hasYielded, isResuming, isPartitionIgnored bool
+}
+
+// readChanges continues a large feed with a last cut on a node that has replicas of keys. A node in another region
+// gets only one page of each cell per round trip, which also holds the other partitions.
+func (r *changeRead) readChanges(ctx context.Context, keys Range) error {
+	request := r.request
+	invalidBounds := cutlinev1.ValidateBounds(request.Range.Start, request.Range.End)
+	if err := ConvertError(cmp.Or(invalidBounds, request.Partition.Validate())); err != nil {
+		return err
+	}
+	handler := streamHandler[cutlinev1.ChangesResponse]{
+		hasHeartbeats: true, open: r.openStream, handleResponse: r.handleResponse,
+	}
+	hasRemainder, err := readUntilLarge(ctx, r.client, handler, func() bool {
+		return request.ToCut != nil && r.changeCount >= minLargeFeedChangeCount
+	})
+	if err == nil && hasRemainder {
+		err = readFromSource(ctx, r.client, r.client.selectFeedNode(ctx, keys, request.Replica), handler)
+	}
+	if r.isPartitionIgnored {
+		return ConvertError(newUnavailable("the node runs a release without partitions of feeds; upgrade all nodes"))
+	}
+	return err
+}
+
+// selectFeedNode returns a node with a replica of keys, weighted by their number. It returns the gateway if that has one.
+func (c *Client) selectFeedNode(ctx context.Context, keys Range, replicaName string) readPart {
+	located := c.fetchLocations(ctx, keys, replicaName)
+	var addresses []string
+	for _, location := range located.GetCells() {
+		if len(location.Endpoints) == 0 {
+			return readPart{keys: keys}
+		}
+		addresses = append(addresses, location.Endpoints...)
+	}
+	return readPart{keys, c.replicaNodes.selectAddress(addresses, c.getElapsed()), located.GetClusterId()}
+}
+
+func (r *changeRead) openStream(
+	ctx context.Context, channel *grpc.ClientConn, _ time.Duration,
+) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
+	r.isResuming = r.hasYielded
+	return cutlinev1.NewFeedClient(channel).Changes(ctx, r.request)
+}
+
+func (r *changeRead) handleResponse(response *cutlinev1.ChangesResponse) (isProgress, isLast bool) {
+	if r.request.Partition != nil && response.Partition == nil {
+		r.isPartitionIgnored = true
+		return false, true
+	}
+	// A heartbeat keeps this attempt alive. As progress, it would let retries continue without end.
+	isHeartbeat := r.hasYielded && len(response.Cuts) == 0 && response.CompletedCut == r.completedCut
+	if r.isResuming || isHeartbeat {
+		r.isResuming = false
+		return false, false
+	}
+	r.hasYielded = true
+	r.completedCut = response.CompletedCut
+	r.request.ResumeToken = response.ResumeToken
+	batch := r.client.convertChangeBatch(response)
+	r.changeCount += uint64(len(batch.Changes)) * uint64(max(r.request.Partition.GetCount(), 1))
+	return true, !r.yield(batch, nil) || r.request.ToCut != nil && response.CompletedCut == *r.request.ToCut
 }
 
 func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeBatch {

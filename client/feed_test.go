@@ -2,10 +2,13 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -154,4 +157,70 @@ func TestChangesRefusesNodeThatIgnoresPartition(t *testing.T) {
 		return
 	}
 	t.Fatal("the feed has ended without an error")
+}
+
+// cutFeed serves changeCount changes in each cut through ToCut. It fails before failedCut, unless that is 0.
+type cutFeed struct {
+	cutlinev1.UnimplementedFeedServer
+	name, clusterID string
+	changeCount     int
+	failedCut       uint64
+}
+
+func (f cutFeed) Changes(request *cutlinev1.ChangesRequest, stream cutlinev1.Feed_ChangesServer) error {
+	var number uint64
+	if len(request.ResumeToken) > 0 {
+		number = uint64(request.ResumeToken[0])
+	}
+	header := metadata.Pairs(cutlinev1.ClusterIDHeader, f.clusterID, cutlinev1.RelayHeader, "true")
+	err := cmp.Or(stream.SetHeader(header),
+		stream.Send(&cutlinev1.ChangesResponse{CompletedCut: number, ResumeToken: request.ResumeToken}))
+	for number++; err == nil && number <= request.GetToCut(); number++ {
+		if number == f.failedCut {
+			return errTransport
+		}
+		changes := slices.Repeat([]*cutlinev1.Change{{Key: []byte(f.name)}}, f.changeCount)
+		cuts := []*cutlinev1.CutChanges{{Cut: number, Changes: changes}}
+		err = stream.Send(&cutlinev1.ChangesResponse{Cuts: cuts, CompletedCut: number, ResumeToken: []byte{byte(number)}})
+	}
+	return err
+}
+
+// The expected string names the source of each of four cuts: g for the gateway, and r for the replica.
+func TestLargeChangeFeedContinuesOnReplica(t *testing.T) {
+	t.Parallel()
+	const largeCount = minLargeFeedChangeCount
+	for _, test := range []struct {
+		name, clusterID, expected string
+		changeCount               int
+		failedCut                 uint64
+		hasLocalCell              bool
+	}{
+		{name: "small", clusterID: fakeClusterID, changeCount: 1, expected: "g1g2g3g4"},
+		{name: "large", clusterID: fakeClusterID, changeCount: largeCount, expected: "g1r2r3r4"},
+		{name: "failure", clusterID: fakeClusterID, changeCount: largeCount, failedCut: 3, expected: "g1r2g3g4"},
+		{name: "other cluster", clusterID: "other", changeCount: largeCount, expected: "g1g2g3g4"},
+		{name: "local cell", clusterID: fakeClusterID, changeCount: largeCount, hasLocalCell: true, expected: "g1g2g3g4"},
+	} {
+		feed := cutFeed{name: "r", clusterID: test.clusterID, changeCount: test.changeCount, failedCut: test.failedCut}
+		cells := []*cutlinev1.CellLocation{{Endpoints: []string{startNode(t, &fakeNode{feed: feed}).address}}}
+		if test.hasLocalCell {
+			cells = append(cells, new(cutlinev1.CellLocation))
+		}
+		gateway := &fakeNode{feed: cutFeed{name: "g", clusterID: fakeClusterID, changeCount: test.changeCount}}
+		gateway.handleLocateCells = func() (*cutlinev1.LocateCellsResponse, error) {
+			return &cutlinev1.LocateCellsResponse{Cells: cells, ClusterId: fakeClusterID}, nil
+		}
+		var actual []byte
+		c := connectClient(t, startNode(t, gateway))
+		for batch, err := range c.Changes(t.Context(), Range{}, ChangesOptions{ToCut: new(uint64(4))}) {
+			checkError(t, err, nil)
+			if len(batch.Changes) > 0 {
+				actual = fmt.Append(actual, batch.Changes[0].Key, batch.Changes[0].Cut)
+			}
+		}
+		if string(actual) != test.expected {
+			t.Errorf("%s: the sources of the cuts are %s; expected %s", test.name, actual, test.expected)
+		}
+	}
 }

@@ -12,13 +12,14 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// A scan or a digest starts on the gateway, the node to which the Client is connected. If the gateway
-// relays pages and the read proves to be large, the rest comes from nodes that have the replicas.
+// A scan, a digest or a change feed starts on the gateway, the node to which the Client is connected. If the
+// gateway relays pages and the read proves to be large, the rest comes from nodes that have the replicas.
 // Locations are only hints: any node answers a read of a cut or a time exactly, or fails.
 const (
 	// A read is large once it has returned this much and has not ended.
-	minLargeScanBytes      = 512 << 10
-	minLargeDigestRowCount = 16 << 10
+	minLargeScanBytes       = 512 << 10
+	minLargeDigestRowCount  = 16 << 10
+	minLargeFeedChangeCount = 4 << 10
 	// replicaTimeout is how long a node with a replica may take for a page before the gateway takes over.
 	replicaTimeout = 2 * time.Second
 )
@@ -108,7 +109,7 @@ func readUntilLarge[Response any](
 ) (hasRemainder bool, err error) {
 	isRelayed := false
 	err = readStream(ctx, c, streamHandler[Response]{
-		open: handler.open, routingKey: handler.routingKey,
+		open: handler.open, routingKey: handler.routingKey, hasHeartbeats: handler.hasHeartbeats,
 		handleHeader: func(header metadata.MD) error {
 			isRelayed = len(header.Get(cutlinev1.RelayHeader)) > 0
 			return nil

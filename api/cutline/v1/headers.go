@@ -13,7 +13,7 @@ const LeaseRegionHeader = "cutline-lease-region-bin"
 // attempt. The call then ends no lease, and continues to delete the keys of the one that ended at that revision.
 const LeaseEndRevisionHeader = "cutline-lease-end-revision"
 
-// Further response headers of Store.Scan and Store.Digest.
+// Further response headers of Store.Scan, Store.Digest and Feed.Changes.
 const (
 	// RelayHeader is present if the node has to fetch some of the pages from other nodes.
 	RelayHeader = "cutline-relay"

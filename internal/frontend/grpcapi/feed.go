@@ -40,6 +40,7 @@ func (s *feedService) Changes(request *cutlinev1.ChangesRequest, stream grpc.Ser
 	if err != nil {
 		return err
 	}
+	setScanHeader(stream.Context(), backend, request)
 	changes := backend.feeds.OpenChangesAs(s.server.getCaller(stream.Context()).GetRights().GetPrincipalID(), request)
 	defer changes.Close()
 	return sendResponses(stream.Context(), s.server, changes.ReadNext, stream.Send, func(response *cutlinev1.ChangesResponse) bool {
