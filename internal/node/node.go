@@ -13,6 +13,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
@@ -301,6 +302,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		Memory:               n.Replicas.GetArena(),
 		ReadSplits:           replica.ReadSplits,
+		IsSplitEntry:         cell.IsSplitEntry,
 		CopyPlanner:          history.CopyPlanner{SkipsCompression: config.UsesTLS},
 		AcquireAncestorFiles: n.acquireAncestorFiles,
 		WasRestored:          disk.identity.WasRestored,

@@ -9,7 +9,9 @@
 - **Other roles.** A paused follower still applied its backlog at once when it was elected, fenced, removed or chosen as the source of a recovery. It now pauses in each of these roles, a leader
   until it has applied an entry of its own term. That delays the first request after such a failover, and the removal or the recovery, by the flushes. A leader now has
   [a higher limit](new-leader-waits-a-minute-for-flushes.md).
-- **What remains.** Once a flush has failed or a pause has lasted 10 s, a leader, a removal and a recovery apply the rest at once. A leader must serve reads on a full disk, and the removal
-  is what frees that disk. One entry is never divided.
+- **Failing flushes.** Once a flush had failed or a pause had lasted 10 s, a leader, a removal and a recovery applied the rest at once: 84 MB with a budget of 16 MiB in the simulation. They now stop at
+  the whole budget plus their log. The ordinary limit would be too low, because a leader must serve reads on a full disk. At the new one, a leader transfers its role, and a removed replica is deleted with
+  its unapplied entries, unless it is fenced or they include a split. Those two, and the source of a recovery, wait for a flush.
+- **What remains.** One entry is never divided.
 - **Tests.** `TestApplyWaitsForTheFlushBacklog`, `TestFlushBacklogFollowsTheBudgetBetweenTicks`, `TestLaggingReplicaWaitsForFlushInEveryRole`, `TestLeaderStopsWaitingForStalledFlush`,
-  `TestKnownBugFailedFlushAppliesWholeBacklog`.
+  `TestBacklogAfterFailedFlushStaysWithinWholeBudget`, `TestRemovalDropsBacklogWithoutSplitAfterFailedFlush`, `TestElectedFollowerWithFailingFlushesKeepsBudgetAndYields`.

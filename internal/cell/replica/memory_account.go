@@ -1,6 +1,10 @@
 package replica
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+)
 
 const (
 	// Between ticks, a replica publishes its unflushed history in steps of unflushedStepBytes.
@@ -46,14 +50,14 @@ func (r *replica) publishUnflushedBytes(unflushedBytes int) {
 // never waits for another cell.
 func (r *replica) HasFlushBacklog() bool {
 	return r.history.GetUnflushedBytes() > max(minBacklogBytes, pauseBacklogFactor*r.getBacklogLimit()) ||
-		r.HasBacklogAboveBudget(0)
+		r.HasBacklogAboveBudget(multiraft.BacklogBudgetPercent, 0)
 }
 
-// HasBacklogAboveBudget implements multiraft.PausableMachine. The share of the unflushed history is half of the budget.
-func (r *replica) HasBacklogAboveBudget(allowanceBytes int) bool {
+// HasBacklogAboveBudget implements multiraft.PausableMachine.
+func (r *replica) HasBacklogAboveBudget(percent, allowanceBytes int) bool {
 	budget := r.config.MemoryBudget
 	return budget > 0 && r.history.GetUnflushedBytes() > minBacklogBytes &&
-		r.manager.memoryAccount.unflushedBytes.Load() > budget/2+int64(allowanceBytes)
+		r.manager.memoryAccount.unflushedBytes.Load() > budget*int64(percent)/100+int64(allowanceBytes)
 }
 
 // needsFlushForBudget reports whether the unflushed history of the node exceeds its free budget, and this replica

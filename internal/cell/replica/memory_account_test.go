@@ -90,11 +90,15 @@ func TestBacklogAboveBudgetDependsOnlyOnBudgetAndAllowance(t *testing.T) {
 	}
 	f.manager.config.FlushBytes = 1
 	var machine multiraft.PausableMachine = f.replica
-	if !machine.HasFlushBacklog() || machine.HasBacklogAboveBudget(0) {
+	if !machine.HasFlushBacklog() || machine.HasBacklogAboveBudget(50, 0) {
 		t.Fatal("a backlog above the limit of the cell and within the budget must pause only a follower")
 	}
 	f.manager.config.MemoryBudget = minBacklogBytes
-	if !machine.HasBacklogAboveBudget(minBacklogBytes) || machine.HasBacklogAboveBudget(backlogBytes) {
+	if !machine.HasBacklogAboveBudget(50, minBacklogBytes) || machine.HasBacklogAboveBudget(50, backlogBytes) {
 		t.Fatal("the backlog must exceed half of the budget plus allowanceBytes")
+	}
+	f.manager.config.MemoryBudget = backlogBytes * 3 / 2
+	if !machine.HasBacklogAboveBudget(50, 0) || machine.HasBacklogAboveBudget(100, 0) {
+		t.Fatal("a backlog of two thirds of the budget must exceed 50 percent, and not 100")
 	}
 }

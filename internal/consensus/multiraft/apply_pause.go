@@ -1,9 +1,20 @@
 package multiraft
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // flushWaitTimeout bounds how long a leader, a removal or a new epoch waits for one checkpoint.
 const flushWaitTimeout = 10 * time.Second
+
+// These are the shares of the memory budget for unflushed state, while checkpoints succeed and after one has failed.
+const (
+	BacklogBudgetPercent       = 50
+	failedBacklogBudgetPercent = 100
+)
+
+var errFlushBacklog = errors.New("the unapplied entries exceed the memory budget, and a checkpoint has failed or stalled")
 
 // PausableMachine is a Machine whose entries produce state that stays in memory until a checkpoint. That state can be
 // thousands of times as large as the entries, so the limits on the log do not bound it.
@@ -11,23 +22,25 @@ type PausableMachine interface {
 	// HasFlushBacklog reports whether apply should wait for a checkpoint. It implies NeedsCheckpoint. It may run
 	// on any goroutine, while no other method runs.
 	HasFlushBacklog() bool
-	// HasBacklogAboveBudget reports whether that state exceeds its share of the memory budget of the node by more
+	// HasBacklogAboveBudget reports whether that state exceeds percent of the memory budget of the node by more
 	// than allowanceBytes. It implies HasFlushBacklog, and may run wherever that does.
-	HasBacklogAboveBudget(allowanceBytes int) bool
+	HasBacklogAboveBudget(percent, allowanceBytes int) bool
 	// CancelPrefetch drops the entries that Prefetch has announced on this loop, and that are unapplied. The next
 	// batch would otherwise read the state of a paused Machine while a worker of parallelApplier changes it.
 	CancelPrefetch()
 }
 
-// newLeaderMachine pauses only at the memory budget, because the group serves nothing during the pause. It may exceed
-// the budget by logBytes, the size of the entries that the replica has accepted since its checkpoint. So only state
+// urgentMachine pauses only at budgetPercent of the memory budget, because the group serves nothing during the pause. It
+// may exceed that by logBytes, the size of the entries that the replica has accepted since its checkpoint. So only state
 // that is larger than its entries delays a failover.
-type newLeaderMachine struct {
+type urgentMachine struct {
 	PausableMachine
-	logBytes int
+	budgetPercent, logBytes int
 }
 
-func (m newLeaderMachine) HasFlushBacklog() bool { return m.HasBacklogAboveBudget(m.logBytes) }
+func (m urgentMachine) HasFlushBacklog() bool {
+	return m.HasBacklogAboveBudget(m.budgetPercent, m.logBytes)
+}
 
 // flushWait tracks whether checkpoints end the pauses of apply. A successful checkpoint resets it.
 type flushWait struct {
@@ -48,29 +61,41 @@ func (w *flushWait) handleTick(isPaused bool, now time.Duration) {
 	}
 }
 
+// checkFlushWait runs in each tick. A leader that must wait for a failing disk gives its role to another voter.
+func (g *Group) checkFlushWait(now time.Duration) {
+	isPaused := g.hasUnappliedEntries() && !g.canApply()
+	g.truncation.flushWait.handleTick(isPaused, now)
+	if isPaused && g.truncation.flushWait.hasFailed {
+		g.YieldLeadership(errFlushBacklog)
+	}
+}
+
 // drainBacklog is drainUntilApplyPauses for a step that needs all committed entries applied, and reports whether they
-// are. The caller repeats it. It ignores the flush backlog once the flushWait has failed, because a removal frees a
+// are. The caller repeats it. It has the limit of a leader once the flushWait has failed, because a removal frees a
 // full disk, and a recovery has no other source.
 func (g *Group) drainBacklog() bool {
-	if g.truncation.flushWait.hasFailed {
-		g.drainRaft()
-	} else {
-		g.drainUntilApplyPauses()
-	}
+	g.isDrainingBacklog = true
+	g.drainUntilApplyPauses()
+	g.isDrainingBacklog = false
 	return !g.hasUnappliedEntries()
 }
 
 // getPausableMachine returns nil if apply must not pause. A leader pauses only for the entries of earlier terms, and
-// then refuses proposals instead. It serves reads even while its checkpoints fail.
+// then refuses proposals instead. It serves reads even while its checkpoints fail, unless that would exhaust the memory
+// of its node.
 func (g *Group) getPausableMachine() PausableMachine {
-	if g.isApplyForced || g.IsLeader() && (g.applied.term == g.hardState.Term || g.truncation.flushWait.hasFailed) {
+	if g.isApplyForced || g.IsLeader() && g.applied.term == g.hardState.Term {
 		return nil
 	}
 	pausable, isPausable := g.machine.(PausableMachine)
-	if isPausable && g.IsLeader() {
-		return newLeaderMachine{pausable, g.truncation.appendedBytes + g.truncation.loadedBytes}
+	if !isPausable || !g.IsLeader() && (!g.isDrainingBacklog || !g.truncation.flushWait.hasFailed) {
+		return pausable
 	}
-	return pausable
+	urgent := urgentMachine{pausable, BacklogBudgetPercent, g.truncation.appendedBytes + g.truncation.loadedBytes}
+	if g.truncation.flushWait.hasFailed {
+		urgent.budgetPercent = failedBacklogBudgetPercent
+	}
+	return urgent
 }
 
 func hasFlushBacklog(machine PausableMachine) bool {

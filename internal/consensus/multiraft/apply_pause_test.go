@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -13,10 +14,12 @@ import (
 // backlogEntryBytes is the size of the state that each entry adds to a backlogMachine.
 const backlogEntryBytes = 1 << 20
 
-// backlogMachine has a flush backlog after each two entries. Its budget holds one.
+// backlogMachine has a flush backlog after each two entries. Half of its budget holds one, and all of it
+// maxEntryCount.
 type backlogMachine struct {
 	*recordingMachine
 	flushedCallCount, checkpointCount int
+	maxEntryCount                     int
 	hasAnnouncedEntries               bool
 }
 
@@ -26,8 +29,12 @@ func (*backlogMachine) FinishApply([]byte)      {}
 func (m *backlogMachine) HasFlushBacklog() bool { return len(m.calls)-m.flushedCallCount >= 2 }
 func (m *backlogMachine) NeedsCheckpoint() bool { return m.HasFlushBacklog() }
 
-func (m *backlogMachine) HasBacklogAboveBudget(allowanceBytes int) bool {
-	return (len(m.calls)-m.flushedCallCount)*backlogEntryBytes > backlogEntryBytes+allowanceBytes
+func (m *backlogMachine) HasBacklogAboveBudget(percent, allowanceBytes int) bool {
+	budgetBytes := backlogEntryBytes
+	if percent == 100 {
+		budgetBytes *= m.maxEntryCount
+	}
+	return (len(m.calls)-m.flushedCallCount)*backlogEntryBytes > budgetBytes+allowanceBytes
 }
 
 func (m *backlogMachine) Checkpoint(checkpoint.Metadata, func(error)) {
@@ -38,7 +45,7 @@ func (m *backlogMachine) Checkpoint(checkpoint.Metadata, func(error)) {
 // newPausableGroup returns a follower that has applied index 5, and has committed index 10.
 func newPausableGroup(config Config) (*Group, *backlogMachine) {
 	owner := newApplyLoop(config)
-	machine := &backlogMachine{recordingMachine: addBackloggedGroup(owner, "a b c d e")}
+	machine := &backlogMachine{recordingMachine: addBackloggedGroup(owner, "a b c d e"), maxEntryCount: 5}
 	g := owner.groups[0]
 	g.setStorageState(storageLoaded, machine)
 	g.truncation.dueLogBytes = math.MaxInt64
@@ -181,7 +188,42 @@ func TestAllowanceOfNewLeaderIncludesLogFromBeforeRestart(t *testing.T) {
 	g, _ := newPausableGroup(Config{})
 	g.truncation.handleMachineLoad()
 	setLeaderOfNextTerm(g)
-	if logBytes, dataBytes := g.getPausableMachine().(newLeaderMachine).logBytes, countUnappliedBytes(g); logBytes <= dataBytes {
+	if logBytes, dataBytes := g.getPausableMachine().(urgentMachine).logBytes, countUnappliedBytes(g); logBytes <= dataBytes {
 		t.Fatalf("logBytes is %d, expected more than the %d bytes of entry data", logBytes, dataBytes)
+	}
+}
+
+func TestBacklogAfterFailedFlushStaysWithinWholeBudget(t *testing.T) {
+	for name, applyEntries := range map[string]func(*Group){
+		"source": func(g *Group) { g.drainBacklog() },
+		"elected": func(g *Group) {
+			setLeaderOfNextTerm(g)
+			applyGroups(g.loop.groups)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, machine := newPausedGroup(t)
+			machine.maxEntryCount = 2
+			g.truncation.handleCheckpointFailure(g.applied.index, errors.New("disk full"))
+			applyEntries(g)
+			requireAppliedIndex(t, g, 8)
+			machine.maxEntryCount = 5
+			applyEntries(g)
+			requireAppliedIndex(t, g, 10)
+		})
+	}
+}
+
+func TestRemovalDropsBacklogWithoutSplitAfterFailedFlush(t *testing.T) {
+	for _, hasSplit := range []bool{false, true} {
+		isSplitEntry := func(proposal []byte) bool { return hasSplit && string(proposal) == "e" }
+		g, machine := newPausableGroup(Config{IsSplitEntry: isSplitEntry})
+		machine.maxEntryCount = 2
+		g.truncation.handleCheckpointFailure(g.applied.index, errors.New("disk full"))
+		g.removal.removedBy = &directory.Membership{Generation: 100, Voters: []directory.ReplicaID{directory.NewChildReplicaID(9)}}
+		g.removal.deleteReplica()
+		if requireAppliedIndex(t, g, 8); g.isDeleted() == hasSplit {
+			t.Errorf("isDeleted is %t with hasSplit %t", g.isDeleted(), hasSplit)
+		}
 	}
 }

@@ -77,8 +77,8 @@ type Group struct {
 	isFlushRequested bool
 	// isFlushDueAtCommit is set from RequestFlushAfterCommit until the commit index rises.
 	isFlushDueAtCommit bool
-	// isApplyForced is set during drainRaft.
-	isApplyForced bool
+	// isApplyForced is set during drainRaft, and isDrainingBacklog during drainBacklog.
+	isApplyForced, isDrainingBacklog bool
 
 	heldOutput
 	lagState

@@ -45,6 +45,8 @@ type Config struct {
 	Load    Loader
 	// ReadSplits returns the splits in the checkpoint of a Splitter, without loading it. It runs on a worker.
 	ReadSplits func(store *checkpoint.Store) ([]directory.Split, error)
+	// IsSplitEntry reports whether a proposal of a PausableMachine may create a child.
+	IsSplitEntry func(proposal []byte) bool
 	// CopyPlanner, if set, lets the copy for a Splitter build on the files that the node has.
 	CopyPlanner checkpoint.CopyPlanner
 	// AcquireAncestorFiles returns the checkpoint of a local replica from before the split that has led to child, or

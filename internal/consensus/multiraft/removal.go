@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -101,7 +103,7 @@ func (r *removal) recordRemoval(membership *directory.Membership) {
 // a crash in between, the replica has its log and its vote but no checkpoint, and learns of its removal again.
 func (r *removal) deleteReplica() {
 	g := r.group
-	if g.isDeleted() || !g.drainBacklog() {
+	if g.isDeleted() || !g.drainBacklog() && !r.mayDropBacklog() {
 		return
 	}
 	isLoading := g.getStorageState() == storageUnloaded
@@ -126,6 +128,16 @@ func (r *removal) deleteReplica() {
 	g.addPendingWrite(nil, nil)
 	g.recovery.removeStore(g.storeNumber)
 	g.recovery.removePartialCopy()
+}
+
+// mayDropBacklog reports whether the removed replica may be deleted with unapplied entries, because its checkpoints fail.
+// The child of a split needs its keys, and a fenced replica is kept for inspection.
+func (r *removal) mayDropBacklog() bool {
+	g := r.group
+	isSplit := func(entry raftpb.Entry) bool {
+		return entry.Type == raftpb.EntryNormal && g.host.config.IsSplitEntry(entry.Data)
+	}
+	return g.truncation.flushWait.hasFailed && !g.fence.isFenced() && !slices.ContainsFunc(g.listUnappliedEntries(), isSplit)
 }
 
 // encodeTombstone returns a base record whose replica ID is 0.

@@ -105,7 +105,7 @@ func (t *truncation) scheduleLogRelease() {
 
 func (t *truncation) handleTick(now time.Duration) {
 	g := t.group
-	t.flushWait.handleTick(g.hasUnappliedEntries() && !g.canApply(), now)
+	g.checkFlushWait(now)
 	if g.canApply() {
 		// A checkpoint has ended the flush backlog that paused apply.
 		g.markDirty()
