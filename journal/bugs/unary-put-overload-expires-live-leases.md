@@ -36,5 +36,7 @@ The real runs shared a busy machine. Those of the last two rows did not await th
 took 12 to 15 s instead of 6 to 9 s. The runs vary too much to show a gain, so it was not kept.
 
 **Still open.** On those real nodes, most failed renewals were refused as `errLinkBacklogged`. Writes from other regions, and streams on nodes of 8 or more cores, still enter the write path up to 12 MiB.
+On simulated nodes that process 2 MiB/s, the longest renewal beside streams took 2.7 and 3.0 s with the limits of 8 cores, and 0.5 and 0.6 s with those of 4.
+`TestKnownBugOverloadOfSlowNodeDelaysRenewalsBeyondTTL` shows that case, and the unary one.
 
 **Tests.** `simulation.TestOverloadByUnaryPutsExpiresNoRenewedLease` and `TestDeferredUnaryPutsSucceedOrAreRefusedWithinTheirTimeouts`.

@@ -11,18 +11,29 @@ import (
 	"github.com/muralto/cutline/internal/node"
 )
 
-// renewUnderLoad renews leases in the first of regionCount regions. Meanwhile, writerCount closed loops on each node of
-// the last region overload a cell of the first with unary puts.
+// renewalLoad describes an overload of a cell in the first of regionCount regions, by writerCount closed loops of puts on
+// each node of the last region.
+type renewalLoad struct {
+	regionCount, writerCount int
+	// usesStreams selects a Go client for each node instead of unary calls.
+	usesStreams bool
+	// coreCounts is Config.CoreCounts. cpuBytesPerSecond is the speed of each node, or 0 for 16 MiB/s.
+	coreCounts        []int
+	cpuBytesPerSecond int64
+}
+
+// renewUnderLoad renews leases in the first region during load.
 func renewUnderLoad(
-	t *testing.T, seed uint64, regionCount, writerCount int,
+	t *testing.T, seed uint64, load renewalLoad,
 ) (longestRenewal time.Duration, expiredCount, servedCount int) {
 	const ttl, holderCount, renewalRetryDelay = 3 * time.Second, 40, 50 * time.Millisecond
 	const valueBytes, putRetryDelay = 16 << 10, 500 * time.Millisecond
 	hardware := smallMachine
-	hardware.CPU.BytesPerSecond = 16 << 20
-	config := Config{Seed: seed, RegionCount: regionCount, NodesPerRegion: 3, CellsPerRegion: 2}
+	hardware.CPU.BytesPerSecond = cmp.Or(load.cpuBytesPerSecond, 16<<20)
+	config := Config{Seed: seed, RegionCount: load.regionCount, NodesPerRegion: 3, CellsPerRegion: 2}
+	config.CoreCounts = load.coreCounts
 	c := newConfiguredLimitedCluster(t, config, hardware)
-	holderNodes, writerNodes := c.ListRegionNodes(0), c.ListRegionNodes(regionCount-1)
+	holderNodes, writerNodes := c.ListRegionNodes(0), c.ListRegionNodes(load.regionCount-1)
 	store := c.newLeaseStore(holderNodes...)
 	failedCount := 0
 	var renewLease func(id int64)
@@ -46,6 +57,12 @@ func renewUnderLoad(
 		renewLease(store.requireLease(ttl))
 	}
 
+	goClients := make(map[*Node]*GoClient)
+	if load.usesStreams {
+		for _, target := range writerNodes {
+			goClients[target] = c.NewGoClient("writer-"+target.Identity.Name, clientLatency, target)
+		}
+	}
 	value, loadEndsAt := make([]byte, valueBytes), c.Scheduler.GetTime()+3*ttl
 	var sendPut func(target *Node)
 	sendPut = func(target *Node) {
@@ -53,9 +70,7 @@ func renewUnderLoad(
 			return
 		}
 		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(formatKey(c.Initial.Cells[0], "key")), Value: value}
-		Request(target, cutlinev1.MaxTimeout, func(running *node.Node, respond func(bool, error)) {
-			running.Gateway.Execute([]*cutlinev1.Operation{put}, func(result *cutlinev1.Result) { respond(result.Error == nil, nil) })
-		}, func(isServed bool, _ error) {
+		handleResult := func(isServed bool, _ error) {
 			if isServed {
 				servedCount++
 				sendPut(target)
@@ -63,9 +78,18 @@ func renewUnderLoad(
 				failedCount++
 				c.Scheduler.Schedule(putRetryDelay, func() { sendPut(target) })
 			}
-		})
+		}
+		if writer := goClients[target]; writer != nil {
+			writer.loop.Post(func() {
+				writer.library.Submit(put, 0, func(result *cutlinev1.Result) { handleResult(result.Error == nil, nil) })
+			})
+			return
+		}
+		Request(target, cutlinev1.MaxTimeout, func(running *node.Node, respond func(bool, error)) {
+			running.Gateway.Execute([]*cutlinev1.Operation{put}, func(result *cutlinev1.Result) { respond(result.Error == nil, nil) })
+		}, handleResult)
 	}
-	for index := range writerCount * len(writerNodes) {
+	for index := range load.writerCount * len(writerNodes) {
 		sendPut(writerNodes[index%len(writerNodes)])
 	}
 	c.Scheduler.RunFor(5 * ttl)
@@ -75,7 +99,7 @@ func renewUnderLoad(
 
 // requireRenewalsUnderLoad requires that the holders in a single region renew their leases promptly and lose none.
 func requireRenewalsUnderLoad(t *testing.T, seed uint64, writerCount int) {
-	longestRenewal, expiredCount, servedCount := renewUnderLoad(t, seed, 1, writerCount)
+	longestRenewal, expiredCount, servedCount := renewUnderLoad(t, seed, renewalLoad{regionCount: 1, writerCount: writerCount})
 	if expiredCount > 0 || longestRenewal >= attemptTimeout || servedCount < writerCount {
 		t.Fatalf("%d leases have expired; expected none, renewals within %v and %d puts", expiredCount, attemptTimeout, writerCount)
 	}
@@ -136,9 +160,30 @@ func TestKnownBugOverloadFromOtherRegionExpiresRenewedLeases(t *testing.T) {
 	for seed := uint64(1); seed <= cmp.Or(*scenarioSeedCount, 1); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			reserveClusterSlot(t)
-			if _, expiredCount, _ := renewUnderLoad(t, seed, 2, 1000); expiredCount == 0 {
+			load := renewalLoad{regionCount: 2, writerCount: 1000}
+			if _, expiredCount, _ := renewUnderLoad(t, seed, load); expiredCount == 0 {
 				t.Fatal("no lease has expired")
 			}
 		})
+	}
+}
+
+// A renewal is sent when 2 s of its TTL remain. Whether a later one finds its lease expired depends on the seed.
+func TestKnownBugOverloadOfSlowNodeDelaysRenewalsBeyondTTL(t *testing.T) {
+	const remainingTTL = 2 * time.Second
+	t.Parallel()
+	for name, load := range map[string]renewalLoad{
+		"streams_to_8_cores": {usesStreams: true, coreCounts: []int{8}, cpuBytesPerSecond: 3 << 19},
+		"unary_calls":        {cpuBytesPerSecond: 1 << 19},
+	} {
+		load.regionCount, load.writerCount = 1, 1000
+		for seed := uint64(1); seed <= cmp.Or(*scenarioSeedCount, 1); seed++ {
+			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
+				reserveClusterSlot(t)
+				if longestRenewal, _, _ := renewUnderLoad(t, seed, load); longestRenewal < remainingTTL {
+					t.Fatalf("the longest renewal took %v, so the bug is fixed", longestRenewal)
+				}
+			})
+		}
 	}
 }
