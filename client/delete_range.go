@@ -14,9 +14,9 @@ import (
 // batches, in ascending order. Their number grows while they do not queue behind each other. One of them is an
 // ordinary write, and the others are background work, which a node slows down while it delays other requests.
 const (
-	maxDeletionStepCount = 256
+	maxDeletionStepCount = 512
 	// baseDeletionStepCount steps run at any delay, so that a busy node does not serialize them.
-	baseDeletionStepCount = 8
+	baseDeletionStepCount = 32
 	// A step with fewer keys has reached the end of its cell.
 	fullDeletionStepKeyCount = 256
 	// A step is queued if it takes this much longer than 3/2 of the fastest one.
