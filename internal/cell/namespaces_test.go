@@ -353,17 +353,26 @@ func FuzzNamespaceRequest(f *testing.F) {
 	})
 }
 
+// BenchmarkNamespacePut reports the apply without the encoding of the request. It needs about 300,000 iterations.
 func BenchmarkNamespacePut(b *testing.B) {
-	h := newNamespaceHarness(b, 256<<20)
-	value := strings.Repeat("v", 1024)
-	observer := discardingObserver{}
-	for index := 0; b.Loop(); index++ {
-		operation := newEtcdTxn(newEtcdPut(fmt.Sprint("/registry/pods/default/pod-", index*7919%50_000), value, 0)).BuildOperation(&h.target)
-		h.now += 100
-		operation.RequestId, operation.Deadline = fmt.Appendf(nil, "%016d", index), h.now+1e6
-		if err := h.cell.Apply(encodeEntry(h.now, operation), observer); err != nil {
-			b.Fatal(err)
-		}
+	for _, keyCount := range []int{500, 50_000} {
+		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) {
+			h := newNamespaceHarness(b, 1<<30)
+			value := strings.Repeat("v", 1024)
+			var applyTime time.Duration
+			for index := 0; b.Loop(); index++ {
+				key := fmt.Sprint("/registry/pods/default/pod-", index*7919%keyCount)
+				operation := newEtcdTxn(newEtcdPut(key, value, 0)).BuildOperation(&h.target)
+				h.now += 100
+				operation.RequestId, operation.Deadline = fmt.Appendf(nil, "%016d", index), h.now+1e6
+				entry, startedAt := encodeEntry(h.now, operation), time.Now()
+				if err := h.cell.Apply(entry, discardingObserver{}); err != nil {
+					b.Fatal(err)
+				}
+				applyTime += time.Since(startedAt)
+			}
+			b.ReportMetric(float64(applyTime)/float64(b.N), "apply-ns/op")
+		})
 	}
 }
 

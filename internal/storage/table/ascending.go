@@ -148,7 +148,7 @@ func (b *AscendingBatch) Put(index int, entry Entry, row *record.Record) {
 	if successor == 0 && bytes.Compare(row.Key, x.highestKey) > 0 {
 		x.highestKey = append(x.highestKey[:0], row.Key...)
 	}
-	current.count = uint32(len(slices.Insert(current.getIDs(), findSuccessorIndex(current, successor), id)))
+	current.count = uint16(len(slices.Insert(current.getIDs(), findSuccessorIndex(current, successor), id)))
 }
 
 // startStep prefetches the location of the middle candidate of search, and reports whether there is one.

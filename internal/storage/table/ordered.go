@@ -24,13 +24,17 @@ type nodeID = uint32
 
 // leaf is a pointer-free B+ tree leaf of 512 bytes. It may be empty.
 type leaf struct {
-	count uint32
-	ids   [leafCapacity]recordID
+	count uint16
+	// nextIndex follows the index of the last searched insertion, and isSequential is set if that insertion directly
+	// followed the one before it. Both are only hints, which other changes of the leaf do not update.
+	nextIndex    uint8
+	isSequential bool
+	ids          [leafCapacity]recordID
 }
 
 func (l *leaf) getIDs() []recordID { return l.ids[:l.count] }
 
-func (l *leaf) appendIDs(ids []recordID) { l.count += uint32(copy(l.ids[l.count:], ids)) }
+func (l *leaf) appendIDs(ids []recordID) { l.count += uint16(copy(l.ids[l.count:], ids)) }
 
 // orderedIndex is a B+ tree of record IDs in key order. Leaves hold no key bytes,
 // so a key costs about 6 bytes whatever its length.
@@ -113,6 +117,26 @@ func (x *orderedIndex) findIDIndex(current *leaf, key []byte) int {
 	return start + x.countLowerKeys(ids, 1, key)
 }
 
+// findInsertionIndex is findIDIndex for a key that the caller then inserts. While keys ascend within one prefix, as
+// the events and the versions of a namespace do, it reads two records instead of about twenty.
+func (x *orderedIndex) findInsertionIndex(current *leaf, key []byte) int {
+	index := int(current.nextIndex)
+	if !current.isSequential || !x.belongsAt(current.getIDs(), index, key) {
+		index = x.findIDIndex(current, key)
+		current.isSequential = index == int(current.nextIndex)
+	}
+	current.nextIndex = uint8(index + 1)
+	return index
+}
+
+// belongsAt reports whether exactly the first index of ids have keys below key. index must be positive.
+func (x *orderedIndex) belongsAt(ids []recordID, index int, key []byte) bool {
+	if index > len(ids) || bytes.Compare(x.records.getKey(ids[index-1]), key) >= 0 {
+		return false
+	}
+	return index == len(ids) || bytes.Compare(x.records.getKey(ids[index]), key) >= 0
+}
+
 // countLowerKeys returns the number of ids whose keys are below key, rounded down to a multiple of stride.
 func (x *orderedIndex) countLowerKeys(ids []recordID, stride int, key []byte) int {
 	return stride * sort.Search(len(ids)/stride, func(index int) bool {
@@ -153,11 +177,11 @@ func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id, succ
 		case isHighest:
 			index = int(current.count)
 		case successor == unknownSuccessor:
-			index = x.findIDIndex(current, key)
+			index = x.findInsertionIndex(current, key)
 		default:
 			index = findSuccessorIndex(current, successor)
 		}
-		current.count = uint32(len(slices.Insert(current.getIDs(), index, id)))
+		current.count = uint16(len(slices.Insert(current.getIDs(), index, id)))
 		return current.count == leafCapacity
 	}
 	current := x.innerNodes[node]
@@ -189,7 +213,7 @@ func (x *orderedIndex) splitChild(parent *innerNode, index, height int, isAscend
 	left := x.getLeaf(leftID)
 	separator := getShortestSeparator(x.records.getKey(left.ids[keptCount-1]), x.records.getKey(left.ids[keptCount]))
 	x.getLeaf(rightID).appendIDs(left.getIDs()[keptCount:])
-	left.count = uint32(keptCount)
+	left.count = uint16(keptCount)
 	parent.insertChild(index+1, separator, rightID)
 	x.separatorBytes += int64(len(separator)) + childBytes
 }
@@ -224,7 +248,7 @@ func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, entries 
 		for deletedCount < min(len(entries), len(ids)-start) && ids[start+deletedCount] == entries[deletedCount].id {
 			deletedCount++
 		}
-		current.count = uint32(len(slices.Delete(ids, start, start+deletedCount)))
+		current.count = uint16(len(slices.Delete(ids, start, start+deletedCount)))
 		return deletedCount
 	}
 	current := x.innerNodes[node]

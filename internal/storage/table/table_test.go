@@ -205,6 +205,31 @@ func TestBatchedDeletionsMatchModel(t *testing.T) {
 	}
 }
 
+// Deletions, splits and keys out of sequence invalidate the insertion hints of the leaves.
+func TestNearlySequentialInsertsMatchModel(t *testing.T) {
+	const sequenceCount, sequenceLength = 5, 1_000_000
+	random := rand.New(rand.NewPCG(1, 0))
+	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
+	var offsets [sequenceCount]int
+	for range 50_000 {
+		sequence := random.IntN(sequenceCount)
+		offsets[sequence] += 2
+		number := (sequence+1)*sequenceLength + offsets[sequence]
+		if random.IntN(5) == 0 {
+			number += random.IntN(40) - 20
+		}
+		row := &record.Record{Key: appendKey(nil, number), Revision: int64(number)}
+		if model[string(row.Key)] != nil {
+			deleteKey(table, row.Key)
+			delete(model, string(row.Key))
+		} else {
+			putRecord(table, row)
+			model[string(row.Key)] = row
+		}
+	}
+	checkScan(t, table, model, keyspace.Range{})
+}
+
 func TestAscendingInsertsWithSlidingWindow(t *testing.T) {
 	const windowSize = 20_000
 	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
