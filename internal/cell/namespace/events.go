@@ -37,13 +37,24 @@ func (v *view) appendEvent(buffer, key []byte, position Position, withPrevious b
 	}
 	var previous version
 	if withPrevious && written.createRevision != position.Revision {
-		previous = v.selectVersion(key, current, Position{Revision: position.Revision})
+		previous = v.selectPreviousVersion(key, current, position)
 	}
 	buffer = codec.AppendBool(written.appendKeyValue(buffer, key), previous.exists())
 	if previous.exists() {
 		buffer = previous.appendKeyValue(buffer, nil)
 	}
 	return buffer
+}
+
+// selectPreviousVersion returns the version of key before the revision of its change at position. Unless that revision
+// has changed key before, a hash lookup finds it. The search of selectVersion would delay the apply, which waits for reads.
+func (v *view) selectPreviousVersion(key []byte, current version, position Position) version {
+	if v.rows.FindRow(v.buildHistoryKey(key, position), &v.found) {
+		if replaced := decodeReplacedVersion(v.found.Value); replaced.position.Revision < position.Revision {
+			return replaced
+		}
+	}
+	return v.selectVersion(key, current, Position{Revision: position.Revision})
 }
 
 // DecodeEvents returns the events of a KindReadEvents, which alias the response.

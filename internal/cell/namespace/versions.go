@@ -114,11 +114,17 @@ func (v *view) selectVersion(key []byte, current version, snapshot Position) ver
 	if !v.findFirstRow(keyspace.Range{Start: start, End: end}, &first) {
 		return version{}
 	}
-	reader := codec.NewReader(first.Value)
-	replaced := readMetadata(reader)
+	replaced := decodeReplacedVersion(first.Value)
 	if !replaced.position.isBefore(snapshot) {
 		return version{}
 	}
+	return replaced
+}
+
+// decodeReplacedVersion returns the version in the value of a history row, which it aliases.
+func decodeReplacedVersion(value []byte) version {
+	reader := codec.NewReader(value)
+	replaced := readMetadata(reader)
 	replaced.value = reader.ReadRest()
 	replaced.isReplaced = true
 	return replaced
