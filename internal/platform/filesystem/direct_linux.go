@@ -14,13 +14,22 @@ func (*systemFS) OpenDirect(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	var status unix.Statx_t
-	err = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	if err != nil || max(status.Dio_offset_align, status.Dio_mem_align) <= BlockBytes {
-		// A file system that refuses O_DIRECT writes through the page cache. F_SETFL cannot clear O_DSYNC.
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	direct := &directFile{systemFile{File: file}}
+	direct.SetDirect(true)
+	return direct, nil
+}
+
+func (f *systemFile) SetDirect(isDirect bool) {
+	flags := 0
+	if isDirect {
+		var status unix.Statx_t
+		err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+		if err != nil || max(status.Dio_offset_align, status.Dio_mem_align) <= BlockBytes {
+			flags = unix.O_DIRECT
+		}
 	}
-	return &directFile{systemFile{File: file}}, nil
+	// A file system that refuses O_DIRECT uses the page cache. F_SETFL cannot clear O_DSYNC.
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
 }
 
 // SyncData has nothing left to do.

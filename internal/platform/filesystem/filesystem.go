@@ -56,6 +56,9 @@ type File interface {
 	// StartWriteback starts to write the bytes before endOffset to the disk, so that a later Sync
 	// causes no burst. It may wait for earlier writeback, and makes nothing durable.
 	StartWriteback(endOffset int64) error
+	// SetDirect selects whether later reads and writes bypass the page cache, where that is possible. While
+	// isDirect is set, their offsets, sizes and addresses must be multiples of BlockBytes. It makes nothing durable.
+	SetDirect(isDirect bool)
 }
 
 // DiskUsage is the space of a volume.

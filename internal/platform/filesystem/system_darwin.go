@@ -20,4 +20,6 @@ func (f *systemFile) SyncData() error { return f.Sync() }
 
 func (*systemFile) StartWriteback(int64) error { return nil }
 
+func (*systemFile) SetDirect(bool) {}
+
 func (*systemFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_WRONLY) }

@@ -38,6 +38,8 @@ type Store struct {
 	fs       filesystem.FS
 	path     string
 	isClosed atomic.Bool
+	// readBytes is the next result of TakeReadBytes.
+	readBytes atomic.Int64
 	branchState
 
 	// updateMutex serializes Update, and guards uncertainFiles.

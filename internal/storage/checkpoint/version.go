@@ -112,6 +112,11 @@ type FileReader struct {
 	handle filesystem.File
 	file   File
 	path   string
+	store  *Store
+	cacheMode
+	// chunk holds the bytes at chunkOffset. It is nil until a read bypasses the page cache.
+	chunk       []byte
+	chunkOffset int64
 }
 
 // OpenFile opens a file of the version. A missing file wraps codec.ErrCorrupt, or
@@ -121,7 +126,7 @@ func (v *Version) OpenFile(number uint64) (*FileReader, error) {
 	if !isListed {
 		return nil, fmt.Errorf("checkpoint %s at index %d has no file %d", v.store.path, v.Manifest.Index, number)
 	}
-	reader := &FileReader{file: file}
+	reader := &FileReader{file: file, store: v.store}
 	err := v.store.useFile(number, func(path string) (err error) {
 		reader.path = path
 		reader.handle, err = v.store.fs.Open(path)
@@ -141,6 +146,14 @@ func (r *FileReader) ReadAt(buffer []byte, offset int64) error {
 	if offset < 0 || int64(len(buffer)) > r.file.Size-offset {
 		return fmt.Errorf("read of %d bytes at offset %d is outside %s, which has %d bytes", len(buffer), offset, r.path, r.file.Size)
 	}
+	if r.bypassesCache {
+		return r.readChunks(buffer, offset)
+	}
+	r.store.readBytes.Add(int64(len(buffer)))
+	return r.readFully(buffer, offset)
+}
+
+func (r *FileReader) readFully(buffer []byte, offset int64) error {
 	size, err := r.handle.ReadAt(buffer, offset)
 	switch {
 	case size == len(buffer) && (err == nil || errors.Is(err, io.EOF)):
@@ -153,4 +166,10 @@ func (r *FileReader) ReadAt(buffer []byte, offset int64) error {
 }
 
 // Close releases the file descriptor.
-func (r *FileReader) Close() { _ = r.handle.Close() } // Nothing was written, so an error loses nothing.
+func (r *FileReader) Close() {
+	_ = r.handle.Close() // Nothing was written, so an error loses nothing.
+	if r.chunk != nil {
+		bufferPool.Put((*[maxWriteBytes]byte)(r.chunk[:maxWriteBytes]))
+		r.chunk = nil
+	}
+}

@@ -15,7 +15,10 @@ import (
 // maxWriteBytes bounds one write to the disk, so that the WAL never queues behind a large one.
 const maxWriteBytes = 256 << 10
 
-var bufferPool = sync.Pool{New: func() any { return new([maxWriteBytes]byte) }}
+// bufferPool holds buffers that are aligned for direct I/O.
+var bufferPool = sync.Pool{New: func() any {
+	return (*[maxWriteBytes]byte)(filesystem.NewAlignedBuffer(maxWriteBytes)[:maxWriteBytes])
+}}
 
 // FileWriter writes a new file. It buffers, and must end with Finish or Abort.
 type FileWriter struct {
@@ -25,7 +28,10 @@ type FileWriter struct {
 	handle filesystem.File
 	buffer []byte
 	size   int64
-	hasher *xxh3.Hasher
+	// flushedBytes is the offset of buffer in the file.
+	flushedBytes int64
+	hasher       *xxh3.Hasher
+	cacheMode
 	// err is the first failure; all later calls return it.
 	err error
 }
@@ -63,7 +69,7 @@ func (w *FileWriter) Write(data []byte) (int, error) {
 		written += size
 		if len(w.buffer) == maxWriteBytes {
 			w.flushBuffer()
-			w.startWriteback(w.size + int64(written))
+			w.startWriteback()
 		}
 	}
 	w.size += int64(written)
@@ -73,15 +79,17 @@ func (w *FileWriter) Write(data []byte) (int, error) {
 func (w *FileWriter) flushBuffer() {
 	if w.err == nil && len(w.buffer) > 0 {
 		_, _ = w.hasher.Write(w.buffer) // Write never fails.
+		w.prepareTransfer(w.handle, w.flushedBytes, len(w.buffer))
+		w.flushedBytes += int64(len(w.buffer))
 		_, w.err = w.handle.Write(w.buffer)
 		w.buffer = w.buffer[:0]
 	}
 }
 
-// startWriteback submits the bytes up to endOffset to the disk, which also keeps the final fsync short.
-func (w *FileWriter) startWriteback(endOffset int64) {
-	if w.err == nil {
-		w.err = w.handle.StartWriteback(endOffset)
+// startWriteback submits the cached bytes to the disk, which also keeps the final fsync short.
+func (w *FileWriter) startWriteback() {
+	if w.err == nil && !w.isDirect {
+		w.err = w.handle.StartWriteback(w.flushedBytes)
 	}
 }
 

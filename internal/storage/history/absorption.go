@@ -227,6 +227,16 @@ func (a absorptions) listFileSources(version *checkpoint.Version, files []*table
 	return sources
 }
 
+// listMergeSources is listFileSources for one pass, which bypasses the page cache.
+func (a absorptions) listMergeSources(version *checkpoint.Version, files []*tableFile) []source {
+	sources := listFileSources(version, files)
+	for index, file := range files {
+		sources[index].(*fileSource).bypassesCache = true
+		sources[index] = a.hideAbsorbedKeys(sources[index], file.revision)
+	}
+	return sources
+}
+
 // listSegmentSources is the function of that name, without the hidden keys.
 func (a absorptions) listSegmentSources(segments []segment) (sources []source) {
 	if len(a.spans) == 0 {

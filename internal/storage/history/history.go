@@ -96,6 +96,9 @@ type History struct {
 	// liveBytes is the last argument of SetLiveBytes.
 	liveBytes atomic.Int64
 
+	// bypassesCache is set while the files have too few readers to be worth the page cache; see selectCacheMode.
+	bypassesCache atomic.Bool
+
 	// lastRetention is the last argument of Maintain.
 	lastRetention atomic.Pointer[cut.Retention]
 	// rangeSizes belongs to Maintain.

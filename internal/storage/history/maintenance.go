@@ -63,7 +63,7 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 	if len(next.inputs) > 0 {
 		parts := make([]filePart, len(next.inputs))
 		for index, input := range next.inputs {
-			parts[index] = filePart{keys: input.keys, sources: files.absorbed.listFileSources(version, input.listFiles())}
+			parts[index] = filePart{keys: input.keys, sources: files.absorbed.listMergeSources(version, input.listFiles())}
 		}
 		file, err := h.writeFile(next.output, parts...)
 		if err != nil {

@@ -26,6 +26,8 @@ func (w *stateWriter) Write(data []byte) (_ int, err error) {
 		if w.file, err = w.config.Store.CreateFile(); err != nil {
 			return 0, err
 		}
+		// Only a restart or a copy reads the state.
+		w.file.BypassCache()
 		if _, err := w.file.Write(w.inline); err != nil {
 			return 0, err
 		}

@@ -73,9 +73,11 @@ type fileSource struct {
 	version   *checkpoint.Version
 	file      *tableFile
 	staysOpen bool
-	handle    *checkpoint.FileReader
-	index     *tableIndex
-	buffers   *readBuffers
+	// bypassesCache is set for the input of a merge, which is read once and then deleted.
+	bypassesCache bool
+	handle        *checkpoint.FileReader
+	index         *tableIndex
+	buffers       *readBuffers
 	// contentOffset is the offset of buffers.content in the file.
 	contentOffset int64
 	blockIndex    int
@@ -87,6 +89,9 @@ func (s *fileSource) readAt(buffer []byte, offset int64) (err error) {
 	if s.handle == nil {
 		if s.handle, err = s.version.OpenFile(s.file.number); err != nil {
 			return err
+		}
+		if s.bypassesCache && s.staysOpen {
+			s.handle.BypassCache()
 		}
 	}
 	if !s.staysOpen {

@@ -28,6 +28,9 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 		return checkpoint.File{}, err
 	}
 	defer file.Abort()
+	if h.bypassesCache.Load() {
+		file.BypassCache()
+	}
 	if content, err = h.writeTable(file, content, parts...); err != nil {
 		return checkpoint.File{}, err
 	}

@@ -73,6 +73,8 @@ func adaptFile(file vfs.File, err error) (filesystem.File, error) {
 
 func (a adaptedFile) Stat() (fs.FileInfo, error) { return a.File.Stat() }
 
+func (adaptedFile) SetDirect(bool) {}
+
 func (a adaptedFile) StartWriteback(endOffset int64) error {
 	_, err := a.SyncTo(endOffset)
 	return err

@@ -153,6 +153,9 @@ func (f *file) Sync() error {
 
 func (f *file) SyncData() error { return f.Sync() }
 
+// SetDirect has no effect, because a direct write is no more durable than a cached one.
+func (*file) SetDirect(bool) {}
+
 // StartWriteback makes nothing durable.
 func (*file) StartWriteback(int64) error { return nil }
 
