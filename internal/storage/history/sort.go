@@ -2,76 +2,50 @@ package history
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/timeslice"
 )
 
 const (
-	// An abbreviated key holds this many bytes of a key, and then their count. The count
-	// is one more if the key continues.
-	abbreviatedKeyBytes = 7
-	// minRadixSortItems is the size from which a radix sort beats a comparison sort.
-	minRadixSortItems  = 96
+	// An abbreviated key stands for at most maxAbbreviatedBytes bytes of a key.
+	maxAbbreviatedBytes = 64
+	// minAbbreviatedItems is the size from which abbreviated keys repay the construction of their digits.
+	minAbbreviatedItems = 48
+	// minRadixSortItems is the size from which a radix sort beats an insertion sort.
+	minRadixSortItems  = 24
+	maxRadixBits       = 8
 	minPooledRunLength = 4096
-	// recentKeyCount is the number of keys whose further versions a sorter can recognize.
-	recentKeyCount = 1 << 14
 )
-
-// groupOffset locates a group in sorter.groups. A group stands for consecutive versions of one key, and holds their
-// number (4 bytes), the length of the key (4 bytes) and the key. A key has several groups if sorter.recentKeys has
-// dropped it in between.
-type groupOffset int
-
-const groupHeaderBytes = 8
 
 type sortItem struct {
 	abbreviatedKey uint64
-	group          groupOffset
+	location       address
 }
 
-type groupedVersion struct {
-	location address
-	group    groupOffset
-}
-
-type ungroupedVersion struct {
-	key      []byte
-	hash     uint64
-	location address
-}
-
-// recentKey is a groupOffset in the bits of groupOffsetMask, and the tag of the hash of its key in the others.
-type recentKey uint64
-
-const groupOffsetMask = 1<<40 - 1
-
-// getTag is never zero.
-func getTag(hash uint64) recentKey { return recentKey(hash)&^groupOffsetMask | (groupOffsetMask + 1) }
-
-// findGroup returns the group of r, unless its key cannot have hash.
-func (r recentKey) findGroup(hash uint64) (_ groupOffset, isCandidate bool) {
-	return groupOffset(r & groupOffsetMask), r&^groupOffsetMask == getTag(hash)
-}
-
-// sorter holds the reusable memory for sorting the entries of a segment. It sorts copies of the keys, which are much
-// denser than the segment, and sorts a hot key only once.
+// sorter holds the reusable memory for sorting the entries of a segment (journal/flush-costs.md).
+//
+// It sorts abbreviated keys, which are mixed-radix numbers with one digit for each byte offset. A digit is the rank
+// of the byte among the values that occur at its offset. Constant bytes thus take no bits, and hexadecimal ones four,
+// so 64 bits usually tell all keys apart. Only ties read their keys again.
 type sorter struct {
-	groups         []byte
-	versions       []groupedVersion
+	chunks         *chunkList
 	items, scratch []sortItem
-	// recentKeys holds the last group for each value of the low bits of a hash. It is zero except at usedIndexes.
-	recentKeys  [recentKeyCount]recentKey
-	usedIndexes []uint16
-	// ungrouped holds the versions that follow those of versions. Their cache misses overlap.
-	ungrouped []ungroupedVersion
+	// digits holds, for each offset, first a 1 for each byte that occurs, and then the rank of that byte.
+	digits [maxAbbreviatedBytes][256]uint8
+	// stepCount is the number of items that were visited since the last yield.
+	stepCount int
+}
+
+// keyColumn describes a byte offset at which some keys differ.
+type keyColumn struct {
+	offset int
+	// A byte adds its rank times weight, and bias. bias is weight if a key ends before offset, and otherwise 0.
+	weight, bias uint64
 }
 
 var sorterPool = sync.Pool{New: func() any { return new(sorter) }}
@@ -99,176 +73,210 @@ func (i *segmentIndex) releaseRuns() {
 	i.runs = nil
 }
 
-func (s *sorter) getKey(group groupOffset) []byte {
-	return s.groups[group+groupHeaderBytes:][:binary.LittleEndian.Uint32(s.groups[group+4:])]
-}
-
-// addToCount adds delta to the number in group, and returns the sum.
-func (s *sorter) addToCount(group groupOffset, delta int) int {
-	count := int(binary.LittleEndian.Uint32(s.groups[group:])) + delta
-	binary.LittleEndian.PutUint32(s.groups[group:], uint32(count))
-	return count
-}
-
-// addVersion adds the entry with key at location, which exceeds all added ones. key must not change until sortRun.
-func (s *sorter) addVersion(key []byte, location address) {
-	s.ungrouped = append(s.ungrouped, ungroupedVersion{key: key, hash: xxh3.Hash(key), location: location})
-	if len(s.ungrouped) == prefetchedEntryCount {
-		s.groupVersions()
-	}
-}
-
-// groupVersions moves s.ungrouped to s.versions.
-func (s *sorter) groupVersions() {
-	var batch cpucache.Batch
-	for index := range s.ungrouped {
-		group := s.recentKeys[s.ungrouped[index].hash%recentKeyCount] & groupOffsetMask
-		cpucache.AddSlice(&batch, s.groups[group:], cpucache.LineBytes+1)
-	}
-	batch.PrefetchRanges()
-	cpucache.PrefetchSpareCapacity(s.groups, scanAheadBytes)
-	for index := range s.ungrouped {
-		version := &s.ungrouped[index]
-		group := s.ensureGroup(version.key, version.hash)
-		s.addToCount(group, 1)
-		s.versions = append(s.versions, groupedVersion{location: version.location, group: group})
-	}
-	clear(s.ungrouped)
-	s.ungrouped = s.ungrouped[:0]
-}
-
-// ensureGroup returns the recent group of key, which it creates if necessary.
-func (s *sorter) ensureGroup(key []byte, hash uint64) groupOffset {
-	recent := &s.recentKeys[hash%recentKeyCount]
-	group, isCandidate := recent.findGroup(hash)
-	if isCandidate && bytes.Equal(s.getKey(group), key) {
-		return group
-	}
-	if *recent == 0 {
-		s.usedIndexes = append(s.usedIndexes, uint16(hash%recentKeyCount))
-	}
-	group = groupOffset(len(s.groups))
-	*recent = getTag(hash) | recentKey(group)
-	s.items = append(s.items, sortItem{group: group})
-	s.groups = append(binary.LittleEndian.AppendUint64(s.groups, uint64(len(key))<<32), key...)
-	return group
-}
-
-// sortRun returns the added locations, ordered by key and then the later one first. It empties s.
-func (s *sorter) sortRun() []address {
-	s.groupVersions()
-	for _, index := range s.usedIndexes {
-		s.recentKeys[index] = 0
-	}
-	s.usedIndexes = s.usedIndexes[:0]
+// sortRun returns the locations of s.items, which ascend, ordered by key and then the later one first. It empties s.
+func (s *sorter) sortRun(chunks *chunkList) []address {
+	s.chunks = chunks
 	slices.Reverse(s.items)
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))
 	s.sortItems(s.items, 0)
-	// The number in each group becomes the end of its versions in the run.
-	end := 0
-	for index, item := range s.items {
-		timeslice.YieldEvery(8*sortedEntriesPerSlice, index)
-		end = s.addToCount(item.group, end)
+	run := allocateRun(len(s.items))
+	for index := range run {
+		run[index] = s.items[index].location
 	}
-	run := allocateRun(len(s.versions))
-	for index, version := range s.versions {
-		timeslice.YieldEvery(8*sortedEntriesPerSlice, index)
-		run[s.addToCount(version.group, -1)] = version.location
-	}
-	s.groups = s.groups[:0]
-	s.versions = s.versions[:0]
 	s.items = s.items[:0]
+	s.chunks = nil
 	return run
 }
 
-// prefetchGroups prefetches the groups of the first items.
-func (s *sorter) prefetchGroups(items []sortItem) {
+// countSteps yields once in about each timeslice.Duration.
+func (s *sorter) countSteps(stepCount int) {
+	s.stepCount += stepCount
+	if s.stepCount >= 2*sortedEntriesPerSlice {
+		s.stepCount = 0
+		timeslice.Yield()
+	}
+}
+
+// prefetchKeys precedes each prefetchedEntryCount items of a pass, which has remaining left. It loads the keys of
+// the next batch.
+func (s *sorter) prefetchKeys(remaining []sortItem) {
 	var batch cpucache.Batch
-	for _, item := range items[:min(len(items), prefetchedEntryCount)] {
-		cpucache.AddSlice(&batch, s.groups[item.group:], cpucache.LineBytes)
+	for index := prefetchedEntryCount; index < min(len(remaining), 2*prefetchedEntryCount); index++ {
+		cpucache.AddSlice(&batch, s.chunks.getBytes(remaining[index].location), cpucache.LineBytes)
 	}
 	batch.PrefetchRanges()
+	s.countSteps(prefetchedEntryCount)
 }
 
-// sortItems stably sorts items, whose groups descend and whose keys share their first
-// depth bytes. It sorts by the bytes that follow the common prefix, which avoids a cache
-// miss per comparison, and then sorts each group of ties likewise.
+// sortItems sorts items, whose locations descend and whose keys share their first depth bytes.
 func (s *sorter) sortItems(items []sortItem, depth int) {
-	prefix := s.getKey(items[0].group)[depth:]
-	for index := 0; index < len(items) && len(prefix) > 0; index++ {
-		timeslice.YieldEvery(sortedEntriesPerSlice, index)
-		prefix = prefix[:keyspace.GetCommonPrefixLength(prefix, s.getKey(items[index].group)[depth:])]
-	}
-	depth += len(prefix)
-	var varyingBits uint64
-	for index := range items {
-		timeslice.YieldEvery(sortedEntriesPerSlice, index)
-		items[index].abbreviatedKey = abbreviateKey(s.getKey(items[index].group)[depth:])
-		varyingBits |= items[index].abbreviatedKey ^ items[0].abbreviatedKey
-	}
-	switch {
-	case varyingBits == 0: // The keys are equal.
+	if s.hasOneKey(items) {
 		return
-	case len(items) >= minRadixSortItems:
-		sortByRadix(items, s.scratch[:len(items)], varyingBits)
-	default:
-		slices.SortFunc(items, func(a, b sortItem) int {
-			if a.abbreviatedKey != b.abbreviatedKey {
-				return cmp.Compare(a.abbreviatedKey, b.abbreviatedKey)
-			}
-			return cmp.Compare(b.group, a.group)
-		})
 	}
-	for start, end := 0, 0; start < len(items); start = end {
-		for ; end < len(items) && items[end].abbreviatedKey == items[start].abbreviatedKey; end++ {
-			timeslice.YieldEvery(sortedEntriesPerSlice/4, end)
-			if end%prefetchedEntryCount == 0 && len(items) >= sortedEntriesPerSlice {
-				s.prefetchGroups(items[end:])
-			}
+	if len(items) < minAbbreviatedItems {
+		slices.SortFunc(items, func(a, b sortItem) int { return s.chunks.compareEntries(a.location, b.location) })
+		s.countSteps(4 * len(items))
+		return
+	}
+	depth += s.abbreviateKeys(items, depth)
+	s.sortByRadix(items)
+	s.sortTies(items, depth)
+}
+
+func (s *sorter) hasOneKey(items []sortItem) bool {
+	first := s.chunks.getKey(items[0].location)
+	for index := 1; index < len(items); index++ {
+		if index%prefetchedEntryCount == 0 {
+			s.prefetchKeys(items[index:])
 		}
-		if end-start > 1 && byte(items[start].abbreviatedKey) > abbreviatedKeyBytes {
-			s.sortItems(items[start:end], depth+abbreviatedKeyBytes)
+		if !bytes.Equal(first, s.chunks.getKey(items[index].location)) {
+			return false
+		}
+	}
+	return true
+}
+
+// sortTies sorts each sequence of items with one abbreviated key. Its keys are equal, or share depth bytes.
+func (s *sorter) sortTies(items []sortItem, depth int) {
+	var batch cpucache.Batch
+	prefetchedEnd := 1
+	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
+		if prefetchedEnd < start+prefetchedEntryCount {
+			// The first item of a tie is added by the second.
+			for prefetchedEnd = max(prefetchedEnd, end); prefetchedEnd < min(len(items), start+2*prefetchedEntryCount); prefetchedEnd++ {
+				if previous, item := items[prefetchedEnd-1], items[prefetchedEnd]; previous.abbreviatedKey == item.abbreviatedKey {
+					cpucache.AddSlice(&batch, s.chunks.getBytes(previous.location), cpucache.LineBytes)
+					cpucache.AddSlice(&batch, s.chunks.getBytes(item.location), cpucache.LineBytes)
+				}
+			}
+			batch.PrefetchRanges()
+			s.countSteps(prefetchedEntryCount)
+		}
+		for end < len(items) && items[end].abbreviatedKey == items[start].abbreviatedKey {
+			end++
+		}
+		if end-start > 1 {
+			s.sortItems(items[start:end], depth)
 		}
 	}
 }
 
-func abbreviateKey(key []byte) uint64 {
-	if len(key) > abbreviatedKeyBytes {
-		return binary.BigEndian.Uint64(key)&^0xff | (abbreviatedKeyBytes + 1)
+// abbreviateKeys sets the abbreviated keys of items from the bytes that follow depth, and returns their number.
+func (s *sorter) abbreviateKeys(items []sortItem, depth int) (byteCount int) {
+	clear(s.digits[:])
+	minLength, maxLength := maxAbbreviatedBytes, 0
+	for index := range items {
+		if index%prefetchedEntryCount == 0 {
+			s.prefetchKeys(items[index:])
+		}
+		key := s.chunks.getKey(items[index].location)[depth:]
+		key = key[:min(len(key), maxAbbreviatedBytes)]
+		minLength = min(minLength, len(key))
+		maxLength = max(maxLength, len(key))
+		s.markBytes(key)
 	}
-	abbreviated := uint64(len(key))
-	for index, value := range key {
-		abbreviated |= uint64(value) << (56 - 8*index)
+	var storage [maxAbbreviatedBytes]keyColumn
+	columns, byteCount := s.rankBytes(storage[:0], minLength, maxLength)
+	for index := range items {
+		if index%prefetchedEntryCount == 0 {
+			s.prefetchKeys(items[index:])
+		}
+		items[index].abbreviatedKey = s.abbreviateKey(s.chunks.getKey(items[index].location)[depth:], columns)
+	}
+	return byteCount
+}
+
+func (s *sorter) markBytes(key []byte) {
+	digits := s.digits[:len(key)]
+	for ; len(key) >= 4 && len(digits) >= 4; key, digits = key[4:], digits[4:] {
+		digits[0][key[0]] = 1
+		digits[1][key[1]] = 1
+		digits[2][key[2]] = 1
+		digits[3][key[3]] = 1
+	}
+	for offset, value := range key {
+		digits[offset][value] = 1
+	}
+}
+
+// rankBytes replaces the marks in s.digits by ranks, for as many offsets as 64 bits hold. It appends their columns,
+// and returns the number of those offsets. The marked keys have minLength to maxLength bytes.
+func (s *sorter) rankBytes(columns []keyColumn, minLength, maxLength int) (_ []keyColumn, offset int) {
+	weight := uint64(math.MaxUint64)
+	for ; offset < maxLength; offset++ {
+		var valueCount, endCount uint64
+		for value, mark := range &s.digits[offset] {
+			s.digits[offset][value] = uint8(valueCount)
+			valueCount += uint64(mark)
+		}
+		if offset >= minLength {
+			endCount = 1
+		}
+		radix := valueCount + endCount
+		if weight /= radix; weight == 0 {
+			break
+		}
+		if radix > 1 {
+			columns = append(columns, keyColumn{offset: offset, weight: weight, bias: endCount * weight})
+		}
+	}
+	return columns, offset
+}
+
+func (s *sorter) abbreviateKey(key []byte, columns []keyColumn) (abbreviated uint64) {
+	for _, column := range columns {
+		if uint(column.offset) >= uint(len(key)) {
+			break
+		}
+		abbreviated += uint64(s.digits[uint(column.offset)%maxAbbreviatedBytes][key[column.offset]])*column.weight + column.bias
 	}
 	return abbreviated
 }
 
-// sortByRadix stably sorts items by the bytes of abbreviatedKey that have varyingBits.
-func sortByRadix(items, scratch []sortItem, varyingBits uint64) {
-	input, output := items, scratch
-	for shift := uint(0); shift < 64; shift += 8 {
-		if byte(varyingBits>>shift) == 0 {
-			continue
-		}
-		var offsets [256]uint32
-		for index := range input {
-			offsets[byte(input[index].abbreviatedKey>>shift)]++
-		}
-		var total uint32
-		for digit, count := range &offsets {
-			offsets[digit], total = total, total+count
-		}
-		for _, item := range input {
-			offset := &offsets[byte(item.abbreviatedKey>>shift)]
-			output[*offset] = item
-			*offset++
-		}
-		input, output = output, input
-		if len(items) >= sortedEntriesPerSlice {
-			timeslice.Yield()
-		}
+// sortByRadix stably sorts items by abbreviatedKey, from the highest bits that vary.
+func (s *sorter) sortByRadix(items []sortItem) {
+	lowest, highest := items[0].abbreviatedKey, items[0].abbreviatedKey
+	for index := range items {
+		lowest = min(lowest, items[index].abbreviatedKey)
+		highest = max(highest, items[index].abbreviatedKey)
 	}
-	if &input[0] != &items[0] {
-		copy(items, input)
+	if lowest == highest {
+		return
+	}
+	radixBits := min(maxRadixBits, bits.Len(uint(len(items))))
+	shift := uint(max(0, bits.Len64(highest-lowest)-radixBits)) % 64
+	var offsets [1 << maxRadixBits]uint32
+	for index := range items {
+		offsets[uint8((items[index].abbreviatedKey-lowest)>>shift)]++
+	}
+	var start uint32
+	for digit, count := range offsets[:1<<radixBits] {
+		offsets[digit] = start
+		start += count
+	}
+	for _, item := range append(s.scratch[:0], items...) {
+		offset := &offsets[uint8((item.abbreviatedKey-lowest)>>shift)]
+		items[*offset] = item
+		*offset++
+	}
+	s.countSteps(len(items) / 4)
+	start = 0
+	for _, end := range offsets[:1<<radixBits] {
+		if end-start >= minRadixSortItems {
+			s.sortByRadix(items[start:end])
+		} else if end-start > 1 {
+			sortByInsertion(items[start:end])
+		}
+		start = end
+	}
+}
+
+func sortByInsertion(items []sortItem) {
+	for index := 1; index < len(items); index++ {
+		item, target := items[index], index
+		for ; target > 0 && items[target-1].abbreviatedKey > item.abbreviatedKey; target-- {
+			items[target] = items[target-1]
+		}
+		items[target] = item
 	}
 }
