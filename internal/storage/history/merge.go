@@ -44,89 +44,8 @@ func closeSources(sources []source) {
 	}
 }
 
-// maxStepsBeforeSeek bounds the versions of a hot key that are skipped one by one.
-const maxStepsBeforeSeek = 32
-
 // Merging or sorting these numbers of entries takes about timeslice.Duration.
 const mergedEntriesPerSlice, sortedEntriesPerSlice = 256, 2048
-
-type cursor struct {
-	entry
-	source source
-	// recency breaks ties between equal entries in favor of the later source.
-	recency int
-}
-
-// advanceTo moves to the first entry that is not before key at revision. The current
-// entry must be before it.
-func (c *cursor) advanceTo(key []byte, revision int64) (bool, error) {
-	for range maxStepsBeforeSeek {
-		if isValid, err := c.source.readNextEntry(&c.entry); !isValid || c.compareVersion(key, revision) >= 0 {
-			return isValid, err
-		}
-	}
-	return c.source.seekEntry(key, revision, &c.entry)
-}
-
-// cursorHeap is a binary min-heap. It does not use container/heap, whose indirect
-// calls would be made several times per row.
-type cursorHeap []*cursor
-
-func newCursorHeap(sources []source, key []byte, revision int64) (cursorHeap, error) {
-	cursors := make([]cursor, len(sources))
-	heap := make(cursorHeap, 0, len(sources))
-	for index, input := range sources {
-		current := &cursors[index]
-		current.source, current.recency = input, index
-		isValid, err := input.seekEntry(key, revision, &current.entry)
-		if err != nil {
-			return nil, err
-		}
-		if isValid {
-			heap = append(heap, current)
-		}
-	}
-	for index := len(heap)/2 - 1; index >= 0; index-- {
-		heap.siftDown(index)
-	}
-	return heap, nil
-}
-
-func (h cursorHeap) isBefore(a, b int) bool {
-	order := h[a].compareVersion(h[b].key, h[b].revision)
-	return order < 0 || order == 0 && h[a].recency > h[b].recency
-}
-
-func (h cursorHeap) siftDown(parent int) {
-	for child := 2*parent + 1; child < len(h); parent, child = child, 2*child+1 {
-		if child+1 < len(h) && h.isBefore(child+1, child) {
-			child++
-		}
-		if !h.isBefore(child, parent) {
-			return
-		}
-		h[parent], h[child] = h[child], h[parent]
-	}
-}
-
-// advanceTo moves every cursor that is before key at revision. The first must be.
-func (h *cursorHeap) advanceTo(key []byte, revision int64) error {
-	for {
-		first := (*h)[0]
-		isValid, err := first.advanceTo(key, revision)
-		if err != nil {
-			return err
-		}
-		if !isValid {
-			last := len(*h) - 1
-			(*h)[0], *h = (*h)[last], (*h)[:last]
-		}
-		h.siftDown(0)
-		if len(*h) == 0 || (*h)[0] == first || (*h)[0].compareVersion(key, revision) >= 0 {
-			return nil
-		}
-	}
-}
 
 // selection describes the entries that mergeSources yields.
 type selection struct {
@@ -142,22 +61,30 @@ type selection struct {
 // ordered oldest first, and are closed on return.
 func mergeSources(sources []source, selected selection, visit func(*entry) (bool, error)) error {
 	defer closeSources(sources)
-	heap, err := newCursorHeap(sources, selected.keys.Start, selected.position)
+	tree, err := newLoserTree(sources, selected.keys.Start, selected.position)
+	// key is that of the last winner, and maxRevision the highest of its revisions that is still selected.
 	var key []byte
-	for index := 0; err == nil && len(heap) > 0 && selected.keys.EndsAfter(heap[0].key); index++ {
+	maxRevision := selected.position
+	for index := 0; err == nil && tree.winner.code != exhaustedCode; index++ {
 		timeslice.YieldEvery(mergedEntriesPerSlice, index)
-		current := &heap[0].entry
-		key = append(key[:0], current.key...)
-		nextRevision := selected.position
-		if current.revision <= selected.position {
-			if shouldContinue, err := visit(current); !shouldContinue || err != nil {
+		current := &tree.cursors[tree.winner.cursorIndex]
+		if code := tree.winner.code; code != equalKeyCode {
+			if !selected.keys.EndsAfter(current.key) {
+				break
+			}
+			key = append(key[:code.getOffset()], current.key[code.getOffset():]...)
+			maxRevision = selected.position
+		}
+		if current.revision <= maxRevision {
+			if shouldContinue, err := visit(&current.entry); !shouldContinue || err != nil {
 				return err
 			}
-			if nextRevision = current.revision - 1; selected.isNewestOnly {
-				nextRevision = 0 // Revisions are positive.
+			if maxRevision = current.revision - 1; selected.isNewestOnly {
+				maxRevision = 0 // Revisions are positive.
 			}
 		}
-		err = heap.advanceTo(key, nextRevision)
+		tree.winner.code, err = current.advanceTo(key, maxRevision)
+		tree.replayMatches()
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 	"sync"
@@ -48,10 +47,10 @@ func (h *History) writeTable(file io.Writer, content description, parts ...fileP
 		if current.revision <= content.getLowerBound() || content.isBase && record.IsTombstone(current.body) {
 			return true, nil
 		}
-		if !content.isBase && (len(writer.keyHashes) == 0 || !bytes.Equal(current.key, writer.lastKey)) {
+		if isNewKey := writer.appendEntry(current); !content.isBase && (isNewKey || len(writer.keyHashes) == 0) {
 			writer.keyHashes = append(writer.keyHashes, xxh3.Hash(current.key))
 		}
-		if writer.appendEntry(current); len(writer.block) < h.config.BlockBytes {
+		if len(writer.block) < h.config.BlockBytes {
 			return true, nil
 		}
 		if h.isClosed.Load() {
@@ -100,16 +99,19 @@ type tableWriter struct {
 
 var tableWriterPool = sync.Pool{New: func() any { return new(tableWriter) }}
 
-func (w *tableWriter) appendEntry(added *entry) {
-	sharedLength := 0
-	if len(w.block) > 0 {
-		sharedLength = keyspace.GetCommonPrefixLength(w.lastKey, added.key)
+// appendEntry reports whether the key of added is above that of the previous entry.
+func (w *tableWriter) appendEntry(added *entry) (isNewKey bool) {
+	sharedLength := keyspace.GetCommonPrefixLength(w.lastKey, added.key)
+	isNewKey = sharedLength < len(added.key)
+	if len(w.block) == 0 {
+		sharedLength = 0
 	}
 	suffix := added.key[sharedLength:]
 	block := binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(sharedLength)), uint64(len(suffix)))
 	block = append(binary.AppendUvarint(block, uint64(len(added.body))), suffix...)
 	w.block = append(block, added.body...)
 	w.lastKey, w.lastRevision = append(w.lastKey[:sharedLength], suffix...), added.revision
+	return isNewKey
 }
 
 // compressBlock returns the stored form of w.block. An attempt that fails costs as much as one that succeeds, so
