@@ -37,7 +37,9 @@ import (
 // ErrExpired reports a position whose history has been collected.
 var ErrExpired = errors.New("position is no longer retained")
 
-const defaultBlockBytes = 16 << 10
+// A block ends with the entry that reaches defaultBlockBytes. Most thus stay below 16 KiB, from which S2 uses a hash
+// table that exceeds the L1 cache (journal/flush-costs.md).
+const defaultBlockBytes = 15 << 10
 
 // Config configures a History.
 type Config struct {
@@ -57,7 +59,7 @@ type Config struct {
 	// GetDiskPressure, if set, returns 0 while the disk has ample space, and up to 1 as it fills. It runs on any
 	// goroutine.
 	GetDiskPressure func() float64
-	// BlockBytes is the uncompressed size of the data blocks of new files. 0 selects 16 KiB.
+	// BlockBytes is the uncompressed size of the data blocks of new files. 0 selects 15 KiB.
 	BlockBytes int
 	// SkipsCompression stores the blocks of new files as they are, so that no size depends on the content of values.
 	SkipsCompression bool
