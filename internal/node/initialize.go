@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -27,6 +28,7 @@ func (d *Disk) Initialize(first *directory.Directory, tuning Tuning) error {
 	if err := durable.CreateDirectory(fileSystem, groupsPath); err != nil {
 		return err
 	}
+	filesystem.SpreadSubdirectories(fileSystem, groupsPath)
 	records := []wal.Record{nodeRecord{}.encodeRecord()}
 	var err error
 	createReplica := func(group directory.GroupID, membership directory.Membership, getState func() []byte) {

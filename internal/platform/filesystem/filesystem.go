@@ -82,6 +82,15 @@ func DisableCopyOnWrite(fileSystem FS, directory string) {
 	}
 }
 
+// SpreadSubdirectories makes the later subdirectories of directory allocate their inodes apart from each other, if
+// fileSystem has such a setting. ext4 without a journal examines each recently deleted inode of a block group
+// whenever it creates a file there, which can take a millisecond (journal/flush-costs.md).
+func SpreadSubdirectories(fileSystem FS, directory string) {
+	if configurable, hasSetting := fileSystem.(interface{ SpreadSubdirectories(directory string) }); hasSetting {
+		configurable.SpreadSubdirectories(directory)
+	}
+}
+
 // LinkOrCopy gives the immutable file at oldPath the additional name newPath. On a file system
 // without hard links it writes and syncs a copy.
 func LinkOrCopy(fileSystem FS, oldPath, newPath string) error {

@@ -14,17 +14,26 @@ const (
 	largeFileBytes    = 16 << 20
 )
 
-// noCopyOnWriteFlag is FS_NOCOW_FL of linux/fs.h.
-const noCopyOnWriteFlag = 0x00800000
+// These are FS_NOCOW_FL and FS_TOPDIR_FL of linux/fs.h.
+const (
+	noCopyOnWriteFlag = 0x00800000
+	topDirectoryFlag  = 0x00020000
+)
 
-// DisableCopyOnWrite sets FS_NOCOW_FL, which new files inherit on btrfs. Other file systems refuse or ignore the flag.
-func (*systemFS) DisableCopyOnWrite(directory string) {
+// DisableCopyOnWrite sets FS_NOCOW_FL, which new files inherit on btrfs.
+func (*systemFS) DisableCopyOnWrite(directory string) { setInodeFlag(directory, noCopyOnWriteFlag) }
+
+// SpreadSubdirectories sets FS_TOPDIR_FL, with which ext4 puts new subdirectories into different block groups.
+func (*systemFS) SpreadSubdirectories(directory string) { setInodeFlag(directory, topDirectoryFlag) }
+
+// setInodeFlag does nothing on a file system that refuses flag.
+func setInodeFlag(directory string, flag uint32) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return
 	}
-	if flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS); err == nil && flags&noCopyOnWriteFlag == 0 {
-		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	if flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS); err == nil && flags&flag == 0 {
+		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|flag))
 	}
 	_ = file.Close() // Nothing was written.
 }

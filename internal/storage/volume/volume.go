@@ -40,6 +40,11 @@ func (v *Volume) OpenReadWrite(path string) (filesystem.File, error) {
 // DisableCopyOnWrite applies filesystem.DisableCopyOnWrite to the wrapped file system.
 func (v *Volume) DisableCopyOnWrite(directory string) { filesystem.DisableCopyOnWrite(v.FS, directory) }
 
+// SpreadSubdirectories applies filesystem.SpreadSubdirectories to the wrapped file system.
+func (v *Volume) SpreadSubdirectories(directory string) {
+	filesystem.SpreadSubdirectories(v.FS, directory)
+}
+
 type volumeFile struct {
 	filesystem.File
 	volume *Volume
