@@ -78,7 +78,7 @@ func (p *planner) isBaseRedundant(base *tableFile) bool {
 		without, isComplete := p.findChainFrom(older, span.Keys, base.revision)
 		// A delta that ends after base is read in any case, and may still hold other keys.
 		without.deltas = without.deltas[:countThrough(without.deltas, base.revision)]
-		return !isComplete || p.isBaseDue(without)
+		return !isComplete || p.isBaseDue(without, sumUncompressedSizes(without.deltas))
 	})
 }
 

@@ -141,3 +141,22 @@ func TestDiskUseOfMainJob(t *testing.T) {
 		}
 	}
 }
+
+// With a base for each rewrite of the rows, merges write as much as flushes, and the history has 5 times the rows.
+func TestBasesOfBusyCellCostHalfOfItsDeltas(t *testing.T) {
+	const secondCount = 20_000
+	cell := &plannedCell{rowBytes: 150e6, bytesPerSecond: 2.2e6, random: rand.New(rand.NewPCG(1, 1))}
+	config := &Config{MinBaseIntervalBytes: 4 << 20}
+	var meanBytes int64
+	for elapsed := range int64(secondCount) {
+		cell.writeBytes(cell.bytesPerSecond, (elapsed+1)*second)
+		cell.runJobs(config, newRetention(max(0, elapsed-120)*second))
+		meanBytes += (sumUncompressedSizes(cell.files.bases) + sumUncompressedSizes(cell.files.deltas)) / secondCount
+	}
+	if maxBytes := cell.bytesPerSecond * secondCount * 55 / 100; cell.mergedBytes > maxBytes {
+		t.Errorf("merges write %d bytes, expected at most %d", cell.mergedBytes, maxBytes)
+	}
+	if maxBytes := 5 * cell.rowBytes; meanBytes > maxBytes {
+		t.Errorf("the history has a mean of %d bytes, expected at most %d", meanBytes, maxBytes)
+	}
+}
