@@ -19,7 +19,10 @@ func (m *cacheMode) BypassCache() { m.bypassesCache = true }
 
 // prepareTransfer precedes each read or write of size bytes at offset of file.
 func (m *cacheMode) prepareTransfer(file filesystem.File, offset int64, size int) {
-	isDirect := m.bypassesCache && size == maxWriteBytes && offset%maxWriteBytes == 0
+	m.setDirect(file, m.bypassesCache && size == maxWriteBytes && offset%maxWriteBytes == 0)
+}
+
+func (m *cacheMode) setDirect(file filesystem.File, isDirect bool) {
 	if isDirect != m.isDirect {
 		file.SetDirect(isDirect)
 		m.isDirect = isDirect
@@ -36,8 +39,7 @@ func (r *FileReader) readChunks(buffer []byte, offset int64) error {
 		if len(r.chunk) == 0 || start != r.chunkOffset {
 			r.chunk = r.chunk[:min(maxWriteBytes, r.file.Size-start)]
 			r.chunkOffset = start
-			r.prepareTransfer(r.handle, start, len(r.chunk))
-			if err := r.readFully(r.chunk, start); err != nil {
+			if err := r.loadChunk(); err != nil {
 				r.chunk = r.chunk[:0]
 				return err
 			}
@@ -47,6 +49,17 @@ func (r *FileReader) readChunks(buffer []byte, offset int64) error {
 		offset += int64(size)
 	}
 	return nil
+}
+
+func (r *FileReader) loadChunk() error {
+	r.prepareTransfer(r.handle, r.chunkOffset, len(r.chunk))
+	err := r.readFully(r.chunk, r.chunkOffset)
+	if err != nil && r.isDirect {
+		// Some file systems report the unaligned end of a truncated file as EINVAL. A cached read classifies it.
+		r.setDirect(r.handle, false)
+		err = r.readFully(r.chunk, r.chunkOffset)
+	}
+	return err
 }
 
 // TakeReadBytes returns the bytes that were read through the page cache since its last call.
