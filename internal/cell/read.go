@@ -40,6 +40,8 @@ type ResultBuffer struct {
 	// rows[i] is reused as the i-th row of each result.
 	rows    []*cutlinev1.Row
 	txnCost int64
+	// scanned is the current record of a list.
+	scanned record.Record
 }
 
 func (b *ResultBuffer) startResult(revision int64) *cutlinev1.Result {
@@ -91,7 +93,9 @@ func (c *Cell) evaluateRead(operation *cutlinev1.Operation, pageBytes int, buffe
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		requested := keyspace.Range{Start: operation.Key, End: operation.End}
 		limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
-		return c.readPage(c.scanRows(requested.Intersect(c.keys), true), requested, limit, pageBytes, buffer)
+		page := c.startPage(requested, limit, pageBytes, buffer)
+		c.visitRows(requested.Intersect(c.keys), true, &buffer.scanned, page.addRow)
+		return page.finishResult()
 	}
 	result := buffer.startResult(c.revision)
 	var found record.Record
@@ -114,49 +118,65 @@ func (c *Cell) findHintedRow(key []byte, hint table.Hint, found *record.Record) 
 // scanRows yields the records of keys, except those of leases. It seeks past them, because a cell
 // may have millions. See command.seesReservedRows for seesReservedRows.
 func (c *Cell) scanRows(keys keyspace.Range, seesReservedRows bool) iter.Seq[*record.Record] {
-	return func(yield func(*record.Record) bool) {
-		var firstLeaseKey []byte
-		for row := range c.table.Scan(keys) {
-			if row.Expiry.IsLeaseRecord() {
-				firstLeaseKey = row.Key
-				break
-			}
-			if !yield(row) {
-				return
-			}
+	return func(yield func(*record.Record) bool) { c.visitRows(keys, seesReservedRows, new(record.Record), yield) }
+}
+
+// visitRows is scanRows without allocations. It decodes each record into scanned.
+func (c *Cell) visitRows(
+	keys keyspace.Range, includesReservedRows bool, scanned *record.Record, visit func(*record.Record) bool,
+) {
+	var firstLeaseKey []byte
+	c.table.VisitRecords(keys, scanned, func(row *record.Record) bool {
+		if row.Expiry.IsLeaseRecord() {
+			firstLeaseKey = row.Key
+			return false
 		}
-		if firstLeaseKey == nil {
-			return
-		}
-		if seesReservedRows {
-			for row := range c.scanReservedRows(keyspace.Range{Start: firstLeaseKey, End: keys.End}) {
-				if !yield(row) {
-					return
-				}
-			}
-		}
-		c.table.Scan(keyspace.Range{Start: lease.Keys.End, End: keys.End})(yield)
+		return visit(row)
+	})
+	if firstLeaseKey == nil {
+		return
 	}
+	if !includesReservedRows || c.visitReservedRows(keyspace.Range{Start: firstLeaseKey, End: keys.End}, scanned, visit) {
+		c.table.VisitRecords(keyspace.Range{Start: lease.Keys.End, End: keys.End}, scanned, visit)
+	}
+}
+
+// pageBuilder collects the rows of one page in buffer.
+type pageBuilder struct {
+	cell                            *Cell
+	buffer                          *ResultBuffer
+	rowCount, limit, remainingBytes int
+}
+
+func (c *Cell) startPage(requested keyspace.Range, limit, pageBytes int, buffer *ResultBuffer) pageBuilder {
+	buffer.startResult(c.revision).NextKey = c.findNextCellKey(requested)
+	return pageBuilder{cell: c, buffer: buffer, limit: limit, remainingBytes: pageBytes}
+}
+
+// addRow returns false if the page is full. row then starts the next one.
+func (p *pageBuilder) addRow(row *record.Record) bool {
+	if p.rowCount == p.limit || p.remainingBytes <= 0 {
+		p.buffer.result.NextKey = row.Key
+		return false
+	}
+	p.buffer.setRow(p.rowCount, row, row.Key).ExpiresAt = p.cell.getCurrentDeadline(&row.Expiry)
+	p.rowCount++
+	p.remainingBytes -= GetRowBytes(row)
+	return true
+}
+
+func (p *pageBuilder) finishResult() *cutlinev1.Result {
+	p.buffer.result.Rows = p.buffer.rows[:p.rowCount:p.rowCount]
+	return &p.buffer.result
 }
 
 // readPage returns the first of rows, which are those of requested that the cell owns.
 func (c *Cell) readPage(
 	rows iter.Seq[*record.Record], requested keyspace.Range, limit, pageBytes int, buffer *ResultBuffer,
 ) *cutlinev1.Result {
-	result := buffer.startResult(c.revision)
-	result.NextKey = c.findNextCellKey(requested)
-	rowCount, byteCount := 0, 0
-	for row := range rows {
-		if rowCount == limit || byteCount >= pageBytes {
-			result.NextKey = row.Key
-			break
-		}
-		buffer.setRow(rowCount, row, row.Key).ExpiresAt = c.getCurrentDeadline(&row.Expiry)
-		rowCount++
-		byteCount += GetRowBytes(row)
-	}
-	result.Rows = buffer.rows[:rowCount:rowCount]
-	return result
+	page := c.startPage(requested, limit, pageBytes, buffer)
+	rows(page.addRow)
+	return page.finishResult()
 }
 
 // findNextCellKey returns the key at which requested continues in another cell, or nil.

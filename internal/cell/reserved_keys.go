@@ -35,12 +35,20 @@ func (c *command) seesReservedRows() bool { return c.flags&hasFingerprint != 0 }
 
 // scanReservedRows yields the rows of keys that have lease.KeyPrefix.
 func (c *Cell) scanReservedRows(keys keyspace.Range) iter.Seq[*record.Record] {
-	return func(yield func(*record.Record) bool) {
-		var row record.Record
-		c.leases.reservedKeys.Ascend(string(keys.Start), func(key string) bool {
-			return keys.EndsAfter([]byte(key)) && (!c.findRow([]byte(key), &row) || yield(&row))
-		})
-	}
+	return func(yield func(*record.Record) bool) { c.visitReservedRows(keys, new(record.Record), yield) }
+}
+
+// visitReservedRows is scanReservedRows, and decodes each row into scanned. It returns false if visit has.
+func (c *Cell) visitReservedRows(keys keyspace.Range, scanned *record.Record, visit func(*record.Record) bool) bool {
+	shouldContinue := true
+	c.leases.reservedKeys.Ascend(string(keys.Start), func(key string) bool {
+		if !keys.EndsAfter([]byte(key)) {
+			return false
+		}
+		shouldContinue = !c.findRow([]byte(key), scanned) || visit(scanned)
+		return shouldContinue
+	})
+	return shouldContinue
 }
 
 // updateReservedKeys must receive each version that the table stores.

@@ -95,7 +95,7 @@ func (g *Group) appendToLog(output *raftnode.Output) {
 // writeBase writes the complete Raft state to the WAL, which makes the group's
 // earlier records obsolete. done, if set, runs on the loop once it is durable.
 func (g *Group) writeBase(done func()) {
-	g.loop.batch.records = append(g.loop.batch.records, g.getImage().encodeRecord(g.id))
+	g.loop.batch.addBase(g.id, g.getImage())
 	g.addPendingWrite(nil, done)
 	if g.storeNumber != 0 && !g.isSaved.Load() {
 		g.addPendingWrite(nil, func() { g.isSaved.Store(true) })

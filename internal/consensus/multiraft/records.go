@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/consensus/raftnode"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -26,12 +27,21 @@ type replicaImage struct {
 	entries []raftpb.Entry
 }
 
-func (image *replicaImage) encodeRecord(group directory.GroupID) wal.Record {
+// estimateRecordBytes returns a size that the base record exceeds only with a large membership.
+func (image *replicaImage) estimateRecordBytes() int {
 	size := 256
 	for index := range image.entries {
 		size += image.entries[index].Size()
 	}
-	payload := make([]byte, 0, size)
+	return size
+}
+
+func (image *replicaImage) encodeRecord(group directory.GroupID) wal.Record {
+	return image.encodeRecordInto(make([]byte, 0, image.estimateRecordBytes()), group)
+}
+
+// encodeRecordInto is encodeRecord in the capacity of payload, which is empty.
+func (image *replicaImage) encodeRecordInto(payload []byte, group directory.GroupID) wal.Record {
 	for _, field := range []uint64{uint64(image.id), image.storeNumber, image.base.Index, image.base.Term} {
 		payload = codec.AppendUint(payload, field)
 	}
@@ -45,6 +55,15 @@ func appendHardState(buffer []byte, hardState raftpb.HardState) []byte {
 
 func appendUpdate(buffer []byte, hardState raftpb.HardState, entries []raftpb.Entry) []byte {
 	return appendEntries(appendHardState(buffer, hardState), entries)
+}
+
+// addBase adds the base record of image.
+func (b *logBatch) addBase(group directory.GroupID, image *replicaImage) {
+	buffer, chunk := raftnode.AcquireBuffer(image.estimateRecordBytes())
+	if chunk != nil {
+		b.releasedChunks = append(b.releasedChunks, chunk)
+	}
+	b.records = append(b.records, image.encodeRecordInto(buffer, group))
 }
 
 // addUpdate adds a record for each of entries, which refers to its data, or one for hardState

@@ -40,6 +40,15 @@ func acquireChunk(minBytes int) *Chunk {
 	return &Chunk{data: make([]byte, 1<<sizeClass)}
 }
 
+// AcquireBuffer returns an empty buffer with room for sizeBytes. It is the memory of chunk, unless that is nil.
+func AcquireBuffer(sizeBytes int) (buffer []byte, chunk *Chunk) {
+	if sizeBytes <= minChunkBytes/2 || sizeBytes > maxChunkedBytes {
+		return make([]byte, 0, sizeBytes), nil
+	}
+	chunk = acquireChunk(sizeBytes)
+	return chunk.data[:0], chunk
+}
+
 // Recycle lets any log overwrite c. It is safe for concurrent use.
 func (c *Chunk) Recycle() {
 	if c.memory != nil {

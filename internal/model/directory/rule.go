@@ -46,15 +46,16 @@ type Rule struct {
 // ResolveRule returns the effective settings of key. Each comes from the rule with
 // the longest prefix of key that sets it. Prefix is the longest matching prefix.
 func ResolveRule(rules []Rule, key []byte) (resolved Rule) {
-	var matches []Rule
-	for _, rule := range rules {
-		if bytes.HasPrefix(key, rule.Prefix) {
-			matches = append(matches, rule)
+	// The capacity keeps the usual matches on the stack.
+	matches := make([]*Rule, 0, 8)
+	for index := range rules {
+		if bytes.HasPrefix(key, rules[index].Prefix) {
+			matches = append(matches, &rules[index])
 		}
 	}
-	slices.SortFunc(matches, func(left, right Rule) int { return cmp.Compare(len(left.Prefix), len(right.Prefix)) })
+	slices.SortFunc(matches, func(left, right *Rule) int { return cmp.Compare(len(left.Prefix), len(right.Prefix)) })
 	for _, rule := range matches {
-		resolved.overrideSettings(rule)
+		resolved.overrideSettings(*rule)
 	}
 	return resolved
 }

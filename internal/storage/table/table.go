@@ -111,13 +111,15 @@ func (t *Table) Delete(entries ...Entry) {
 // Scan yields the records in keys, in key order. The table must not change
 // meanwhile, and each record is overwritten by the next.
 func (t *Table) Scan(keys keyspace.Range) iter.Seq[*record.Record] {
-	return func(yield func(*record.Record) bool) {
-		var row record.Record
-		t.ordered.visitFrom(keys.Start, func(id recordID) bool {
-			decodeSlot(t.records.getSlot(id), &row)
-			return keys.EndsAfter(row.Key) && yield(&row)
-		})
-	}
+	return func(yield func(*record.Record) bool) { t.VisitRecords(keys, new(record.Record), yield) }
+}
+
+// VisitRecords is Scan without allocations. It decodes each record into row.
+func (t *Table) VisitRecords(keys keyspace.Range, row *record.Record, visit func(*record.Record) bool) {
+	t.ordered.visitFrom(keys.Start, func(id recordID) bool {
+		decodeSlot(t.records.getSlot(id), row)
+		return keys.EndsAfter(row.Key) && visit(row)
+	})
 }
 
 // GetMemoryBytes returns the size of the table in constant time.
