@@ -16,8 +16,9 @@ const (
 	minClassStepBits = 4
 	// Larger slots would waste too much of a page, so each is a heap slab of its own.
 	maxPagedSlotBytes = arena.PageBytes / 8
-	// A class starts with heap slabs of doubling sizes, which keeps small tables small.
-	maxSmallSlabBytes = arena.PageBytes / 4
+	// A class of up to maxSmallSlabBytes has one heap slab, which keeps small tables small. The slab is replaced when
+	// it is full or two thirds empty, because the collector must mark each slab that a class keeps.
+	maxSmallSlabBytes = arena.PageBytes / 2
 	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots. The same holds for unused IDs.
 	maxHoleCount = 32
 	slotsPerHole = 64
@@ -163,14 +164,41 @@ func (s *recordStore) allocateSlot(classIndex uint16) location {
 		s.unlinkHole(class, address)
 		return address
 	}
-	if class.slotCount == 0 || int(class.usedBytes+slotBytes) > len(s.getSlab(class.lastSlab)) {
-		class.lastSlab = s.allocateSlab(int(slotBytes), int(class.slotCount))
-		class.slabs = append(class.slabs, class.lastSlab)
-		class.usedBytes = 0
+	switch {
+	case class.slotCount > 0 && int(class.usedBytes+slotBytes) <= len(s.getSlab(class.lastSlab)):
+	case class.slotCount == 0 || slotBytes > maxPagedSlotBytes:
+		class.addSlab(s.allocateHeapSlab(slotBytes))
+	case class.lastSlab&heapSlabFlag != 0:
+		s.resizeOnlySlab(class, classIndex)
+	default:
+		class.addSlab(s.allocatePage())
 	}
 	class.slotCount++
 	class.usedBytes += slotBytes
 	return class.getLastLocation(classIndex)
+}
+
+func (c *sizeClass) addSlab(slab uint32) {
+	c.lastSlab = slab
+	c.slabs = append(c.slabs, slab)
+	c.usedBytes = 0
+}
+
+// resizeOnlySlab moves the slots of class, which has one slab and no hole, to a slab with room for as many again.
+func (s *recordStore) resizeOnlySlab(class *sizeClass, classIndex uint16) {
+	previous := class.lastSlab
+	if size := 2 * class.usedBytes; size <= maxSmallSlabBytes {
+		class.lastSlab = s.allocateHeapSlab(size)
+	} else {
+		class.lastSlab = s.allocatePage()
+	}
+	class.slabs[0] = class.lastSlab
+	moved := s.getSlab(class.lastSlab)[:class.usedBytes]
+	copy(moved, s.getSlab(previous))
+	s.freeSlab(previous)
+	for slot := range slices.Chunk(moved, int(getSlotBytes(classIndex))) {
+		s.getLocation(decodeID(slot)).slab = class.lastSlab
+	}
 }
 
 func (c *sizeClass) getLastLocation(classIndex uint16) location {
@@ -200,6 +228,12 @@ func (s *recordStore) freeSlot(address location) {
 	for class.holeCount > getHoleLimit(class.slotCount) {
 		s.removeLastSlot(class, address.classIndex)
 	}
+	if len(class.slabs) == 1 && 3*int(class.usedBytes) < min(len(s.getSlab(class.lastSlab)), maxSmallSlabBytes) {
+		for class.holeCount > 0 {
+			s.removeLastSlot(class, address.classIndex)
+		}
+		s.resizeOnlySlab(class, address.classIndex)
+	}
 }
 
 // removeLastSlot shortens class by one hole.
@@ -227,15 +261,12 @@ func (s *recordStore) removeLastSlot(class *sizeClass, classIndex uint16) {
 	}
 }
 
-// allocateSlab returns the next slab of a class with slotCount slots of slotBytes.
-func (s *recordStore) allocateSlab(slotBytes, slotCount int) uint32 {
-	size := slotBytes
-	if slotBytes <= maxPagedSlotBytes {
-		if size *= max(slotCount, 1); size > maxSmallSlabBytes {
-			s.slabBytes += arena.PageBytes
-			return uint32(s.memory.AllocatePage())
-		}
-	}
+func (s *recordStore) allocatePage() uint32 {
+	s.slabBytes += arena.PageBytes
+	return uint32(s.memory.AllocatePage())
+}
+
+func (s *recordStore) allocateHeapSlab(size uint32) uint32 {
 	index := uint32(len(s.heapSlabs))
 	if last := len(s.unusedHeapIndexes) - 1; last >= 0 {
 		index, s.unusedHeapIndexes = s.unusedHeapIndexes[last], s.unusedHeapIndexes[:last]
@@ -243,7 +274,7 @@ func (s *recordStore) allocateSlab(slotBytes, slotCount int) uint32 {
 		s.heapSlabs = append(s.heapSlabs, nil)
 	}
 	// Grow exposes the allocator's rounding as capacity, for slabBytes.
-	s.heapSlabs[index] = slices.Grow([]byte(nil), size)[:size]
+	s.heapSlabs[index] = slices.Grow([]byte(nil), int(size))[:size]
 	s.slabBytes += int64(cap(s.heapSlabs[index]))
 	return index | heapSlabFlag
 }

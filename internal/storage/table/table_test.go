@@ -303,6 +303,28 @@ func TestSmallTableUsesLittleMemory(t *testing.T) {
 	}
 }
 
+func TestClassHasAtMostOneHeapSlab(t *testing.T) {
+	const keyCount, keptCount = 1000, 5
+	table := New(1, new(arena.Arena))
+	checkHeapSlabs := func(expected int) {
+		t.Helper()
+		if actual := len(table.records.heapSlabs) - len(table.records.unusedHeapIndexes); actual != expected {
+			t.Errorf("%d records have %d heap slabs, expected %d", table.records.getLastID(), actual, expected)
+		}
+	}
+	for number := range keyCount {
+		putRecord(table, &record.Record{Key: appendKey(nil, number), Value: make([]byte, 100)})
+		if number == keptCount {
+			checkHeapSlabs(1)
+		}
+	}
+	checkHeapSlabs(0)
+	for number := keptCount; number < keyCount; number++ {
+		table.Delete(table.Find(appendKey(nil, number), new(record.Record)))
+	}
+	checkHeapSlabs(1)
+}
+
 // BenchmarkNode uses uniformly random keys over the tables of a whole node.
 func BenchmarkNode(b *testing.B) {
 	const tableCount, keysPerTable = 400, 25_000
