@@ -28,7 +28,12 @@ const (
 )
 
 // libraryLogger drops the library's log lines, and keeps its panics.
-var libraryLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+var libraryLogger = silentLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type silentLogger struct{ raft.Logger }
+
+// Infof does not format its line, which most replays log.
+func (silentLogger) Infof(string, ...any) {}
 
 // Config is the initial state of a Node.
 type Config struct {

@@ -23,6 +23,7 @@ func (n *Node) getLibrary() *raft.RawNode {
 		return n.library
 	}
 	n.steady.isActive = false
+	n.hideUncommittedEntry()
 	entries := n.log.listEntries(n.view.lastIndex+1, n.log.last.Index+1)
 	if n.steady.isLeader() {
 		n.replayLeader(entries)
@@ -44,6 +45,22 @@ func (n *Node) getLibrary() *raft.RawNode {
 		panic(fmt.Sprintf("replica %x: the hard state after a replay is %+v, expected %+v", n.id, actual, expected))
 	}
 	return n.library
+}
+
+// hideUncommittedEntry makes a replay of entries start one entry earlier, if the library has not committed its last one.
+// The library copies entries that continue its log, which was a quarter of all allocations of a busy node. It adopts
+// their slice if they replace the end of its log, and replacing an entry by itself changes nothing else.
+//
+// A leader proposes that entry again, so it must be no change of the members. It has the leader's term, because the
+// steady state has started with a commit in that term.
+func (n *Node) hideUncommittedEntry() {
+	lastIndex := n.view.lastIndex
+	if lastIndex == n.log.last.Index || lastIndex <= n.library.BasicStatus().Commit {
+		return
+	}
+	if n.log.listEntries(lastIndex, lastIndex+1)[0].Type == raftpb.EntryNormal {
+		n.view.lastIndex--
+	}
 }
 
 func (n *Node) replayLeader(entries []raftpb.Entry) {

@@ -1,8 +1,11 @@
 package raftnode
 
 import (
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -148,6 +151,49 @@ func TestSilentFollowerIsPausedAndLeavesTheLeaderSteady(t *testing.T) {
 	if sentCount == proposalCount || leader.node.steady.replayEntryCount == 0 {
 		t.Errorf("the silent follower was sent %d of %d entries, and the steady state holds %d",
 			sentCount, proposalCount, leader.node.steady.replayEntryCount)
+	}
+}
+
+func TestReplayAfterUncommittedEntryCopiesNoEntries(t *testing.T) {
+	// As in testing.AllocsPerRun, this keeps the runtime from starting threads, which allocates.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	const entryCount = 200
+	c := newSteadyCluster(t)
+	leader, follower := c.replicas[0], c.replicas[1]
+	// No disk completes a write, so nothing commits.
+	replicateEntries := func(count int) {
+		for range count {
+			leader.proposeData([]byte("entry"))
+		}
+		leader.compareOutput()
+		for len(c.network) > 0 {
+			c.deliverMessage(0, true)
+		}
+		follower.compareOutput()
+	}
+	replicateEntries(1)
+	for _, pair := range []*replicaPair{leader, follower} {
+		pair.node.getLibrary()
+		pair.compareOutput()
+	}
+	replicateEntries(entryCount)
+	for _, pair := range []*replicaPair{leader, follower} {
+		if count := pair.node.steady.replayEntryCount; count != entryCount {
+			t.Fatalf("replica %d has %d entries to replay, expected %d", pair.node.id, count, entryCount)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		pair.node.getLibrary()
+		runtime.ReadMemStats(&after)
+		copyBytes := entryCount * uint64(unsafe.Sizeof(raftpb.Entry{}))
+		if actual := after.TotalAlloc - before.TotalAlloc; actual >= copyBytes {
+			t.Errorf("replica %d allocated %d bytes, expected below %d", pair.node.id, actual, copyBytes)
+		}
+	}
+	c.runRounds(4)
+	if actual, expected := follower.node.appliedIndex, leader.node.GetLastEntry().Index; actual != expected {
+		t.Errorf("the follower has applied index %d, expected %d", actual, expected)
 	}
 }
 
