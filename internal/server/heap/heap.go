@@ -22,7 +22,7 @@ const (
 	// Large buffers do not count: a bulk load would touch a gigabyte of new pages instead of
 	// reusing them (journal/bulk-writes.md).
 	minGarbageBytes    = 128 << 20
-	maxGarbageBytes    = 1280 << 20
+	maxGarbageBytes    = 1024 << 20
 	collectionInterval = 10 * time.Second
 	// The allocation rate may claim at most the memory of the machine divided by memoryDivisor.
 	memoryDivisor = 16
@@ -33,15 +33,17 @@ const (
 	// minGarbagePercent is the lowest percentage that the budget can require.
 	minGarbagePercent = 25
 	// maxGarbagePercent bounds the growth after a sudden rise of the live heap, until the next tuning.
-	maxGarbagePercent = 2000
+	maxGarbagePercent = 100 * maxGarbageBytes / burstLiveBytes
 	tuningInterval    = 250 * time.Millisecond
 	// averagedTuningCount is the time constant of the allocation rate.
 	averagedTuningCount = 8
 	// hugeHeapBytes covers the usual live heap and its garbage.
 	hugeHeapBytes = 2 << 30
-	// The heap is mapped ahead of its growth by what it allocates in mappingLead, if that is at least minLeadBytes.
-	mappingLead  = time.Second
-	minLeadBytes = 16 << 20
+	// From minMappingBytesPerSecond on, the heap is mapped ahead of its growth by what it allocates in mappingLead,
+	// and by at least minLeadBytes.
+	minMappingBytesPerSecond = 4 << 20
+	mappingLead              = time.Second
+	minLeadBytes             = 16 << 20
 )
 
 // addressRange is memory that the runtime owns. A slice would keep it from being reused.
@@ -117,10 +119,11 @@ func (u heapUsage) getGarbagePercent() int {
 
 // getMappedBytes returns the size of the start of the heap that must be mapped now.
 func (u heapUsage) getMappedBytes() int64 {
-	if leadBytes := u.allocatedBytesPerSecond * int64(mappingLead/time.Second); leadBytes >= minLeadBytes {
-		return min(u.occupiedBytes+leadBytes, u.goalBytes)
+	if u.allocatedBytesPerSecond < minMappingBytesPerSecond {
+		return 0
 	}
-	return 0
+	leadBytes := max(u.allocatedBytesPerSecond*int64(mappingLead/time.Second), minLeadBytes)
+	return min(u.occupiedBytes+leadBytes, u.goalBytes)
 }
 
 var isTuning atomic.Bool

@@ -20,7 +20,7 @@ func TestHeadroomFollowsDataAndAllocationRate(t *testing.T) {
 		"much data":             {heapUsage{machineBytes: 64 << 30, arenaBytes: 1900 * mebibyte}, 500},
 		"busy":                  {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 70 * mebibyte}, 700},
 		"busy on small machine": {heapUsage{machineBytes: 4 << 30, allocatedBytesPerSecond: 70 * mebibyte}, 256},
-		"saturated":             {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 1 << 30, arenaBytes: 32 << 30}, 1280},
+		"saturated":             {heapUsage{machineBytes: 64 << 30, allocatedBytesPerSecond: 1 << 30, arenaBytes: 32 << 30}, 1024},
 	} {
 		test.usage.liveBytes = liveBytes
 		// One percent of liveBytes is 1 MiB, and the percentage is rounded up.
@@ -31,7 +31,7 @@ func TestHeadroomFollowsDataAndAllocationRate(t *testing.T) {
 }
 
 func TestOnlyGrowingHeapIsMappedAhead(t *testing.T) {
-	for rateMiB, expectedMiB := range map[int64]int64{1: 0, 100: 400, 900: 1000} {
+	for rateMiB, expectedMiB := range map[int64]int64{1: 0, 8: 316, 100: 400, 900: 1000} {
 		usage := heapUsage{occupiedBytes: 300 * mebibyte, goalBytes: 1000 * mebibyte, allocatedBytesPerSecond: rateMiB * mebibyte}
 		if actual := usage.getMappedBytes() / mebibyte; actual != expectedMiB {
 			t.Errorf("%d MiB are mapped at %d MiB/s; expected %d", actual, rateMiB, expectedMiB)
