@@ -18,13 +18,11 @@ type Vector[T any] struct {
 	pages []Page
 }
 
-// NewVector returns an empty vector. It starts with room for expectedLength elements, or with one page.
+// NewVector returns an empty vector. If expectedLength is large, it starts with a page.
 func NewVector[T any](memory *Arena, expectedLength int) Vector[T] {
 	vector := Vector[T]{memory: memory}
 	if uint(expectedLength) >= GetElementsPerPage[T]()/4 {
 		vector.pages = []Page{memory.AllocatePage()}
-	} else if expectedLength > 0 {
-		vector.small = make([]T, 0, min(uint(expectedLength+expectedLength/4), GetElementsPerPage[T]()/4))
 	}
 	return vector
 }

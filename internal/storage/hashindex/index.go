@@ -58,12 +58,6 @@ func New(memory *arena.Arena, expectedCount int) Index {
 		for directoryIndex := range index.directory {
 			index.directory[directoryIndex] = segment{slots: index.allocateSlots(), depth: depth}
 		}
-	} else if expectedCount > 0 {
-		slotCount := minSlotCount
-		for getMaxOccupancy(slotCount) < expectedCount {
-			slotCount *= 2
-		}
-		index.directory = []segment{{slots: make(slotArray, slotCount)}}
 	}
 	return index
 }

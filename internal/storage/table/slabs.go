@@ -16,8 +16,8 @@ const (
 	minClassStepBits = 4
 	// Larger slots would waste too much of a page, so each is a heap slab of its own.
 	maxPagedSlotBytes = arena.PageBytes / 8
-	// A class of up to maxSmallSlabBytes has one heap slab, which keeps small tables small. The slab is replaced when
-	// it is full or two thirds empty, because the collector must mark each slab that a class keeps.
+	// A class of up to maxSmallSlabBytes has one heap slab with a power of two of slots, which keeps small tables small.
+	// That slab is replaced as the class grows and shrinks, because the collector must mark each slab that it keeps.
 	maxSmallSlabBytes = arena.PageBytes / 2
 	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots. The same holds for unused IDs.
 	maxHoleCount = 32
@@ -169,7 +169,7 @@ func (s *recordStore) allocateSlot(classIndex uint16) location {
 	case class.slotCount == 0 || slotBytes > maxPagedSlotBytes:
 		class.addSlab(s.allocateHeapSlab(slotBytes))
 	case class.lastSlab&heapSlabFlag != 0:
-		s.resizeOnlySlab(class, classIndex)
+		s.resizeOnlySlab(class, classIndex, 2*class.usedBytes)
 	default:
 		class.addSlab(s.allocatePage())
 	}
@@ -184,10 +184,16 @@ func (c *sizeClass) addSlab(slab uint32) {
 	c.usedBytes = 0
 }
 
-// resizeOnlySlab moves the slots of class, which has one slab and no hole, to a slab with room for as many again.
-func (s *recordStore) resizeOnlySlab(class *sizeClass, classIndex uint16) {
+// getSmallSlabBytes returns the size of a heap slab for all slots of c, which has some. It depends only on their
+// number, so that replicas with equal records use about equal memory.
+func (c *sizeClass) getSmallSlabBytes(classIndex uint16) uint32 {
+	return getSlotBytes(classIndex) << bits.Len32(c.slotCount-1)
+}
+
+// resizeOnlySlab moves the slots of class, which has one slab and no hole, to a slab of at least size bytes.
+func (s *recordStore) resizeOnlySlab(class *sizeClass, classIndex uint16, size uint32) {
 	previous := class.lastSlab
-	if size := 2 * class.usedBytes; size <= maxSmallSlabBytes {
+	if size <= maxSmallSlabBytes {
 		class.lastSlab = s.allocateHeapSlab(size)
 	} else {
 		class.lastSlab = s.allocatePage()
@@ -228,11 +234,15 @@ func (s *recordStore) freeSlot(address location) {
 	for class.holeCount > getHoleLimit(class.slotCount) {
 		s.removeLastSlot(class, address.classIndex)
 	}
-	if len(class.slabs) == 1 && 3*int(class.usedBytes) < min(len(s.getSlab(class.lastSlab)), maxSmallSlabBytes) {
+	if len(class.slabs) != 1 {
+		return
+	}
+	size := class.getSmallSlabBytes(address.classIndex)
+	if size <= maxSmallSlabBytes && int(size) < len(s.getSlab(class.lastSlab)) {
 		for class.holeCount > 0 {
 			s.removeLastSlot(class, address.classIndex)
 		}
-		s.resizeOnlySlab(class, address.classIndex)
+		s.resizeOnlySlab(class, address.classIndex, size)
 	}
 }
 
