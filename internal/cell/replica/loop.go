@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -26,6 +27,8 @@ type eventLoop struct {
 	clock    clock.Clock
 
 	entryBuffer []byte
+	// lastWriteAt is the elapsed time at which a cell of the loop has last proposed a write.
+	lastWriteAt time.Duration
 	results     cell.ResultBuffer
 	applyBatch
 	// resultChannels holds the channels that have unreturned results.

@@ -225,7 +225,10 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	now := r.config.Clock.GetElapsed()
 	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
-	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime)
+	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime, now)
+	if proposedCount > 0 {
+		r.loop.lastWriteAt = now
+	}
 	r.writes.addProposal(attempts[:proposedCount], entryTime, now+proposalTimeout)
 	return proposedCount, nil
 }
