@@ -37,3 +37,15 @@ The price is that each checkpoint, every 20 s, encodes all of it on a worker.
 | A page of 1,000 records | 0.66 ms |
 
 `cutline audit` printed 1,000 records in 0.23 s from each of three regions.
+
+## Refusing a flood before it is proposed
+
+The leader of the root could refuse a change that would drop a record, without a new feature level. These variants were compared by reasoning, and none was built.
+
+| Refuse a change that would drop | Result |
+| --- | --- |
+| Any record, or any but those of pins | Nothing frees a share for 400 days. An administrator stops after 26,000 changes, fewer than one grant for each of 40,000 services. Eight tenants at their shares leave each new one 50 changes. |
+| The same, but never a revocation | A flood of revocations still drops the record. |
+| A record of the last day | The principal finishes its flood a day later. Beside eight full tenants, a new one gets about 25 changes a day. |
+
+A fix needs records outside the state of the root, so that a rate alone can bound them. That changes the apply and a stored format.

@@ -38,3 +38,23 @@ A load of 8 GiB by 500 callers failed with the long delays, and needed no repeat
   80,000/s on that machine. Ordered inserts are 36% of it, and decoding 20%. None of this was changed.
 - **Gets at twice etcd.** `clientv3` took 60 µs for each, so its 8 cores end near 133,000/s, which is 1.5 times etcd's rate there.
 - **A saturated namespace at most doubles the p99 of the others.** It raised it tenfold. Namespaces of one cell share its log entries, and nothing limits the share of one.
+
+## Ordered searches in puts and events
+
+With 2,000 callers, or with the data in memory, puts were no faster than with 500 on disk, and each node used 2 of its 4 cores. The serial apply is therefore the limit, and ordered inserts were its largest part, at 31%.
+The event and the replaced version each follow their predecessor, in the middle of the index. A leaf now remembers the index of its last insertion, and tries the next one first while insertions are sequential.
+
+The read of new events excludes the apply, and took over half as long. Three quarters of it was the search for each previous version, whose key is known unless one revision has changed a key twice.
+
+Three alternating runs of 2 s in one region, with 500 callers, in thousands a second:
+
+| Version | Put | Compare-and-swap | Watch event | Get |
+| --- | --- | --- | --- | --- |
+| etcd 3.7.4 | 27, 33, 31 | 26, 28, 22 | 22, 21, 20 | 80, 102, 101 |
+| Before | 37, 39, 42 | 27, 26, 39 | 27, 29, 33 | 130, 130, 156 |
+| Sequential insertions | 46, 46, 50 | 27, 40, 37 | 25, 27, 29 | 147, 135, 158 |
+| The same, in a second series | | 24, 40, 33 | 25, 32, 31 | |
+| And a hash lookup of the previous version | | 36, 33, 29 | 40, 33, 39 | |
+
+`BenchmarkNamespacePut` fell from 10.6 to 9.2 µs with 500 keys, as medians of five runs. With 50,000 keys of four versions each it stayed at 9.7 to 9.9 µs, because their versions share leaves.
+Random insertions of native keys did not change beyond the noise. Prefetching the four rows of a put together gained about 5% of the apply, and was removed. Decoding etcd's message remains a fifth of it.

@@ -39,6 +39,10 @@ An idle declared cell holds back the horizon until its next advance entry. Three
 | 1 s | 574 ms, 943 ms | 3.0%, 2.7%, 2.6% of a core |
 | **100 ms, in declared cells only** | 82 ms, 108 ms | 7.1%, 8.4%, 8.3% |
 
+That interval is also the cut lag of the main job with all keys declared, because some of its cells get few writes. A loop that has proposed a write in the last 10 ms now uses 50 ms, which is one tick.
+In three alternating pairs at 920,000 requests/s on 96 cells, the p99 fell from 87, 79 and 84 ms to 65, 65 and 61 ms. The nodes used 64.0 to 64.6 s of CPU before, and 62.9 to 64.6 s after.
+One short run with 50 ms for all declared cells had 44 ms, but that would double the advances of an idle cluster. Less than a tick would need a timer for each loop.
+
 ## Late versions
 
 Files divide versions by the revision at which they were applied, and record how far they are resolved. Three things were wrong or slow in the prototype:

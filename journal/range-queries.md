@@ -5,7 +5,7 @@
 The last 20 rows of a prefix, a count or the difference between two snapshots each needed a transfer of every row: 17 s for the difference of 2M keys. `restore --overwrite`
 was the only way back from a bad bulk change. It left added rows, and undid later writes silently. `delete --prefix` took one commit for each 256 keys.
 
-All figures are from one shared 32-core machine with two regions 70 ms apart, rows of 83 bytes, and include the start of the command. [The manual](../docs/ranges.md#speed) has the final ones.
+All figures are from one shared 32-core machine with two regions 70 ms apart, rows of 83 bytes, and include the start of the command. [The manual](../docs/performance.md#daily-commands) has the final ones.
 
 ## A service instead of fields
 
@@ -66,3 +66,22 @@ of a deletion and two imports had 49 ms. One step stays unpaced, so that a small
 Deleting in eight cells at once (the commit "Try a range deletion in several cells at once") took 12.2 s for 9M rows under that load, against 15.9 s for 10M in order and idle. Three nodes each apply
 every cell, so there is little to run in parallel. It also gives up the documented ascending order, and was removed. An import of 10M rows takes 8.5 to 9.1 s, so the deletion misses that
 target. The remaining profile is flat: each deletion also moves the last record into the freed ID and slot.
+
+### Batches in the table
+
+Each key had its own descent of the ordered index, and so had the record that took over its ID. A step now removes each run of a leaf at once, and a renumbered record is first looked for beside the previous one.
+The purge after a split uses the same code. The versions alternated, except in the last two rows.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| Batches | `BenchmarkRangeDeletion`, rows written in key order, ns | 886, 912, 715 | 385, 431, 442 |
+| | The same, written in random order | 1,123, 1,358, 1,450 | 1,090, 1,223, 1,319 |
+| | 1M rows, whose import takes 0.9 to 1.0 s | 1.5, 2.0, 2.0 | 0.7, 1.4, 0.9 |
+| | 1M rows of a shuffled file, whose import takes 1.1 to 1.4 s | 2.8, 2.2, 2.7 | 1.6, 1.5, 1.3 |
+| 32 to 512 steps in place of 8 to 256 | 3M rows, s | 2.4, 3.9, 2.4 | 2.0, 2.6, 2.3 |
+| | 1M rows from the other region, s | 2.1 | 1.6 |
+| | 3M rows beside 100,000 requests/s, s; their write p99, ms | 4.8; 13.9 | 3.2; 16.7 |
+| The unpaced step is no sample of the throttle | 10M rows, s | 14.0, 16.9, 10.1 | 9.7, 14.5 |
+| All three | 10M rows, whose import takes 5.4 to 6.5 s | | 7.1, 6.5, 7.1 |
+
+The unpaced step waits behind the paced ones, so an otherwise idle node had throttled a deletion to 33 MB/s. That no longer occurs, although its gain is within the noise of these runs.

@@ -84,3 +84,19 @@ The coordinators of one loop now claim the keys that they will lock, and wait fo
 
 One caller alone commits 350-410. The gain comes from the whole loop backing off. The third row is the fastest, but one key in doubt would block all other keys of each transaction that needs it.
 More loops mean more competitors, which was not measured.
+
+### Queues across nodes
+
+Two further changes were tried on top of the claims, with 256 callers on nine nodes, for 2 s with one seed. The figures are commits per second.
+
+| Groups of each transaction, of all | 3 of 8 | 4 of 4 | 4 of 8 | 4 of 32 | 8 of 8 | 8 of 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 333 | 246 | 192 | 496 | 188 | 110 |
+| After a conflict, an attempt first prepares its lowest part alone, and waits for any holder | 178 | 87 | 71 | 338 | 64 | 49 |
+| So do the waiters of its claims, for a second | 227 | 127 | 131 | 427 | 153 | 123 |
+| Instead, the delay after a conflict is up to 2 ms for each waiter of that key | 349 | 260 | 193 | 505 | 226 | 108 |
+| The same with 8 ms | 359 | 279 | 210 | 506 | 233 | 120 |
+
+Neither was kept. A queue in a cell adds a third commit while locks are held, and its head is often younger than another holder, so it still aborts.
+The longer delay gains at most a quarter on nine nodes and 40% on three. It ends no abort, and one lost conflict could idle a busy key for 256 ms.
+One coordinator for each contended key would end the aborts, but nodes would have to forward whole transactions, which needs a feature level.

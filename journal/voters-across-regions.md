@@ -38,6 +38,18 @@ One caller meets the target. 10,000 callers miss it by 1-7 ms at p50, and by 14-
 probably in the client, the emulated link and the busy machine; that was not profiled. A shorter hold of frames was a wrong guess.
 Pacing gains nothing measurable here. It stays because it bounds the entries of a round trip, which a faster loop could otherwise use up in a burst.
 
+Later runs of 2 or 3 s had 20 CPUs to themselves, two of them for the client:
+
+| Variant | 10,000 callers: p50, p99 in ms |
+| --- | --- |
+| Unchanged | 79, 90; 82, 98 |
+| `remoteHoldTimeout` at 0.5 ms | 79, 91 |
+| Data in memory | 79, 111 |
+| And no garbage collection in the client | 79, 127 |
+
+None of the three is the cause of the tail. In a closed loop of `cutline bench` for 16 s, the p99 of each second was 82 to 94 ms until the ninth, which had 205 ms and failed attempts on a new cell, so
+the load had split the first one. It then stayed between 94 and 119 ms; that was not traced. One caller already has a p99 of 76 ms, which leaves 4 ms for all queues.
+
 ## Outage
 
 The three nodes of the leading region, which also led the root, were paused under 2,000 callers in the other regions. The longest write took 1.89-2.00 s in ten runs, and no
