@@ -178,14 +178,15 @@ func (m *Manager) addReplica(added *replica) {
 		if index < 0 {
 			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor, m))
 		}
-		added.loop, next.byID[added.id] = next.loops[index], added
+		added.loop = next.loops[index]
+		next.setReplica(added.id, added)
 	})
 }
 
 func (m *Manager) removeReplica(removed *replica) {
 	m.changeRegistry(func(next *registry) {
 		if next.byID[removed.id] == removed {
-			delete(next.byID, removed.id)
+			next.setReplica(removed.id, nil)
 		}
 	})
 }
@@ -194,10 +195,24 @@ func (m *Manager) changeRegistry(change func(*registry)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.registry.Load()
-	next := &registry{byID: maps.Clone(previous.byID), loops: slices.Clone(previous.loops)}
+	next := &registry{byID: maps.Clone(previous.byID), sorted: slices.Clone(previous.sorted), loops: slices.Clone(previous.loops)}
 	change(next)
-	next.sorted = slices.SortedFunc(maps.Values(next.byID), func(left, right *replica) int { return cmp.Compare(left.id, right.id) })
 	m.registry.Store(next)
+}
+
+// setReplica makes hosted, which may be nil, the replica of the cell id. r must not be published yet.
+func (r *registry) setReplica(id directory.GroupID, hosted *replica) {
+	index, isFound := slices.BinarySearchFunc(r.sorted, id, func(other *replica, id directory.GroupID) int {
+		return cmp.Compare(other.id, id)
+	})
+	if isFound {
+		delete(r.byID, id)
+		r.sorted = slices.Delete(r.sorted, index, index+1)
+	}
+	if hosted != nil {
+		r.byID[id] = hosted
+		r.sorted = slices.Insert(r.sorted, index, hosted)
+	}
 }
 
 // findReplica returns the replica of a cell if it may answer requests.

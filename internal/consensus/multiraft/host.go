@@ -125,6 +125,8 @@ type Host struct {
 	// groups is replaced, never modified, under groupsMutex.
 	groups      atomic.Pointer[map[directory.GroupID]*Group]
 	groupsMutex sync.Mutex
+	// sortedGroups is the result of ListGroups. It is replaced together with groups.
+	sortedGroups atomic.Pointer[[]*Group]
 	// tombstones requires groupsMutex.
 	tombstones map[directory.GroupID]directory.Membership
 	// confirmers does not change after Start. Their rounds start at firstReadRound, which differs
@@ -190,6 +192,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.tombstones = make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})
+	h.sortedGroups.Store(new([]*Group))
 	for loopIndex := range config.LoopCount {
 		h.loops = append(h.loops, newLoop(h, config.Endpoint.GetPort(peer.RoleConsensus, loopIndex)))
 	}
@@ -258,27 +261,38 @@ func (h *Host) getLoopIndex(id directory.GroupID) int {
 // GetGroup returns the local replica of a group, or nil.
 func (h *Host) GetGroup(id directory.GroupID) *Group { return (*h.groups.Load())[id] }
 
-// ListGroups returns the local replicas by group ID.
-func (h *Host) ListGroups() []*Group {
-	compareIDs := func(left, right *Group) int { return cmp.Compare(left.id, right.id) }
-	return slices.SortedFunc(maps.Values(*h.groups.Load()), compareIDs)
+// ListGroups returns the local replicas by group ID. The caller must not modify the result.
+func (h *Host) ListGroups() []*Group { return *h.sortedGroups.Load() }
+
+// publishGroup makes group, which may be nil, the local replica of id. It requires groupsMutex.
+func (h *Host) publishGroup(id directory.GroupID, group *Group) {
+	groups, sorted := maps.Clone(*h.groups.Load()), slices.Clone(h.ListGroups())
+	index, isFound := slices.BinarySearchFunc(sorted, id, func(other *Group, id directory.GroupID) int {
+		return cmp.Compare(other.id, id)
+	})
+	if isFound {
+		delete(groups, id)
+		sorted = slices.Delete(sorted, index, index+1)
+	}
+	if group != nil {
+		groups[id] = group
+		sorted = slices.Insert(sorted, index, group)
+	}
+	h.groups.Store(&groups)
+	h.sortedGroups.Store(&sorted)
 }
 
 func (h *Host) registerGroup(group *Group) {
 	h.groupsMutex.Lock()
 	defer h.groupsMutex.Unlock()
-	groups := maps.Clone(*h.groups.Load())
-	groups[group.id] = group
-	h.groups.Store(&groups)
+	h.publishGroup(group.id, group)
 	delete(h.tombstones, group.id)
 }
 
 func (h *Host) replaceWithTombstone(id directory.GroupID, membership directory.Membership) {
 	h.groupsMutex.Lock()
 	defer h.groupsMutex.Unlock()
-	groups := maps.Clone(*h.groups.Load())
-	delete(groups, id)
-	h.groups.Store(&groups)
+	h.publishGroup(id, nil)
 	h.tombstones[id] = membership
 }
 

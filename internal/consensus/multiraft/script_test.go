@@ -190,6 +190,7 @@ func newTestLoop(process *environment.Process, self directory.NodeID, config Con
 	}, newTestDirectory())
 	host := &Host{config: config, tombstones: make(map[directory.GroupID]directory.Membership)}
 	host.groups.Store(&map[directory.GroupID]*Group{})
+	host.sortedGroups.Store(new([]*Group))
 	created := &loop{
 		host:             host,
 		executor:         process.NewLoop("loop"),
