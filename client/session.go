@@ -10,6 +10,10 @@ import (
 const (
 	// A lease is renewed renewalsPerTTL times in each TTL, so that it survives a failed renewal.
 	renewalsPerTTL = 3
+	// Renewals start at multiples of renewalAlignment on the wall clock, unless they are less than minAlignedInterval
+	// apart. Those of all clients then share the entries, fsyncs and wake-ups of the nodes (journal/idle-clients.md).
+	renewalAlignment   = 100 * time.Millisecond
+	minAlignedInterval = 5 * renewalAlignment
 	// leaseRetryDelay separates the calls of a session or a lock after a failure.
 	leaseRetryDelay = 50 * time.Millisecond
 )
@@ -52,7 +56,7 @@ func (s *Session) GetContext() context.Context { return s.ctx }
 
 // renewUntilEnd returns the cause of the end. renewedAt is the start of the last successful call.
 func (s *Session) renewUntilEnd(ttl time.Duration, renewedAt time.Time) error {
-	for renewAt := renewedAt.Add(ttl / renewalsPerTTL); sleepFor(s.ctx, time.Until(renewAt)); {
+	for renewAt := getRenewalTime(renewedAt, ttl); sleepFor(s.ctx, time.Until(renewAt)); {
 		expiresAt := renewedAt.Add(ttl)
 		requestedAt := time.Now()
 		ctx, cancel := context.WithDeadline(s.ctx, expiresAt)
@@ -61,7 +65,7 @@ func (s *Session) renewUntilEnd(ttl time.Duration, renewedAt time.Time) error {
 		switch {
 		case err == nil:
 			renewedAt = requestedAt
-			renewAt = renewedAt.Add(ttl / renewalsPerTTL)
+			renewAt = getRenewalTime(renewedAt, ttl)
 		case isTransient(err) && time.Until(expiresAt) > leaseRetryDelay:
 			renewAt = time.Now().Add(leaseRetryDelay)
 		default:
@@ -69,6 +73,17 @@ func (s *Session) renewUntilEnd(ttl time.Duration, renewedAt time.Time) error {
 		}
 	}
 	return ErrSessionEnded
+}
+
+// getRenewalTime returns when to renew a lease whose last successful renewal started at renewedAt.
+func getRenewalTime(renewedAt time.Time, ttl time.Duration) time.Time {
+	interval := ttl / renewalsPerTTL
+	latest := renewedAt.Add(interval)
+	if interval < minAlignedInterval {
+		return latest
+	}
+	// Truncate alone would drop the monotonic reading, and a step of the wall clock could then delay the renewal.
+	return latest.Add(-latest.Sub(latest.Truncate(renewalAlignment)))
 }
 
 // Close revokes the lease. If that fails, the lease expires by itself.
