@@ -11,12 +11,19 @@ import (
 )
 
 // maxSplitCount bounds the splits at rule boundaries that run at once.
-const maxSplitCount = 4
+const (
+	maxSplitCount = 4
+	// An idle region skips one round for each cellsPerSkippedRound of its cells, because a round takes about 10 µs for each.
+	cellsPerSkippedRound = 2000
+)
 
 type regionState struct {
 	planner      placement.Balancer
 	isCollecting bool
 	splitCount   int
+	// idleRoundCount further rounds are skipped, while the directory has idleVersion and no watched node is down.
+	idleRoundCount int
+	idleVersion    uint64
 }
 
 // balanceRegion starts a round, if this node is the balancer of its region.
@@ -32,6 +39,11 @@ func (s *Service) balanceRegion() {
 	if s.isCollecting {
 		return
 	}
+	if s.idleRoundCount > 0 && cluster.Version == s.idleVersion && len(s.outages) == 0 {
+		s.idleRoundCount--
+		return
+	}
+	s.idleRoundCount = 0
 	s.isCollecting = true
 	regions := placement.ListTargetRegions(cluster, region)
 	var asked []directory.NodeID
@@ -44,8 +56,26 @@ func (s *Service) balanceRegion() {
 		view.Cells = buildCellStates(s.config.GetRoutedDirectory(), regions, reports)
 		repairs, planRest := s.planner.PlanRepairs(view)
 		s.executePlan(placement.Plan{Moves: repairs})
-		s.executePlan(planRest())
+		plan := planRest()
+		s.executePlan(plan)
+		if len(repairs)+len(plan.Moves)+len(plan.SplitKeys) == 0 && len(reports) == len(asked) && areCellsIdle(view.Cells) {
+			s.idleRoundCount = len(view.Cells) / cellsPerSkippedRound
+			s.idleVersion = cluster.Version
+		}
 	})
+}
+
+// areCellsIdle reports whether no cell is moving or lagging, and the cells have less than one request/s on average.
+func areCellsIdle(cells []placement.CellState) bool {
+	var requestRate float64
+	for index := range cells {
+		cell := &cells[index]
+		if !cell.IsCaughtUp || cell.Membership.IsChanging() {
+			return false
+		}
+		requestRate += cell.ReadRate + cell.WriteRate
+	}
+	return requestRate < float64(len(cells))
 }
 
 func buildNodeStates(cluster *directory.Directory, regions []string, reports reportTable) map[directory.NodeID]placement.NodeState {
