@@ -16,6 +16,8 @@ const (
 	// After a start, the sizes of the replicas are unknown until their first maintenance. A ballast that shrank
 	// meanwhile could not grow again on a full disk.
 	ballastShrinkDelay = 5 * time.Second
+	// On average, resizeBallast measures at most maxRewriteScanCount replicas in each call.
+	maxRewriteScanCount = 256
 )
 
 // resizeBallast preallocates the space in which the largest replica can be rewritten on a full disk.
@@ -23,6 +25,11 @@ func (n *Node) resizeBallast() {
 	dataVolume, hasBallast := n.config.Disk.config.FS.(*volume.Volume)
 	if !hasBallast {
 		return
+	}
+	n.rewriteScanCredit += maxRewriteScanCount
+	if n.rewriteScanCredit >= len(n.Host.ListGroups()) || n.servingTime < ballastShrinkDelay {
+		n.rewriteScanCredit = 0
+		n.maxRewriteBytes = n.Replicas.GetMaxRewriteBytes()
 	}
 	resize := dataVolume.ResizeBallast
 	if n.servingTime < ballastShrinkDelay {
@@ -32,7 +39,7 @@ func (n *Node) resizeBallast() {
 		}
 	}
 	minFreeBytes := min(n.config.Budgets.DiskReserveBytes/2, maxBallastMarginBytes)
-	if err := resize(minBallastBytes+n.Replicas.GetMaxRewriteBytes(), minFreeBytes); err != nil {
+	if err := resize(minBallastBytes+n.maxRewriteBytes, minFreeBytes); err != nil {
 		n.config.Logger.Warn("could not resize the ballast", "error", err)
 	}
 }

@@ -68,6 +68,9 @@ type budgetState struct {
 	uncheckedTime time.Duration
 	// servingTime is how long all replicas have served, up to ballastShrinkDelay. It belongs to diskLoop.
 	servingTime time.Duration
+	// maxRewriteBytes is measured again once rewriteScanCredit reaches the number of replicas. Both belong to diskLoop.
+	maxRewriteBytes   int64
+	rewriteScanCredit int
 }
 
 // GetUsage returns the last measurement, which is zero before the first.
