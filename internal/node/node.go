@@ -70,7 +70,7 @@ type Tuning struct {
 	RetainedLogBytes, FlushBytes, PageBytes int
 	FlushInterval, ReportInterval           time.Duration
 	MinAppendLimitBytes                     int64
-	SegmentCutCount                         int
+	SegmentCutCount, MinSparseGroupCount    int
 	Splits                                  replica.SplitPolicy
 	Balancer                                balancer.Settings
 	// ParallelApplyBytes is the backlog from which a worker shares the apply of a consensus loop.
@@ -311,6 +311,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ObserveDerivation:    config.ObserveDerivation,
 		IsSourceRecorded:     disk.sources.hasSource,
 		MinAppendLimitBytes:  tuning.MinAppendLimitBytes,
+		MinSparseGroupCount:  tuning.MinSparseGroupCount,
 		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,

@@ -46,7 +46,7 @@ func (r *replica) scheduleMaintenance(now time.Duration) {
 }
 
 // GetIdleDeadline implements multiraft.IdleMachine. New key groups and the end of a load window
-// wait for the next tick, which follows each advance entry.
+// wait for the next tick, which comes about once a second.
 func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 	split := &r.split
 	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {

@@ -263,7 +263,10 @@ func (r *replica) applyState(data []byte, decoded *cell.DecodedEntry) error {
 func (r *replica) FinishApply(data []byte) {
 	r.publishTxnResultBytes()
 	r.flush.appliedBytes += len(data)
-	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
+	if !r.idle.hasNewCommands && !cell.IsAdvanceEntry(data) {
+		r.idle.hasNewCommands = true
+		r.wakeGroup()
+	}
 	r.recordMirrorLag()
 	if !r.cell.IsFrozen() {
 		r.logClock.observeRevision(r.cell.GetRevision(), r.config.Clock.GetElapsed())

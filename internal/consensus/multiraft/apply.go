@@ -130,6 +130,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry, stateIndex uint64) error {
 	case len(proposal) > 0:
 		return g.machine.Apply(proposal)
 	case entry.Type == raftpb.EntryConfChangeV2:
+		g.wakeAt = 0
 		return g.changes.applyEntry(entry.Data)
 	default:
 		return nil

@@ -15,8 +15,8 @@ import (
 
 func (g *Group) handleTick(now time.Duration) {
 	if g.canSkipTick(now) {
-		if g.IsLeader() && g.leadership.isHeartbeatDue() {
-			g.leadership.handleTick(now)
+		if now >= g.heartbeatCheckAt && g.IsLeader() {
+			g.leadership.handleSleepingTick(now)
 		}
 		return
 	}
@@ -47,7 +47,7 @@ func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 }
 
 func (g *Group) handleMessage(m *message, now time.Duration) {
-	if m.kind != kindHeartbeat && m.kind != kindHeartbeatReply {
+	if g.wakeAt != 0 && g.isWokenBy(m) {
 		g.wakeAt = 0
 	}
 	if m.kind != kindMembershipNotice && g.fence.isOutdatedSender(m.getSender()) {

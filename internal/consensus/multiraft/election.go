@@ -175,7 +175,11 @@ func (e *election) recordLeaderContact(term uint64, now time.Duration) {
 
 // getLeaderDeadline returns the time after which a leader that stays silent is forgotten.
 func (e *election) getLeaderDeadline() time.Duration {
-	return e.lastLeaderContact + e.group.getTiming().leaderTimeout
+	deadline := e.lastLeaderContact + e.group.getTiming().leaderTimeout
+	if e.group.allowsSparseHeartbeats() {
+		deadline += sparseHeartbeatDelay
+	}
+	return deadline
 }
 
 // hasClusterTime reports whether the node's clock is valid. A leader without one serves reads, but refuses writes.

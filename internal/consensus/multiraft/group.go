@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,19 +24,22 @@ const (
 // Group is the local replica of one Raft group. It holds the Raft state and the Machine, and passes each event to
 // the part that is responsible for it (dispatch.go).
 type Group struct {
+	// A tick reads only these fields of a sleeping group, so they share the first cache line.
+	host   *Host
+	loop   *loop
+	leader directory.ReplicaID
+	sleepState
+	// The states of states.go are written on the loop, and read anywhere.
+	storageState, admissionState, role atomic.Uint32
+
 	id        directory.GroupID
 	replicaID directory.ReplicaID
-	host      *Host
-	loop      *loop
 	logger    *slog.Logger
 	options   GroupOptions
 	// storedEpoch is the newest epoch of the memberships that the replica had on disk at its creation.
 	storedEpoch directory.Epoch
 
 	// These fields are written on the loop, and read anywhere.
-	// The first three are the states of states.go.
-	storageState, admissionState, role atomic.Uint32
-
 	leaderNode    atomic.Uint32
 	membership    atomic.Pointer[directory.Membership]
 	needsCopy     atomic.Bool
@@ -59,9 +61,6 @@ type Group struct {
 	// epoch counts the replacements of node.
 	epoch     uint64
 	hardState raftpb.HardState
-	leader    directory.ReplicaID
-	// wakeAt is the elapsed time before which the group needs no tick (sleep.go).
-	wakeAt time.Duration
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
@@ -300,6 +299,7 @@ func (g *Group) proposeEntry(data []byte, allowsSoleVoter bool) error {
 		}
 		return ErrOverloaded
 	}
+	g.wakeAt = 0
 	g.markDirty()
 	return nil
 }
@@ -324,9 +324,11 @@ func (g *Group) isAvoided(voter directory.ReplicaID) bool {
 }
 
 func (g *Group) markDirty() {
+	if g.wakeAt != 0 && !g.canSleepWhileDirty() {
+		g.wakeAt = 0
+	}
 	if !g.isDirty {
 		g.isDirty = true
-		g.wakeAt = 0
 		g.loop.dirty = append(g.loop.dirty, g)
 		g.loop.scheduleFlush()
 	}

@@ -14,11 +14,54 @@ import (
 //
 // The time of the library stands still for as long as every follower answers. That is safe because no read depends on
 // CheckQuorum. The first missing reply returns the group to the library, which also gets the tick that it has missed.
+//
+// On a loop with many groups, the quiet heartbeats of an idle cell are also sparse: its leader sends none while it
+// sleeps, and so one with each advance entry. The followers on such a loop wait sparseHeartbeatDelay longer for their
+// leader. Any other follower keeps its timeout, which also exceeds the interval of advance entries.
+
+const (
+	heartbeatInterval = heartbeatTicks * tickInterval
+	// A sparse heartbeat follows the previous one after heartbeatInterval plus sparseHeartbeatDelay.
+	sparseHeartbeatDelay = 750 * time.Millisecond
+	// sparseReplyTimeout is how long a sleeping leader waits for the replies to a sparse heartbeat and its advance entry.
+	sparseReplyTimeout         = 2 * heartbeatInterval
+	defaultMinSparseGroupCount = 256
+)
 
 // heartbeatState describes the last heartbeat of a leader.
 type heartbeatState struct {
 	sentAt  time.Duration
 	isQuiet bool
+	// isSparse is set if the next heartbeat waits until the leader wakes.
+	isSparse bool
+}
+
+// isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has
+// very many groups.
+func (l *leadership) isHeartbeatDue(now time.Duration) bool {
+	if l.lastHeartbeat.isSparse {
+		return now >= l.lastHeartbeat.sentAt+heartbeatInterval
+	}
+	owner := l.group.loop
+	phaseCount := uint64(1 + len(owner.groups)/groupsPerHeartbeatTick)
+	return (owner.tickCount+uint64(l.group.id)%phaseCount)%heartbeatTicks == 0
+}
+
+// allowsSparseHeartbeats excludes a group across regions, whose followers notice the loss of a node late.
+func (g *Group) allowsSparseHeartbeats() bool {
+	return g.isMachineIdle && len(g.loop.groups) >= g.host.config.MinSparseGroupCount && !g.SpansRegions()
+}
+
+// handleSleepingTick runs on a sleeping leader. A sparse heartbeat is repeated only if a follower may need a repair.
+func (l *leadership) handleSleepingTick(now time.Duration) {
+	g, last := l.group, &l.lastHeartbeat
+	switch {
+	case !l.isHeartbeatDue(now):
+	case last.isSparse && g.node.IsReplicated() && l.areFollowersReady(last.sentAt, now):
+		g.heartbeatCheckAt = g.wakeAt
+	default:
+		l.handleTick(now)
+	}
 }
 
 func (l *leadership) sendHeartbeats(now time.Duration) {
@@ -27,6 +70,8 @@ func (l *leadership) sendHeartbeats(now time.Duration) {
 	isQuiescent := g.node.IsQuiescent()
 	isAnswered := (isQuiescent || previous.isQuiet) && l.areFollowersReady(previous.sentAt, now)
 	l.lastHeartbeat = heartbeatState{sentAt: now, isQuiet: isQuiescent && isAnswered && l.lags == nil}
+	isReplicated := isAnswered && l.lags == nil && g.node.IsReplicated()
+	l.lastHeartbeat.isSparse = isReplicated && g.allowsSparseHeartbeats()
 	l.recordCommit()
 	if l.lastHeartbeat.isQuiet {
 		for follower := range g.node.IterateFollowers {
@@ -96,7 +141,9 @@ func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isRe
 func (g *Group) handleHeartbeatReply(follower directory.ReplicaID, reply heartbeatReply, now time.Duration) {
 	g.leadership.recordReadiness(follower, reply, now)
 	// A tick of the library may have cleared its marks of activity, so the replies to its own heartbeats must reach it.
-	if g.leadership.lastHeartbeat.isQuiet && reply.term == g.hardState.Term && g.node.IsQuiescent() {
+	// The reply to a sparse heartbeat says nothing about the advance entry that has followed it.
+	last := &g.leadership.lastHeartbeat
+	if last.isQuiet && reply.term == g.hardState.Term && (last.isSparse || g.node.IsQuiescent()) {
 		return
 	}
 	g.stepRaft(&raftpb.Message{

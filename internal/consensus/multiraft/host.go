@@ -98,6 +98,8 @@ type Config struct {
 	Memory *arena.Arena
 	// MinAppendLimitBytes is the argument of flow.NewAppendCredit.
 	MinAppendLimitBytes int64
+	// MinSparseGroupCount is the number of groups on a loop from which idle ones have sparse heartbeats; 0 selects the default.
+	MinSparseGroupCount int
 	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
 	// leads, or nil. It runs on the loop, a few times a second.
 	PlanChange func(group directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID)
@@ -189,6 +191,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	config.Memory = cmp.Or(config.Memory, new(arena.Arena))
 	config.ParallelApplyBytes = cmp.Or(config.ParallelApplyBytes, defaultParallelApplyBytes)
+	config.MinSparseGroupCount = cmp.Or(config.MinSparseGroupCount, defaultMinSparseGroupCount)
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.tombstones = make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})

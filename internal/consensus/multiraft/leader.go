@@ -58,7 +58,7 @@ func (l *leadership) handleTick(now time.Duration) {
 	membership := g.membership.Load()
 	isOutgoing := membership.IsJoint() && !slices.Contains(membership.Voters, g.replicaID)
 	isDraining := g.host.isDraining.Load() || isOutgoing
-	if l.isHeartbeatDue() {
+	if l.isHeartbeatDue(now) {
 		l.sendHeartbeats(now)
 	} else if !isDraining && !membership.IsJoint() {
 		return
@@ -151,14 +151,6 @@ func (l *leadership) returnsToFirstRegion(membership *directory.Membership, vote
 	return !endpoint.IsRegional(preferred.GetNode()) && !endpoint.SpansRegions([]directory.ReplicaID{preferred, voter})
 }
 
-// isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has
-// very many groups.
-func (l *leadership) isHeartbeatDue() bool {
-	owner := l.group.loop
-	phaseCount := uint64(1 + len(owner.groups)/groupsPerHeartbeatTick)
-	return (owner.tickCount+uint64(l.group.id)%phaseCount)%heartbeatTicks == 0
-}
-
 func (l *leadership) isTransferring() bool {
 	l.isTransferStarted = l.isTransferStarted && l.group.node.BasicStatus().LeadTransferee != raft.None
 	return l.isTransferStarted
@@ -188,6 +180,9 @@ func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbe
 	interval.until = now
 	if reply.isReadyToLead {
 		interval.until += readyTimeout
+		if l.lastHeartbeat.isSparse {
+			interval.until += sparseHeartbeatDelay
+		}
 	}
 	interval.respondedAt = now
 	interval.generation = reply.generation

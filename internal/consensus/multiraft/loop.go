@@ -113,7 +113,7 @@ func (l *loop) handleTick() {
 }
 
 func (l *loop) tickGroup(group *Group, now time.Duration) {
-	if isRemoved := l.groupsByID[group.id] != group; !isRemoved {
+	if !group.isDeleted() {
 		group.handleTick(now)
 	}
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -11,6 +12,8 @@ const (
 	maxTickSliceCount  = 20
 	tickSliceInterval  = 2 * time.Millisecond
 	minTickSliceGroups = 8
+	// tickPrefetchDistance is a number of groups.
+	tickPrefetchDistance = 16
 	// A tick is divided only if the node has written minDividedTickLogBytes to its WAL since the previous one. Other
 	// nodes keep a single wake-up for each tick.
 	minDividedTickLogBytes = 256 << 10
@@ -61,7 +64,10 @@ func (s *tickSlices) finishTick() {
 func (s *tickSlices) tickGroups(groupCount int, now time.Duration) {
 	groups := s.remaining[:groupCount]
 	s.remaining = s.remaining[groupCount:]
-	for _, group := range groups {
+	for index, group := range groups {
+		if index+tickPrefetchDistance < len(groups) {
+			cpucache.PrefetchPrefix(groups[index+tickPrefetchDistance], cpucache.LineBytes)
+		}
 		s.tickGroup(group, now)
 	}
 }

@@ -214,7 +214,7 @@ func (t *truncation) isLargeLog(byteCount int) bool {
 // getReplicatedIndex returns the highest applied index that all followers of this leader have.
 func (t *truncation) getReplicatedIndex() uint64 {
 	index := t.group.applied.index
-	if t.group.node.IsQuiescent() {
+	if t.group.node.IsReplicated() {
 		return index
 	}
 	t.group.leadership.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) {

@@ -50,6 +50,8 @@ type steadyState struct {
 	collected EntryID
 	// replayEntryCount entries with replayBytes bytes of data are unknown to the library.
 	replayEntryCount, replayBytes int
+	// wasIdle is the result of isIdle for the previous steady state.
+	wasIdle bool
 	// members is empty on a follower. On a leader it includes the leader.
 	members    []member
 	quorumSize int
@@ -67,7 +69,9 @@ type member struct {
 
 // enterSteadyState starts the steady state if its conditions hold. The library has no pending output.
 func (n *Node) enterSteadyState() {
-	n.steady = steadyState{commitIndex: n.hardState.Commit, collected: n.log.last, members: n.steady.members[:0]}
+	n.steady = steadyState{
+		commitIndex: n.hardState.Commit, collected: n.log.last, members: n.steady.members[:0], wasIdle: n.steady.isIdle(),
+	}
 	switch status := n.library.BasicStatus(); {
 	case status.RaftState == raft.StateFollower:
 		n.steady.isActive = status.Lead != raft.None

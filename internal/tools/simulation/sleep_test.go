@@ -16,8 +16,11 @@ type idleScenario struct {
 	followers []*Node
 }
 
-func runIdleScenario(t *testing.T, run func(s idleScenario)) {
-	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 4, Tuning: node.Tuning{FlushInterval: 10 * time.Minute}}, seedCount: 4}, func(loaded *scenario) {
+func runIdleScenario(t *testing.T, run func(s idleScenario)) { runTunedIdleScenario(t, node.Tuning{}, run) }
+
+func runTunedIdleScenario(t *testing.T, tuning node.Tuning, run func(s idleScenario)) {
+	tuning.FlushInterval = 10 * time.Minute
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 4, Tuning: tuning}, seedCount: 4}, func(loaded *scenario) {
 		loaded.StopLoad()
 		loaded.Scheduler.RunFor(5*time.Second + chooseDuration(loaded.random, 0, time.Second))
 		s := idleScenario{scenario: loaded}
@@ -43,7 +46,7 @@ func (s idleScenario) waitForAdvance(timeout time.Duration, member *Node) {
 }
 
 func TestSleepingCellAdvancesEachSecond(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		term, sleepingCount := s.GetTerm(s.cell.ID), 0
 		const sampleCount = 500
 		for range sampleCount {
@@ -61,7 +64,7 @@ func TestSleepingCellAdvancesEachSecond(t *testing.T) {
 }
 
 func TestSleepingFollowersReplaceSilentLeader(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		s.leader.GetProcess().Pause()
 		s.waitForLeader(400*time.Millisecond, s.cell.ID, s.followers...)
 	})
@@ -85,7 +88,7 @@ func TestSleepingLeaderWithoutQuorumStepsDown(t *testing.T) {
 }
 
 func TestSleepingLeaderRepairsFollower(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		for _, interrupt := range []func() (end func()){
 			func() func() { return cutPower(s.followers[:1]) },
 			func() func() { s.partitionNodes(s.followers[0]); return s.Network.Heal },
@@ -102,7 +105,7 @@ func TestSleepingLeaderRepairsFollower(t *testing.T) {
 }
 
 func TestSleepingCellAnswersReadsAndWritesAtOnce(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		key := formatKey(s.cell, "key")
 		for _, member := range s.ListReplicaNodes(s.cell.ID) {
 			s.waitForSleep(s.ListReplicaNodes(s.cell.ID)...)
@@ -117,7 +120,7 @@ func TestSleepingCellAnswersReadsAndWritesAtOnce(t *testing.T) {
 }
 
 func TestSleepingCellReleasesLogOnNextTick(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		member := s.followers[0]
 		initial := member.GetGroup(s.cell.ID).GetCheckpointIndex()
 		member.GetRunning().Host.ReleaseLog([]directory.GroupID{s.cell.ID})
@@ -126,7 +129,7 @@ func TestSleepingCellReleasesLogOnNextTick(t *testing.T) {
 }
 
 func TestSleepingCellMovesReplica(t *testing.T) {
-	runIdleScenario(t, func(s idleScenario) {
+	runAtBothHeartbeatRates(t, func(s idleScenario) {
 		target := s.AddNode(0, s.followers[0].Identity.Zone)
 		s.WaitUntil(failoverTimeout, "the move has begun", func() bool {
 			return target.GetRunning() != nil && s.RequestMove(s.cell.ID, s.followers[0], target) && s.GetMembership(s.cell.ID).IsChanging() || target.GetGroup(s.cell.ID) != nil
