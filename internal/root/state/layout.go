@@ -238,9 +238,16 @@ func (s *State) alignValues(reported cut.Positions) []int64 {
 		return reported.Values
 	}
 	values := make([]int64, len(starts))
-	for index, start := range starts {
-		if reportedIndex, isFound := slices.BinarySearchFunc(reported.Starts, start, bytes.Compare); isFound {
+	for index, reportedIndex := 0, 0; index < len(starts) && reportedIndex < len(reported.Starts); {
+		order := bytes.Compare(starts[index], reported.Starts[reportedIndex])
+		if order == 0 {
 			values[index] = reported.Values[reportedIndex]
+		}
+		if order <= 0 {
+			index++
+		}
+		if order >= 0 {
+			reportedIndex++
 		}
 	}
 	return values

@@ -25,7 +25,11 @@ type PlacementChange struct {
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
-	next := s.Directory.Clone()
+	// A rule replaces only Rules, and a copy of thousands of cells would take most of its time.
+	next := new(*s.Directory)
+	if change.UpdateRule == nil {
+		next = s.Directory.Clone()
+	}
 	var err error
 	switch {
 	case change.UpdateRule != nil:
