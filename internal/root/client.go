@@ -22,8 +22,8 @@ type ClientConfig struct {
 	Loop     executor.Executor
 	// TreeLoop receives cuts and answers their readers, so that no number of readers delays Loop. nil selects Loop.
 	TreeLoop executor.Executor
-	// ReadWorkers, which run one task at a time, build large answers. DirectoryWorkers encode the directory for other
-	// nodes. nil selects TreeLoop.
+	// ReadWorkers, which run one task at a time, build large answers. DirectoryWorkers encode and decode
+	// directories. nil selects TreeLoop.
 	ReadWorkers, DirectoryWorkers executor.Executor
 	// FanIn is aggregator.Tuning.FanIn.
 	FanIn int
@@ -103,7 +103,7 @@ func startLimitedCall[Value any](c *Client, requestLimit int64, invalid *cutline
 		if err != nil {
 			done(zero, err)
 		} else if value, err := decode(received.body); err != nil {
-			done(zero, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the response of the root: %v", err))
+			done(zero, newDecodeError(err))
 		} else {
 			done(value, nil)
 		}

@@ -51,7 +51,8 @@ type machine struct {
 	state   *state.State
 	log     *cutlog.Log
 	// encodeDirectory encodes state.Directory once, and is safe on a worker.
-	encodeDirectory func() []byte
+	encodeDirectory  func() []byte
+	directoryAnswers directoryAnswers
 	// getLostThrough returns findLostThrough of state.Directory, and is safe on a worker.
 	getLostThrough func() int64
 	// latest is state.Latest, for other goroutines.

@@ -14,7 +14,7 @@ import (
 
 // PlacementResult is the result of a state.PlacementChange.
 type PlacementResult struct {
-	// Directory shows the change. After a retry it also shows later ones, which may have undone it, so no result may be
+	// Directory shows the change. It may also show later ones, which may have undone it, so no result may be
 	// derived from it.
 	Directory *directory.Directory
 	// Rule is the rule as an update that is no deletion has left it.
@@ -26,8 +26,21 @@ const ruleMarker = 0xff
 
 // ChangePlacement applies change at most once.
 func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(PlacementResult, error)) {
-	decode := func(body []byte) (PlacementResult, error) { return decodePlacementResult(body, change.UpdateRule) }
-	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), decode, done)
+	keepBody := func(body []byte) ([]byte, error) { return body, nil }
+	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), keepBody, func(body []byte, err error) {
+		if err != nil {
+			done(PlacementResult{}, err)
+			return
+		}
+		// ClientConfig.Loop also sends the reports of the node, and a large directory would delay those by milliseconds.
+		c.config.DirectoryWorkers.Post(func() {
+			if result, err := decodePlacementResult(body, change.UpdateRule); err != nil {
+				done(PlacementResult{}, newDecodeError(err))
+			} else {
+				done(result, nil)
+			}
+		})
+	})
 }
 
 func prependRule(rule *cutlinev1.Rule, encodedDirectory []byte) []byte {

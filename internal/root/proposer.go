@@ -201,8 +201,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.change.LegacyRestoreTime != 0:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
-			encodeDirectory, rule := m.encodeDirectory, result.Rule
-			m.service.config.DirectoryWorkers.Post(func() { waiting.request.sendBody(prependRule(rule, encodeDirectory())) })
+			m.answerWithDirectory(directoryAnswer{request: waiting.request, rule: result.Rule})
 		default:
 			waiting.request.sendBody(nil)
 		}

@@ -149,6 +149,10 @@ func newOutcomeUnknown(format string, arguments ...any) *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, format, arguments...)
 }
 
+func newDecodeError(err error) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the response of the root: %v", err)
+}
+
 func newOverloaded() *cutlinev1.Error {
 	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "the root has too many requests")
 	err.RetryAfterMs = uint32(maxRetryDelay.Milliseconds())
