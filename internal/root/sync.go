@@ -200,17 +200,7 @@ func (r *directoryRelay) startSync() {
 		knownVersion: base.Version, retentionIndex: known.RootIndex, baseVersion: base.Version,
 		awaitsChange: usesTree && remaining > maxSyncHold,
 	}
-	handleResponse := func(received *response, failure *cutlinev1.Error) {
-		var result syncResult
-		var err error = failure
-		var age time.Duration
-		if failure == nil {
-			reader := codec.NewReader(received.body)
-			if received.isFromSource {
-				age = time.Duration(reader.ReadInt())
-			}
-			result, err = client.decodeSyncResult(reader.ReadRest(), base)
-		}
+	finishSync := func(received *response, result syncResult, age time.Duration, err error) {
 		result.retention = cmp.Or(result.retention, known)
 		r.handle(result.directory, result.retention, err)
 		delay := r.getPollInterval()
@@ -221,6 +211,21 @@ func (r *directoryRelay) startSync() {
 			}
 		}
 		client.config.TreeLoop.PostAfter(delay, r.startSync)
+	}
+	handleResponse := func(received *response, failure *cutlinev1.Error) {
+		if failure != nil {
+			finishSync(nil, syncResult{}, 0, failure)
+			return
+		}
+		reader, answeredAt := codec.NewReader(received.body), client.config.Clock.GetElapsed()
+		if received.isFromSource {
+			answeredAt -= time.Duration(reader.ReadInt())
+		}
+		// A whole directory would delay the cuts of this node and its children by milliseconds.
+		client.config.DirectoryWorkers.Post(func() {
+			result, err := client.decodeSyncResult(reader.ReadRest(), base)
+			client.config.TreeLoop.Post(func() { finishSync(received, result, client.config.Clock.GetElapsed()-answeredAt, err) })
+		})
 	}
 	const timeout = 5 * time.Second
 	maxSourceWait := min(max(remaining, 0)+syncRefusalLead, sourceTimeout)
