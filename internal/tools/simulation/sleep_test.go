@@ -16,7 +16,9 @@ type idleScenario struct {
 	followers []*Node
 }
 
-func runIdleScenario(t *testing.T, run func(s idleScenario)) { runTunedIdleScenario(t, node.Tuning{}, run) }
+func runIdleScenario(t *testing.T, run func(s idleScenario)) {
+	runTunedIdleScenario(t, node.Tuning{}, run)
+}
 
 func runTunedIdleScenario(t *testing.T, tuning node.Tuning, run func(s idleScenario)) {
 	tuning.FlushInterval = 10 * time.Minute
