@@ -86,3 +86,30 @@ func TestSparseHeartbeatsUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+// The cells of a random run are rarely idle, so this test injects faults without a load.
+func TestSparseCellRecoversFromFaultsWithoutRequests(t *testing.T) {
+	runSparseScenario(t, func(s idleScenario) {
+		replicas := s.ListReplicaNodes(s.cell.ID)
+		faults := []func(target *Node) (end func()){
+			func(target *Node) func() { return cutPower([]*Node{target}) },
+			func(target *Node) func() { s.partitionNodes(target); return s.Network.Heal },
+			func(target *Node) func() { return stallExecutor(target, "raft") },
+			func(target *Node) func() { return stallExecutor(target, "wal") },
+		}
+		for range 8 {
+			end := faults[s.random.IntN(len(faults))](replicas[s.random.IntN(len(replicas))])
+			s.Scheduler.RunFor(chooseDuration(s.random, 0, 4*time.Second))
+			end()
+			for _, member := range replicas {
+				s.waitForAdvance(failoverTimeout, member)
+			}
+			s.waitForSleep(replicas...)
+		}
+		preferred := s.GetMembership(s.cell.ID).Voters[0].GetNode()
+		s.WaitUntil(30*time.Second, "the preferred voter leads", func() bool {
+			leader := s.FindLeader(s.cell.ID)
+			return leader != nil && leader.GetID() == preferred
+		})
+	})
+}
