@@ -55,6 +55,8 @@ type connection struct {
 	// first unanswered ping. They exclude the time in which this process did not run.
 	silence, pingAge    time.Duration
 	isPinged, isPingDue bool
+	// peakPingAge is the pingAge that a response ended at peakPingAt.
+	peakPingAge, peakPingAt time.Duration
 	// receivedBytes estimates the input of the stream since pingAge was last 0. It does not need the mutex.
 	receivedBytes atomic.Int64
 	// roundTrip is the shortest time that any response has taken.
@@ -227,6 +229,10 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.Duration) {
 	if !n.hasResponded {
 		n.roundTrip, n.region = now-n.openedAt, response.Region
+	}
+	if n.pingAge > 0 && n.pingAge >= n.getPeakPingAge(now) {
+		n.peakPingAge = n.pingAge
+		n.peakPingAt = now
 	}
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now

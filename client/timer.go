@@ -22,6 +22,8 @@ const (
 	failoverTimeout        = 225 * time.Millisecond
 	// maxCongestedTimeout bounds the result of getCongestedTimeout.
 	maxCongestedTimeout = 2 * time.Second
+	// A late answer to a ping counts towards that result for peakPingDuration.
+	peakPingDuration = 3 * time.Second
 	// A busy Client asks a slow node after slowPingInterval whether it takes clients again.
 	slowPingInterval = 200 * time.Millisecond
 	connectTimeout   = 5 * time.Second
@@ -180,7 +182,7 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 			timeout = failoverTimeout
 		}
 		timeout = (timeout + 2*checked.roundTrip) << min(checked.endpoint.silenceCount, 4)
-		if timeout = max(timeout, c.getCongestedTimeout(checked)); checked.pingAge >= timeout {
+		if timeout = max(timeout, c.getCongestedTimeout(checked, now)); checked.pingAge >= timeout {
 			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
@@ -195,19 +197,33 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 	}
 }
 
-// getCongestedTimeout returns twice the latency of the fastest busy connection other than silent, or 0. If all are
-// slow, this machine or its network is overloaded. New connections and repeated attempts would add to that.
-func (c *Client) getCongestedTimeout(silent *connection) (timeout time.Duration) {
+// getCongestedTimeout returns twice the delay of the connections other than silent, or 0. That is the latency of the
+// fastest busy one, or a recent ping of the one that would replace silent. If those are slow too, this machine or its
+// network is overloaded. New connections and repeated attempts would add to that.
+func (c *Client) getCongestedTimeout(silent *connection, now time.Duration) time.Duration {
+	var delay time.Duration
 	for _, target := range c.endpoints {
 		other := target.connection
 		if other == nil || other == silent {
 			continue
 		}
 		if other.inFlight.count > minRunningLimit && other.lastLatency > 0 {
-			timeout = min(cmp.Or(timeout, maxCongestedTimeout), 2*other.lastLatency)
+			delay = min(cmp.Or(delay, other.lastLatency), other.lastLatency)
 		}
 	}
-	return timeout
+	// Without this, the first answer after a stall of all connections would fail each of the others.
+	if alternative := c.selectConnection(silent.endpoint); alternative != nil && alternative != silent {
+		delay = max(delay, alternative.getPeakPingAge(now))
+	}
+	return min(2*delay, maxCongestedTimeout)
+}
+
+// getPeakPingAge returns the highest recent age at which a ping of n was answered, or 0.
+func (n *connection) getPeakPingAge(now time.Duration) time.Duration {
+	if now-n.peakPingAt > peakPingDuration {
+		return 0
+	}
+	return n.peakPingAge
 }
 
 // recordSilence doubles the next liveness timeout of the endpoint of n.

@@ -57,6 +57,7 @@ func TestLivenessSeparatesFailuresFromStalls(t *testing.T) {
 	const millisecond = time.Millisecond
 	for start := time.Second; start < time.Second+300*millisecond; start += 7 * millisecond {
 		failure, short, long := stall{start, time.Hour}, stall{start, start + 150*millisecond}, stall{start, start + 600*millisecond}
+		medium := stall{start, start + 450*millisecond}
 		for _, test := range []struct {
 			name        string
 			roundTrip   time.Duration
@@ -72,6 +73,9 @@ func TestLivenessSeparatesFailuresFromStalls(t *testing.T) {
 			{"stall of a distant node", 200 * millisecond, stall{}, []stall{short, {}}, 0},
 			{"stall of a node 200 ms away each way", 400 * millisecond, stall{}, []stall{short, {}}, 0},
 			{"stall of both nodes", millisecond, stall{}, []stall{long, long}, 0},
+			{"stall of both nodes that ends first on the standby", millisecond, stall{}, []stall{long, medium}, 0},
+			{"silent failure during a stall of the standby", millisecond, stall{}, []stall{failure, medium}, 950 * millisecond},
+			{"silent failure after a short stall of the standby", millisecond, stall{}, []stall{failure, short}, 350 * millisecond},
 			{"stall of the client", millisecond, long, []stall{{}, {}}, 0},
 			{"stall of the machine", millisecond, long, []stall{long, long}, 0},
 		} {
