@@ -51,6 +51,9 @@ func (c *LinkCredits) IsLate(now, maxDelay time.Duration) bool {
 	return c.sentBytes > c.acknowledged.sentBytes && now-c.acknowledged.sentAt > maxDelay && now < c.nextProbeAt
 }
 
+// GetAnsweredSendTime returns when the last answered request was sent, or the first one after an idle time.
+func (c *LinkCredits) GetAnsweredSendTime() time.Duration { return c.acknowledged.sentAt }
+
 // RecordRequest counts a request, and returns the argument of its RecordAnswer.
 func (c *LinkCredits) RecordRequest(sizeBytes int, now time.Duration) LinkOffset {
 	if c.sentBytes == c.acknowledged.sentBytes {

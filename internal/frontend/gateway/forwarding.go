@@ -229,7 +229,7 @@ func (f *FrontEnd) expireForwards() {
 		}
 		lateAge := f.config.Endpoint.GetLateReadAge(checked.node)
 		abandonAttempts(checked, func(attempt *forwardedAttempt) bool {
-			if now >= attempt.timeoutAt {
+			if now >= attempt.timeoutAt || f.gateway.canLeavePairedNode(checked, attempt, now) {
 				f.gateway.recordPairedFailure(checked.node, attempt)
 				return true
 			}

@@ -12,6 +12,8 @@ const (
 	pairedFailureDuration = 30 * time.Second
 	// An attempt that fails sooner than minPairedFailureDelay after one round trip costs its call little time.
 	minPairedFailureDelay = 100 * time.Millisecond
+	// A paired node is silent if it has answered nothing that was sent in the last round trip and pairedSilenceTimeout.
+	pairedSilenceTimeout = 250 * time.Millisecond
 )
 
 // pairedFailures holds the nodes of other regions that have recently spent the time of an attempt without a result.
@@ -51,4 +53,22 @@ func (g *Gateway) recordPairedFailure(node directory.NodeID, attempt *forwardedA
 	if now-attempt.sentAt > g.config.Endpoint.GetRoundTrip(node)+minPairedFailureDelay {
 		g.pairedFailures.expiryByNode.Store(node, now+pairedFailureDuration)
 	}
+}
+
+// canLeavePairedNode reports whether attempt is a first one on a silent paired node, while another node of that region
+// answers pings. The silent node counts as down only after a second, because the fault may be between the regions.
+func (g *Gateway) canLeavePairedNode(paired *link, attempt *forwardedAttempt, now time.Duration) bool {
+	if now-attempt.sentAt < pairedSilenceTimeout {
+		return false
+	}
+	c, endpoint := attempt.call, g.config.Endpoint
+	isPaired := c.route.remoteNodes != nil && !c.route.spansRegions && c.scope == scopeOrigin
+	if !isPaired || c.requiredNode != 0 || c.failureCount > 0 {
+		return false
+	}
+	silence := now - max(attempt.sentAt, paired.credits.GetAnsweredSendTime()) - endpoint.GetRoundTrip(paired.node)
+	if silence < pairedSilenceTimeout || endpoint.IsResponsive(paired.node) {
+		return false
+	}
+	return g.selectPairedNode(c.route.remoteNodes, 1) != 0
 }
