@@ -16,15 +16,16 @@ const (
 	saturationStepScore = 4
 	// maxSaturationPenalty relieves a node with half the speed of the others.
 	maxSaturationPenalty = MaxPenalty / 2
-	// A node whose scheduling delay exceeds minStarvedDelay lacks CPU time, and not because of a hot cell that would
-	// saturate its next leader too. It may be much slower than the others, and the round trips of a congested network
-	// hide that from Demotion. Its score therefore rises by starvedIncrement, and its penalty up to MaxPenalty.
-	minStarvedDelay  = 3 * time.Millisecond
-	starvedIncrement = 2
+	// A node is starved if its CPUShortage exceeds the median of its region by starvedShortage. Unlike a queue, a shortage
+	// does not spread to the peers, and is not caused by a hot cell that would saturate its next leader too.
+	starvedShortage = time.Second / 4
+	// The score of a starved node rises by starvedIncrement for each multiple of the least saturated delay. Its replicas
+	// fall behind as fast as its queue grows, and their cells wait for that backlog if another voter fails.
+	starvedIncrement = 3
 	// Headroom has a score of the same kind. The penalty falls by 1 at headroomScore, which takes at least 30 s.
 	headroomScore = 60
 	// The end of a starvation shows without any load, so such a penalty falls every 4 s.
-	starvedHeadroomIncrement = 8
+	starvedHeadroomStep = 8
 )
 
 // Saturation decides the Penalty of a node that cannot carry an equal share of the load, although it is not slow
@@ -34,40 +35,43 @@ type Saturation struct {
 	penalty  Penalty
 	score    int
 	headroom int
-	// wasStarved is Comparison.isStarved at the last rise of penalty.
+	// wasStarved is set if the node was starved at the last rise of penalty.
 	wasStarved bool
 }
 
 // UpdatePenalty returns the penalty of the node after comparison.
 func (s *Saturation) UpdatePenalty(comparison Comparison) Penalty {
-	medianDelay := comparison.GetMedianLoopDelay()
+	ownDelay, medianDelay := comparison.Own.LoopDelay, comparison.GetMedianLoopDelay()
 	// Many virtual machines wait some milliseconds for a CPU. Without a queue, that is normal up to minSlowLatency.
 	minDelay := min(minSaturatedDelay+comparison.SchedulingDelay, minSlowLatency)
 	maxDelay := max(saturatedFactor*medianDelay, minDelay)
-	increment, maxPenalty := 1, maxSaturationPenalty
-	isStarved := comparison.isStarved()
-	if isStarved {
-		increment, maxPenalty = starvedIncrement, MaxPenalty
-	}
-	if medianDelay > 0 && comparison.Own.LoopDelay > maxDelay {
-		s.score = min(s.score+increment, saturationScore)
-	} else {
+	excessShortage := comparison.getExcessShortage()
+	isStarved := excessShortage > starvedShortage
+	// The queue of a starved node may be that of its WAL.
+	_, medianSyncLatency := comparison.GetMedians()
+	starvedDelay := max(ownDelay, comparison.Own.SyncLatency-2*medianSyncLatency)
+	maxPenalty := maxSaturationPenalty
+	switch {
+	case medianDelay > 0 && isStarved && starvedDelay > minDelay:
+		s.score += int(starvedIncrement * starvedDelay / minDelay)
+		maxPenalty = MaxPenalty
+	case medianDelay > 0 && ownDelay > maxDelay:
+		s.score++
+	default:
 		s.score = max(s.score-1, 0)
 	}
 	mayRise := s.penalty > 0 || !comparison.isPenaltyLimitReached(math.MaxUint64)
-	if s.score == saturationScore && mayRise && s.penalty < maxPenalty {
+	for s.score >= saturationScore && mayRise && s.penalty < maxPenalty {
 		s.penalty++
 		s.wasStarved = isStarved
 		s.score -= saturationStepScore
 	}
+	s.score = min(s.score, saturationScore)
 	switch {
-	case comparison.Own.LoopDelay > maxDelay/2:
-		s.headroom = max(s.headroom-1, 0)
-	case s.penalty == 0:
-	case s.wasStarved && !isStarved:
-		s.headroom += starvedHeadroomIncrement
-	default:
-		s.headroom++
+	case ownDelay > maxDelay/2 || excessShortage > starvedShortage/2:
+		s.headroom = max(s.headroom-s.getHeadroomStep(), 0)
+	case s.penalty > 0:
+		s.headroom += s.getHeadroomStep()
 	}
 	if s.headroom >= headroomScore {
 		s.penalty--
@@ -76,7 +80,18 @@ func (s *Saturation) UpdatePenalty(comparison Comparison) Penalty {
 	return s.penalty
 }
 
-// isStarved is true for at most a third of the region, even if more nodes got their penalties at the same time.
-func (c Comparison) isStarved() bool {
-	return c.SchedulingDelay > minStarvedDelay && !c.isPenaltyLimitReached(c.Own.ID)
+func (s *Saturation) getHeadroomStep() int {
+	if s.wasStarved {
+		return starvedHeadroomStep
+	}
+	return 1
+}
+
+// getExcessShortage returns by how much Own.CPUShortage exceeds the median. It is 0 once a third of the region has
+// penalties and lower IDs, which bounds the starved nodes even if more got their penalties at the same time.
+func (c Comparison) getExcessShortage() time.Duration {
+	if c.isPenaltyLimitReached(c.Own.ID) {
+		return 0
+	}
+	return c.Own.CPUShortage - c.getMedian(func(report NodeReport) time.Duration { return report.CPUShortage })
 }

@@ -48,31 +48,44 @@ func TestSaturationPenalty(t *testing.T) {
 	}
 }
 
-func TestStarvedNodeGivesUpAllItsWork(t *testing.T) {
-	peers := make([]NodeReport, 11)
-	for index := range peers {
-		peers[index].LoopDelay = 2 * time.Millisecond
+func TestStarvationPenalty(t *testing.T) {
+	// Each phase continues the previous one. The scheduling delay is 15 ms.
+	phases := []struct {
+		name                          string
+		seconds                       int
+		ownDelayMs, peerDelayMs       int
+		ownShortageMs, peerShortageMs int
+		expected                      Penalty
+	}{
+		{"shortage without a queue", 60, 20, 2, 500, 50, 0},
+		{"equal shortage of all nodes", 60, 90, 60, 500, 400, 0},
+		{"brief short queue", 1, 21, 2, 500, 50, 0},
+		{"lasting short queue", 2, 21, 2, 500, 50, 3},
+		{"short queue that no penalty ends", 4, 21, 2, 500, 50, MaxPenalty},
+		{"longer queues of the peers", 120, 30, 220, 500, 50, MaxPenalty},
+		{"smaller shortage without a queue", 120, 5, 2, 250, 50, MaxPenalty},
+		{"end of the shortage", 32, 2, 2, 50, 50, 0},
+		{"long queues of all nodes", 1, 200, 220, 500, 50, MaxPenalty},
 	}
-	own := NodeReport{LoopDelay: 20 * time.Millisecond}
-	comparison := Comparison{Own: own, Peers: peers, SchedulingDelay: 6 * time.Millisecond}
-	var saturation Saturation
-	withoutQueue := comparison
-	withoutQueue.SchedulingDelay = 15 * time.Millisecond
-	for range time.Minute / ComparisonInterval {
-		saturation.UpdatePenalty(withoutQueue)
-	}
-	for second, expected := range []Penalty{0, 0, 1, 2, 3, 4, 5, 6, 7, MaxPenalty, MaxPenalty} {
-		saturation.UpdatePenalty(comparison)
-		if penalty := saturation.UpdatePenalty(comparison); penalty != expected {
-			t.Fatalf("the penalty after %d s is %d; expected %d", second+1, penalty, expected)
+	newReport := func(delayMs, shortageMs int) NodeReport {
+		return NodeReport{
+			LoopDelay:   time.Duration(delayMs) * time.Millisecond,
+			CPUShortage: time.Duration(shortageMs) * time.Millisecond,
 		}
 	}
-	comparison = Comparison{Own: peers[0], Peers: peers}
-	for range 32 * time.Second / ComparisonInterval {
-		saturation.UpdatePenalty(comparison)
-	}
-	if saturation.penalty != 0 {
-		t.Errorf("the penalty is %d, 32 s after the starvation", saturation.penalty)
+	var saturation Saturation
+	for _, phase := range phases {
+		comparison := Comparison{
+			Own:             newReport(phase.ownDelayMs, phase.ownShortageMs),
+			Peers:           slices.Repeat([]NodeReport{newReport(phase.peerDelayMs, phase.peerShortageMs)}, 11),
+			SchedulingDelay: 15 * time.Millisecond,
+		}
+		for range time.Duration(phase.seconds) * time.Second / ComparisonInterval {
+			saturation.UpdatePenalty(comparison)
+		}
+		if saturation.penalty != phase.expected {
+			t.Fatalf("%s: the penalty is %d; expected %d", phase.name, saturation.penalty, phase.expected)
+		}
 	}
 }
 
@@ -87,6 +100,7 @@ func TestOnlyThirdOfRegionGivesUpAllItsWork(t *testing.T) {
 		for index := range saturations {
 			own := &reports[index]
 			own.LoopDelay = 50 * time.Millisecond
+			own.CPUShortage = time.Second / 2
 			peers := slices.Concat(previous[:index], previous[index+1:])
 			comparison := Comparison{Own: *own, Peers: peers, SchedulingDelay: own.LoopDelay}
 			own.Penalty = saturations[index].UpdatePenalty(comparison)

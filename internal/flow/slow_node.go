@@ -73,7 +73,9 @@ type NodeReport struct {
 	SyncLatency time.Duration
 	// LoopDelay is the time that a task waits for the slowest of its event loops.
 	LoopDelay time.Duration
-	Penalty   Penalty
+	// CPUShortage is the part of each second in which the process could not get a CPU.
+	CPUShortage time.Duration
+	Penalty     Penalty
 }
 
 // GetAnswerDelay returns the time until a loop of the node answers a peer. Unlike a ping, that includes LoopDelay.

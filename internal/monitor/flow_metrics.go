@@ -18,4 +18,6 @@ func collectFlowControl(metrics sink, running *Running) {
 		speed.RoundTrip.Seconds())
 	addGauge(metrics, "loop_delay_seconds", "How long a task waits for the slowest event loop of this node.",
 		speed.LoopDelay.Seconds())
+	addGauge(metrics, "cpu_shortage_ratio", "The part of the time in which this node could not get a CPU.",
+		speed.CPUShortage.Seconds())
 }

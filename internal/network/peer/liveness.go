@@ -216,20 +216,21 @@ func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	shortage := reader.ReadUint()
 	observedRoundTrip := time.Duration(reader.ReadInt())
-	sentAt := reader.ReadRest()
+	repeatedFields := reader.ReadRest()
 	if reader.Err() != nil || e.config.IsStalled() {
 		return
 	}
 	sender := e.getPeer(from)
 	sender.shortage.Store(shortage)
-	sender.speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
+	_, cpuShortage := readRepeatedFields(codec.NewReader(repeatedFields))
+	sender.speed.recordPing(observedRoundTrip, cpuShortage, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
 	pong = codec.AppendUint(pong, uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
 	pong = codec.AppendInt(pong, reading.AcceptedTime)
 	pong = codec.AppendUint(pong, e.shortage.Load())
-	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
+	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), repeatedFields...))
 }
 
 func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
@@ -239,7 +240,8 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reading.AcceptedTime = reader.ReadInt()
 	shortage := reader.ReadUint()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
-	roundTrip := now - time.Duration(reader.ReadInt())
+	sentAt, _ := readRepeatedFields(reader)
+	roundTrip := now - sentAt
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}

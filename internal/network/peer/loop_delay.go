@@ -16,6 +16,10 @@ const (
 	maxLoopDelaySample = 400 * time.Millisecond
 	// maxTickLateness does the same for one pause of the process.
 	maxTickLateness = 2 * tickInterval
+	// A tick that is later than minShortageLateness found no CPU. Timers alone are late by up to 1 ms.
+	minShortageLateness = 2 * time.Millisecond
+	// cpuShortageWeight is the inverse of the weight of one tick in loopDelayMeter.cpuShortage.
+	cpuShortageWeight = 20
 	// minPauseDuration exceeds each silence timeout.
 	minPauseDuration = 2 * time.Second
 )
@@ -35,6 +39,8 @@ type loopDelayMeter struct {
 	average   time.Duration
 	// schedulingDelay is the part of average that the ticks have measured.
 	schedulingDelay time.Duration
+	// cpuShortage is flow.NodeReport.CPUShortage. Each tick samples whether the process can get a CPU, whatever its load.
+	cpuShortage time.Duration
 	// tickDueAt is 0 before the first tick. tickCount and totalLateness count from the last sample.
 	tickDueAt     time.Duration
 	tickCount     int
@@ -47,10 +53,22 @@ func (e *Endpoint) measureTickLateness(now time.Duration) {
 	meter.tickCount++
 	lateness := max(now-cmp.Or(meter.tickDueAt, now), 0)
 	meter.totalLateness += min(lateness, maxTickLateness)
+	meter.sampleCPUShortage(min(lateness, maxTickLateness))
 	if lateness >= minPauseDuration && e.handlePause != nil {
 		e.handlePause()
 	}
 	meter.tickDueAt = now + executor.GetAlignedDelay(e.config.Clock, tickInterval, 0)
+}
+
+// sampleCPUShortage counts a tick with lateness, and the ticks that were skipped meanwhile.
+func (m *loopDelayMeter) sampleCPUShortage(lateness time.Duration) {
+	var sample time.Duration
+	if lateness > minShortageLateness {
+		sample = time.Second
+	}
+	for range 1 + lateness/tickInterval {
+		m.cpuShortage += (sample - m.cpuShortage) / cpuShortageWeight
+	}
 }
 
 // measureLoopDelay returns the moving average up to its previous call, and starts the next sample.

@@ -28,6 +28,8 @@ type peerSpeed struct {
 	// observedRoundTrip is the peer's measurement of this node.
 	observedRoundTrip time.Duration
 	observedAt        time.Duration
+	// cpuShortage is that of the ping at observedAt.
+	cpuShortage time.Duration
 }
 
 // SpeedStatus is the result of a node's last comparison with its region.
@@ -130,17 +132,29 @@ func (e *Endpoint) IsAvoided(node directory.NodeID, key uint64) bool {
 	return true
 }
 
-func (s *peerSpeed) appendPing(ping []byte, now time.Duration) []byte {
+// appendPing ends with the fields that a pong repeats. Earlier releases accept further fields only there.
+func (s *peerSpeed) appendPing(ping []byte, cpuShortage, now time.Duration) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ping = codec.AppendInt(ping, int64(s.roundTrips.GetUpperQuartile(now)))
-	return codec.AppendInt(ping, int64(now))
+	ping = codec.AppendInt(ping, int64(now))
+	return codec.AppendInt(ping, int64(cpuShortage))
 }
 
-func (s *peerSpeed) recordPing(observedRoundTrip, now time.Duration) {
+// readRepeatedFields returns a cpuShortage of 0 for the ping of an earlier release.
+func readRepeatedFields(reader *codec.Reader) (sentAt, cpuShortage time.Duration) {
+	sentAt = time.Duration(reader.ReadInt())
+	if reader.HasMore() {
+		cpuShortage = time.Duration(reader.ReadInt())
+	}
+	return sentAt, cpuShortage
+}
+
+func (s *peerSpeed) recordPing(observedRoundTrip, cpuShortage, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observedRoundTrip = observedRoundTrip
+	s.cpuShortage = cpuShortage
 	s.observedAt = now
 }
 
@@ -211,7 +225,11 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 			observed = append(observed, speed.observedRoundTrip)
 		}
 		if speed.reportedAt > 0 && now-speed.reportedAt <= flow.MaxReportAge {
-			comparison.Peers = append(comparison.Peers, speed.report)
+			report := speed.report
+			if now-speed.observedAt <= flow.MaxReportAge {
+				report.CPUShortage = speed.cpuShortage
+			}
+			comparison.Peers = append(comparison.Peers, report)
 		}
 		if known.hasFailedChannel.Load() {
 			comparison.FailedPeerCount++
@@ -226,6 +244,8 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		RoundTrip:   flow.CombineRoundTrips(observed),
 		SyncLatency: e.measureSyncLatency(),
 		LoopDelay:   e.measureLoopDelay(now),
+		// 0 would mean unknown.
+		CPUShortage: max(e.speed.loopDelay.cpuShortage, time.Nanosecond),
 	}
 	comparison.SchedulingDelay = e.speed.loopDelay.schedulingDelay
 	return comparison
@@ -269,14 +289,14 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 			"round_trip", status.RoundTrip, "median_round_trip", status.MedianRoundTrip,
 			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency,
 			"loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
-			"peers_with_failed_channels", comparison.FailedPeerCount)
+			"cpu_shortage_per_second", status.CPUShortage, "peers_with_failed_channels", comparison.FailedPeerCount)
 	case 0:
 		e.config.Logger.Info("this node has regained its share of leaderships and clients")
 	default:
 		if status.Penalty > previous.Penalty {
 			e.config.Logger.Info("this node is saturated, and hands over a part of its leaderships and clients",
 				"eighths", status.Penalty, "loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
-				"scheduling_delay", comparison.SchedulingDelay)
+				"cpu_shortage_per_second", status.CPUShortage)
 		}
 	}
 	e.speed.status.Store(&status)
