@@ -87,6 +87,14 @@ func TestLivenessSeparatesFailuresFromStalls(t *testing.T) {
 	}
 }
 
+// The Client cannot tell this stall of its own network from the loss of both nodes.
+func TestKnownBugEqualStallOfAllConnectionsCausesFailover(t *testing.T) {
+	shared := stall{time.Second, 2 * time.Second}
+	if simulateLiveness(time.Millisecond, stall{}, shared, shared) == 0 {
+		t.Fatal("the client has kept its primary connection, so the known bug is fixed")
+	}
+}
+
 // stalledLoop collects its tasks.
 type stalledLoop struct {
 	executor.Loop

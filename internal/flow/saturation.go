@@ -36,7 +36,8 @@ type Saturation struct {
 	score    int
 	headroom int
 	// wasStarved is set if the node was starved at the last rise of penalty.
-	wasStarved bool
+	wasStarved             bool
+	previousExcessShortage time.Duration
 }
 
 // UpdatePenalty returns the penalty of the node after comparison.
@@ -46,7 +47,9 @@ func (s *Saturation) UpdatePenalty(comparison Comparison) Penalty {
 	minDelay := min(minSaturatedDelay+comparison.SchedulingDelay, minSlowLatency)
 	maxDelay := max(saturatedFactor*medianDelay, minDelay)
 	excessShortage := comparison.getExcessShortage()
-	isStarved := excessShortage > starvedShortage
+	// If most nodes lose CPU time at once, the first comparison precedes their reports of that.
+	isStarved := min(excessShortage, s.previousExcessShortage) > starvedShortage
+	s.previousExcessShortage = excessShortage
 	// The queue of a starved node may be that of its WAL.
 	_, medianSyncLatency := comparison.GetMedians()
 	starvedDelay := max(ownDelay, comparison.Own.SyncLatency-2*medianSyncLatency)

@@ -60,12 +60,12 @@ func TestStarvationPenalty(t *testing.T) {
 		{"shortage without a queue", 60, 20, 2, 500, 50, 0},
 		{"equal shortage of all nodes", 60, 90, 60, 500, 400, 0},
 		{"brief short queue", 1, 21, 2, 500, 50, 0},
-		{"lasting short queue", 2, 21, 2, 500, 50, 3},
+		{"lasting short queue", 2, 21, 2, 500, 50, 2},
 		{"short queue that no penalty ends", 4, 21, 2, 500, 50, MaxPenalty},
 		{"longer queues of the peers", 120, 30, 220, 500, 50, MaxPenalty},
 		{"smaller shortage without a queue", 120, 5, 2, 250, 50, MaxPenalty},
 		{"end of the shortage", 32, 2, 2, 50, 50, 0},
-		{"long queues of all nodes", 1, 200, 220, 500, 50, MaxPenalty},
+		{"long queues of all nodes", 1, 200, 220, 500, 50, 6},
 	}
 	newReport := func(delayMs, shortageMs int) NodeReport {
 		return NodeReport{

@@ -71,6 +71,9 @@ func (m *loopDelayMeter) sampleCPUShortage(lateness time.Duration) {
 	}
 }
 
+// getCPUShortage never returns 0, which would mean unknown.
+func (m *loopDelayMeter) getCPUShortage() time.Duration { return max(m.cpuShortage, time.Nanosecond) }
+
 // measureLoopDelay returns the moving average up to its previous call, and starts the next sample.
 func (e *Endpoint) measureLoopDelay(now time.Duration) time.Duration {
 	meter := &e.speed.loopDelay

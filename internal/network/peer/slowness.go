@@ -244,8 +244,7 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		RoundTrip:   flow.CombineRoundTrips(observed),
 		SyncLatency: e.measureSyncLatency(),
 		LoopDelay:   e.measureLoopDelay(now),
-		// 0 would mean unknown.
-		CPUShortage: max(e.speed.loopDelay.cpuShortage, time.Nanosecond),
+		CPUShortage: e.speed.loopDelay.getCPUShortage(),
 	}
 	comparison.SchedulingDelay = e.speed.loopDelay.schedulingDelay
 	return comparison

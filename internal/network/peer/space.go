@@ -50,5 +50,5 @@ func (e *Endpoint) updateFullPeers(peers []*peerState) {
 
 func (e *Endpoint) sendPing(target *peerState, now time.Duration) {
 	ping := codec.AppendUint(make([]byte, 0, 32), e.shortage.Load())
-	e.Send(target.id, kindPing, target.speed.appendPing(ping, e.GetSpeedStatus().CPUShortage, now))
+	e.Send(target.id, kindPing, target.speed.appendPing(ping, e.speed.loopDelay.getCPUShortage(), now))
 }
