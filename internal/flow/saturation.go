@@ -16,9 +16,11 @@ const (
 	saturationStepScore = 4
 	// maxSaturationPenalty relieves a node with half the speed of the others.
 	maxSaturationPenalty = MaxPenalty / 2
-	// A node is starved if its CPUShortage exceeds the median of its region by starvedShortage. Unlike a queue, a shortage
-	// does not spread to the peers, and is not caused by a hot cell that would saturate its next leader too.
+	// A node is starved if its CPUShortage exceeds the median of its region by starvedShortage and by starvedFactor.
+	// Unlike a queue, a shortage does not spread to the peers, and is not caused by a hot cell that would saturate its
+	// next leader too. The node regains no work while it exceeds that median by half of starvedShortage.
 	starvedShortage = time.Second / 4
+	starvedFactor   = 3
 	// The score of a starved node rises by starvedIncrement for each multiple of the least saturated delay. Its replicas
 	// fall behind as fast as its queue grows, and their cells wait for that backlog if another voter fails.
 	starvedIncrement = 3
@@ -48,7 +50,8 @@ func (s *Saturation) UpdatePenalty(comparison Comparison) Penalty {
 	maxDelay := max(saturatedFactor*medianDelay, minDelay)
 	excessShortage := comparison.getExcessShortage()
 	// If most nodes lose CPU time at once, the first comparison precedes their reports of that.
-	isStarved := min(excessShortage, s.previousExcessShortage) > starvedShortage
+	isStarved := min(excessShortage, s.previousExcessShortage) > starvedShortage &&
+		comparison.Own.CPUShortage > starvedFactor*comparison.getMedianShortage()
 	s.previousExcessShortage = excessShortage
 	// The queue of a starved node may be that of its WAL.
 	_, medianSyncLatency := comparison.GetMedians()
@@ -96,5 +99,9 @@ func (c Comparison) getExcessShortage() time.Duration {
 	if c.isPenaltyLimitReached(c.Own.ID) {
 		return 0
 	}
-	return c.Own.CPUShortage - c.getMedian(func(report NodeReport) time.Duration { return report.CPUShortage })
+	return c.Own.CPUShortage - c.getMedianShortage()
+}
+
+func (c Comparison) getMedianShortage() time.Duration {
+	return c.getMedian(func(report NodeReport) time.Duration { return report.CPUShortage })
 }

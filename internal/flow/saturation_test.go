@@ -59,6 +59,8 @@ func TestStarvationPenalty(t *testing.T) {
 	}{
 		{"shortage without a queue", 60, 20, 2, 500, 50, 0},
 		{"equal shortage of all nodes", 60, 90, 60, 500, 400, 0},
+		{"smaller shortage of most nodes", 60, 90, 60, 1000, 500, 0},
+		{"no shortage", 1, 2, 2, 50, 50, 0},
 		{"brief short queue", 1, 21, 2, 500, 50, 0},
 		{"lasting short queue", 2, 21, 2, 500, 50, 2},
 		{"short queue that no penalty ends", 4, 21, 2, 500, 50, MaxPenalty},
@@ -92,7 +94,7 @@ func TestStarvationPenalty(t *testing.T) {
 func TestOnlyThirdOfRegionGivesUpAllItsWork(t *testing.T) {
 	reports := make([]NodeReport, 12)
 	for index := range reports {
-		reports[index] = NodeReport{ID: uint64(index), LoopDelay: time.Millisecond}
+		reports[index] = NodeReport{ID: uint64(index), LoopDelay: time.Millisecond, CPUShortage: time.Millisecond}
 	}
 	saturations := make([]Saturation, 5)
 	for range time.Minute / ComparisonInterval {
