@@ -96,10 +96,7 @@ Its clients missed pings on many connections, and each such failure costs a hand
 **Run 11** had 18 generators for each region, and none of them fell behind by itself. Its allotted machine time ran out a minute before its end, so only the progress logs remain. Two servers of one zone had 4-5 cores of steal for over a minute,
 and their region failed 21M requests. The loop delay of its other nodes rose too, to as much as 220 ms. The slow nodes then no longer exceeded four times the median, and **took their work back**.
 
-Next steps:
-
-- Compare a starved node with its region by the CPU time that it lacks, which does not spread as a queue does.
-- Do not let a client fail over while all its connections are equally late.
+[Machines that lack CPU time](cpu-shortage.md) has the changes that followed runs 9 to 11.
 
 ## One-core machines
 
