@@ -31,3 +31,26 @@ the expectation: their cost is the first access to a group, not the library.
 
 The remaining profile is flat. A cache miss takes about 280 ns on this machine, so 0.1 cores allow 36 per replica and second. A replica handles about ten events in that second, each on cold memory.
 Only the last option can reach the target.
+
+## Sparse heartbeats
+
+The verdict that only the last option could gain more was wrong: half of the remaining time was avoidable. These runs had six nodes with `GOMAXPROCS=2` on 20 CPUs, data in memory,
+and 6 s from 7 to 12 s after the start. Each row adds to the one above.
+
+| Change | Runs | Cores of the nodes |
+| --- | --- | --- |
+| 32c14c38 | 4 | 0.46-0.58; the balancer's 0.66-0.78 |
+| The lists of groups and replicas stay sorted. Each periodic scan had sorted them, as had each added replica, so a start falls from 18 to 8 s. | 1 | 0.40-0.44; the balancer's 0.62 |
+| One heartbeat a second, a bounded scan for the ballast, and skipped balancer rounds (measured together) | 1 | 0.37-0.48 |
+| Advance entries wake no replica, heartbeat replies behind one bypass the library, and a tick prefetches the one cache line of a sleeping group (together) | 1 | 0.27-0.36 |
+| Not kept: huge pages for the whole Go heap | 1 | 0.24-0.34 |
+| An idle replica replays to the library after 32 entries instead of 8 | 4 | **0.21-0.29** |
+
+- **Fewer heartbeats at first gained little.** Each now precedes an advance entry, so its replies found the group not quiescent, and caused a replay every second.
+- **They apply from 256 groups on a loop.** They cost time in one fault: if the consensus loop of a live node stalls, its idle cells elect after up to 2.25 s instead of 1.5 s.
+  Keeping 1.5 s would let a stall of 0.5 s start thousands of elections. Pings still detect a silent node.
+- **The messages are unchanged.** A flag in the heartbeat would need a feature level, so each follower extends its timeout by its own count of groups.
+- With one node paused for 3 s, all its 3,333 cells had new leaders at the first sample after 1.5 s, before and after these changes.
+
+**The target is still missed.** A profile of 0.22 cores has ticks at 0.05, received messages and the output of groups at 0.04 each, reports at 0.025, and no other part above 0.015.
+Nearly all of that is the advance entry of each second. Without it, a position would not be committed in the log of its cell (I4).
