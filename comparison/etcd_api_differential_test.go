@@ -299,15 +299,14 @@ func compareResponses(t *testing.T, generator *requestGenerator, reference, subj
 
 // Responses, errors, events and all their revisions must be equal.
 func TestEtcdAPIMatchesEtcd(t *testing.T) {
-	binary := findEtcd()
 	c := startCluster(t, devcluster.Config{})
-	addresses := startEtcd(t, binary, 1)
+	addresses := startEtcd(t, etcdPath, 1)
 	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(*differentialSeed, 1)), lastRevision: 1}
 	// Earlier versions order the ties of a sort differently, and report another error of a transaction that has several.
 	if version := requireValue(reference.Status(c.ctx, addresses[0])).Version; version < "3.6" {
-		t.Fatalf("%s has version %s; expected 3.6 or later", binary, version)
+		t.Fatalf("%s has version %s; expected 3.6 or later", etcdPath, version)
 	}
 	for _, store := range []*clientv3.Client{reference, subject} {
 		requireValue(sendRequest(t, store, &pb.LeaseGrantRequest{ID: permanentLease, TTL: leaseSeconds}))

@@ -36,20 +36,29 @@ import (
 
 const testTimeout = 2 * time.Minute
 
-var binaryDirectory string
+var cutlinePath, etcdPath, etcdctlPath string
 
+// TestMain builds the programs first. With an empty build cache that takes minutes of all cores, which must neither
+// count towards testTimeout nor delay a running cluster.
 func TestMain(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "cutline-binary-"); err != nil {
-		panic(err)
-	}
+	binaryDirectory := requireValue(os.MkdirTemp("", "cutline-binary-"))
 	defer os.RemoveAll(binaryDirectory) //nolint:errcheck // temporary files
+	cutlinePath = filepath.Join(binaryDirectory, "cutline")
+	runGoCommand("build", "-C", "..", "-o", cutlinePath, "./cmd/cutline")
+	etcdctlPath = runGoCommand("tool", "-n", "etcdctl")
+	etcdPath = os.Getenv("ETCD")
+	if etcdPath == "" {
+		etcdPath = runGoCommand("tool", "-C", "etcdserver", "-n", "server")
+	}
 	m.Run()
 }
 
-var buildCutline = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("go", "build", "-C", "..", "-o", binaryDirectory, "./cmd/cutline").CombinedOutput()
-})
+// runGoCommand returns the standard output of the go command.
+func runGoCommand(arguments ...string) string {
+	command := exec.Command("go", arguments...)
+	command.Stderr = os.Stderr
+	return strings.TrimSpace(string(requireValue(command.Output())))
+}
 
 // testCluster has three nodes in each region. etcd is a client of its default namespace.
 type testCluster struct {
@@ -80,12 +89,9 @@ func getError[Value any](_ Value, err error) error { return err }
 
 func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 	t.Parallel()
-	if output, err := buildCutline(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	config.Binary, config.Directory, config.Plan.CellCount = filepath.Join(binaryDirectory, "cutline"), t.TempDir(), 1
+	config.Binary, config.Directory, config.Plan.CellCount = cutlinePath, t.TempDir(), 1
 	cluster, err := devcluster.Start(ctx, config)
 	requireNoError(t, err)
 	t.Cleanup(func() {
@@ -444,8 +450,7 @@ func TestEtcdAPIListsAlarmOfFullNode(t *testing.T) {
 }
 
 func (c *testCluster) newEtcdctlCommand(arguments string) *exec.Cmd {
-	binary := strings.TrimSpace(string(requireValue(exec.Command("go", "tool", "-n", "etcdctl").Output())))
-	return exec.CommandContext(c.ctx, binary, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}, strings.Fields(arguments)...)...)
+	return exec.CommandContext(c.ctx, etcdctlPath, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}, strings.Fields(arguments)...)...)
 }
 
 func TestEtcdctl(t *testing.T) {

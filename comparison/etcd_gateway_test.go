@@ -61,7 +61,7 @@ func readMessages(t *testing.T, endpoint, path, body string, messageCount int) [
 
 func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	reference := startEtcd(t, findEtcd(), 1)[0]
+	reference := startEtcd(t, etcdPath, 1)[0]
 	requireValue(connectEtcdClient(t, c.GetAdminFiles(), reference).Get(c.ctx, "ready"))
 	const leader = `{"name": <e>, "key": <e/7>, "rev": 7, "lease": 7}`
 	for _, step := range []struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +34,7 @@ type importFixture struct {
 
 func startImportFixture(t *testing.T) *importFixture {
 	f := &importFixture{testCluster: startCluster(t, devcluster.Config{})}
-	f.source = connectEtcdClient(t, f.GetAdminFiles(), startEtcd(t, findEtcd(), 1)...)
+	f.source = connectEtcdClient(t, f.GetAdminFiles(), startEtcd(t, etcdPath, 1)...)
 	for range 3 {
 		f.leases = append(f.leases, requireValue(f.source.Grant(f.ctx, 600)).ID)
 	}
@@ -74,7 +73,7 @@ func (f *importFixture) requireSourceRows(name string) int64 {
 
 func TestEtcdImportKeepsRevisionsAndLeases(t *testing.T) {
 	f := startImportFixture(t)
-	command := exec.CommandContext(f.ctx, filepath.Join(binaryDirectory, "cutline"), "--endpoints", f.ListEndpoints()[0],
+	command := exec.CommandContext(f.ctx, cutlinePath, "--endpoints", f.ListEndpoints()[0],
 		"namespace", "create", "imported", "--from-etcd", f.source.Endpoints()[0])
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("the import failed with %v: %s", err, output)

@@ -52,14 +52,6 @@ func findProgram(t *testing.T, variable, name string) string {
 	return path
 }
 
-// findEtcd returns $ETCD, or else builds the version of the server that etcdserver/go.mod names.
-func findEtcd() string {
-	if path := os.Getenv("ETCD"); path != "" {
-		return path
-	}
-	return strings.TrimSpace(string(requireValue(exec.Command("go", "tool", "-C", "etcdserver", "-n", "server").Output())))
-}
-
 // startProgram runs a server until the end of the test, and prints the end of its output after a failure.
 func startProgram(t *testing.T, path string, arguments ...string) {
 	logFile := requireValue(os.Create(filepath.Join(t.TempDir(), "log")))
@@ -296,7 +288,7 @@ func TestKubernetesRates(t *testing.T) {
 	}
 	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
 	t.Run("etcd", func(t *testing.T) {
-		startAPIServer(t, binary, "1h", startEtcd(t, findEtcd(), 3)).logRates()
+		startAPIServer(t, binary, "1h", startEtcd(t, etcdPath, 3)).logRates()
 	})
 	t.Run("cutline", func(t *testing.T) {
 		startAPIServer(t, binary, "1h", startCluster(t, devcluster.Config{}).ListEndpoints()).logRates()

@@ -79,7 +79,7 @@ func (p *processPods) newCommand(described container, ordinal int, arguments ...
 		"metadata.name": name, "metadata.namespace": "default", "cluster-id": p.clusterID,
 		"metadata.labels['topology.kubernetes.io/zone']": fmt.Sprint("zone-", ordinal),
 	}
-	command := exec.CommandContext(p.t.Context(), filepath.Join(binaryDirectory, "cutline"))
+	command := exec.CommandContext(p.t.Context(), cutlinePath)
 	command.Dir = p.directory
 	for _, argument := range arguments {
 		command.Args = append(command.Args, replacer.Replace(argument))
