@@ -334,13 +334,8 @@ func (r *replica) HandleVersion(version *record.Record) {
 
 // Flush implements multiraft.Machine.
 func (r *replica) Flush() {
-	if r.awaitsEarlierEntries() {
-		return
-	}
-	if r.group.CountUncommittedEntries() < r.writes.getEntryWindow() || r.admitPacedEntry() {
+	if !r.awaitsEarlierEntries() && r.admitEntry() {
 		r.proposeWrites()
-	} else {
-		r.group.RequestFlushAfterCommit()
 	}
 }
 

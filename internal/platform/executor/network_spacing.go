@@ -42,10 +42,14 @@ func (s *NetworkSpacing) SetRoundTrip(roundTrip time.Duration) {
 // GetMinFrameInterval returns the lower bound of Loop.GetFrameInterval.
 func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
 	interval := time.Duration(s.queueDelay.Load())
-	if traffic == PeerTraffic {
+	switch traffic {
+	case ClientTraffic:
+		return interval
+	case PeerTraffic:
 		return interval / peerIntervalDivisor
+	default:
+		return 0
 	}
-	return interval
 }
 
 func (s *NetworkSpacing) getTurnInterval() time.Duration {
