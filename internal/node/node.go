@@ -315,8 +315,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
-		ApplyHelpers: n.Loops.Client[:len(n.Loops.Client)-n.Loops.OverflowCount],
-		IsEligible:   n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
 		ObserveMembershipProposal: config.ObserveMembershipProposal,
 	}, records)

@@ -55,36 +55,3 @@ func TestSmallJobsShareOneBatchThatEndsBeforeTheyFinish(t *testing.T) {
 	requireTrace(t, *trace, "apply:l announce:a announce:b announce:c apply:a apply:b apply:c release "+
 		"finish:l finish:a finish:b finish:c")
 }
-
-func TestWorkerRunsJobsThatAreTooLargeForHelpers(t *testing.T) {
-	owner := newApplyLoop(Config{
-		ApplyWorkers: postFunc(func(task func()) { task() }), ParallelApplyBytes: helperBytesDivisor * minWorkerJobBytes,
-	})
-	trace := addTracedGroups(owner, strings.Repeat("l", minWorkerJobBytes))
-	applier := newParallelApplier()
-	applier.addHelper(postFunc(func(func()) {}))
-	applier.startJobs(owner.groups, &owner.host.config)
-	*trace = append(*trace, "loop")
-	applier.finishJobs(nil)
-	requireTrace(t, *trace, "apply:l loop finish:l")
-}
-
-func TestHelperRunsOnlySmallJobsAndOneClaimInEachTurn(t *testing.T) {
-	owner := newApplyLoop(Config{
-		ApplyWorkers:       postFunc(func(func()) { t.Error("the worker started below ParallelApplyBytes") }),
-		ParallelApplyBytes: helperBytesDivisor * maxClaimedBytes,
-	})
-	trace := addTracedGroups(owner, "a", strings.Repeat("l", maxClaimedBytes+1), strings.Repeat("m", maxClaimedBytes))
-	var turns []func()
-	applier := newParallelApplier()
-	applier.addHelper(postFunc(func(task func()) { turns = append(turns, task) }))
-	applier.startJobs(owner.groups, &owner.host.config)
-	for index := 0; index < len(turns); index++ {
-		*trace = append(*trace, "turn")
-		turns[index]()
-	}
-	*trace = append(*trace, "loop")
-	applier.finishJobs(nil)
-	requireTrace(t, *trace, "turn announce:a apply:a release turn announce:m apply:m release turn "+
-		"loop apply:l finish:l finish:m finish:a")
-}

@@ -56,8 +56,6 @@ type Config struct {
 	// entries in one turn; 0 selects the default.
 	ApplyWorkers       executor.Executor
 	ParallelApplyBytes int
-	// ApplyHelpers are client loops that share smaller backlogs, if ApplyWorkers is set.
-	ApplyHelpers []executor.Loop
 	// GetOptions, if set, returns the options of a group.
 	GetOptions func(directory.GroupID) GroupOptions
 	// Background paces the copies of checkpoints for moves, at both ends.
@@ -198,9 +196,6 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	h.sortedGroups.Store(new([]*Group))
 	for loopIndex := range config.LoopCount {
 		h.loops = append(h.loops, newLoop(h, config.Endpoint.GetPort(peer.RoleConsensus, loopIndex)))
-	}
-	for index, helper := range config.ApplyHelpers {
-		h.loops[index%len(h.loops)].applier.addHelper(helper)
 	}
 	usedStores := make(map[string]bool)
 	for _, id := range slices.Sorted(maps.Keys(records)) {

@@ -9,12 +9,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/timeslice"
 )
 
 // defaultParallelApplyBytes is a size of the entries of followers. A loop needs about 1.4 ms to apply it in entries
-// of a few writes. The worker competes with the WAL for a CPU, so a smaller backlog is left to the helpers.
+// of a few writes. The worker competes with the WAL for a CPU, so a smaller backlog is left to the loop.
 const defaultParallelApplyBytes = 128 << 10
 
 // maxClaimedBytes bounds the jobs that one goroutine claims together. They take about 0.1 ms.
@@ -56,19 +55,17 @@ type StateBatch interface {
 	ReleaseEntries()
 }
 
-// parallelApplier lets a worker and helpers share the apply of a loop that has a backlog (journal/saturation.md).
+// parallelApplier lets a worker share the apply of a loop that has a backlog (journal/saturation.md).
 //
 // A Machine has no lock against its own loop. If the loop ran a tick, a message or a split while the worker
 // changed that Machine, it could store a checkpoint whose state is ahead of its index, and a restart would apply
 // entries twice. It could also reuse the memory of the entries. The worker therefore runs only from startJobs until
 // finishJobs returns. Meanwhile the loop only sends, and proposes and applies for other groups within ScopeLoop.
-// A helper obeys the same rules as the worker.
 type parallelApplier struct {
 	// These belong to the loop.
-	jobs          []applyJob
-	loopGroups    []*Group
-	runTask       func()
-	helperSignals []*executor.Signal
+	jobs       []applyJob
+	loopGroups []*Group
+	runTask    func()
 
 	mutex sync.Mutex
 	// unclaimed is a suffix of jobs.
@@ -100,11 +97,7 @@ func newParallelApplier() *parallelApplier {
 // startJobs makes a worker apply followers, if they have enough committed entries. The loop must not use any of
 // followers until finishJobs.
 func (a *parallelApplier) startJobs(followers []*Group, config *Config) {
-	if config.ApplyWorkers == nil {
-		return
-	}
-	backlogBytes := countUnappliedBytes(followers...)
-	if backlogBytes < a.getMinBacklogBytes(config) {
+	if config.ApplyWorkers == nil || countUnappliedBytes(followers...) < config.ParallelApplyBytes {
 		return
 	}
 	for _, group := range followers {
@@ -114,7 +107,7 @@ func (a *parallelApplier) startJobs(followers []*Group, config *Config) {
 	}
 	if len(a.jobs) > 0 {
 		a.publishJobs()
-		a.wakeRunners(backlogBytes, config)
+		config.ApplyWorkers.Post(a.runTask)
 	}
 }
 
