@@ -34,13 +34,11 @@ type eventLoop struct {
 	// resultChannels holds the channels that have unreturned results.
 	resultChannels []*writeChannel
 	returnTask     func()
-	paced          pacedCells
 }
 
 func newEventLoop(loopExecutor executor.Loop, manager *Manager) *eventLoop {
 	created := &eventLoop{executor: loopExecutor, clock: manager.config.Clock}
 	created.returnTask = created.returnResults
-	created.paced.timer = loopExecutor.NewTimer(created.flushDueCells)
 	return created
 }
 

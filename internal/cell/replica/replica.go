@@ -334,8 +334,13 @@ func (r *replica) HandleVersion(version *record.Record) {
 
 // Flush implements multiraft.Machine.
 func (r *replica) Flush() {
-	if !r.awaitsEarlierEntries() && r.admitEntry() {
+	if r.awaitsEarlierEntries() {
+		return
+	}
+	if r.group.CountUncommittedEntries() < r.writes.getEntryWindow() || r.admitPacedEntry() {
 		r.proposeWrites()
+	} else {
+		r.group.RequestFlushAfterCommit()
 	}
 }
 

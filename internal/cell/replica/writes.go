@@ -223,7 +223,6 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()
-	r.writes.pacing.lastEntryAt = now
 	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
 	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime, now)

@@ -4,15 +4,13 @@ import (
 	"time"
 )
 
-// Traffic is a class of output that has its own interval on each loop.
+// Traffic is a class of sockets that has its own frame budget on each loop.
 type Traffic uint8
 
-// The classes of output.
+// The classes of sockets.
 const (
 	ClientTraffic Traffic = iota
 	PeerTraffic
-	// EntryTraffic consists of Raft entries. Its interval applies to each cell, as the others do to each socket.
-	EntryTraffic
 	trafficCount
 )
 
@@ -31,10 +29,6 @@ const (
 	minFrameInterval = 100 * time.Microsecond
 	// MaxFrameInterval bounds the result of Loop.GetFrameInterval.
 	MaxFrameInterval = 8 * time.Millisecond
-	// The interval of EntryTraffic grows, up to MaxEntryInterval, while a loop works for more than maxEntryBusyShare
-	// of its time (journal/entry-interval.md).
-	maxEntryBusyShare = 0.8
-	MaxEntryInterval  = 2500 * time.Microsecond
 	// maxFrameCost bounds the charge for one read or write. A longer one has lost its CPU meanwhile.
 	maxFrameCost = 100 * time.Microsecond
 )
@@ -48,7 +42,7 @@ type frameBudget struct {
 	periodStart time.Duration
 	// idleTime and socketTimes cover the time since periodStart.
 	idleTime    time.Duration
-	socketTimes [EntryTraffic]time.Duration
+	socketTimes [trafficCount]time.Duration
 	intervals   [trafficCount]time.Duration
 }
 
@@ -69,7 +63,6 @@ func (b *frameBudget) recordWait(start, end time.Duration) {
 		factor := min(busyShare/maxBusyShare, socketShare/b.getAllowedShare(Traffic(traffic)))
 		b.intervals[traffic] = scaleInterval(b.intervals[traffic], factor)
 	}
-	b.intervals[EntryTraffic] = min(scaleInterval(b.intervals[EntryTraffic], busyShare/maxEntryBusyShare), MaxEntryInterval)
 	*b = frameBudget{periodStart: end, intervals: b.intervals}
 }
 

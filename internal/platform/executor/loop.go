@@ -20,7 +20,7 @@ type Loop interface {
 	// NewTimer returns a stopped Timer that runs task on the loop.
 	NewTimer(task func()) Timer
 	// GetFrameInterval returns the time that should separate the small frames of each socket of traffic. It is 0
-	// unless the loop is busy, or the network has queues. No result may depend on it.
+	// unless those sockets keep the loop busy, or the network has queues. No result may depend on it.
 	GetFrameInterval(traffic Traffic) time.Duration
 	// SetRoundTrip gives the loop the typical round trip in its region; see NetworkSpacing.
 	SetRoundTrip(roundTrip time.Duration)

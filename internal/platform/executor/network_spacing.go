@@ -42,14 +42,10 @@ func (s *NetworkSpacing) SetRoundTrip(roundTrip time.Duration) {
 // GetMinFrameInterval returns the lower bound of Loop.GetFrameInterval.
 func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
 	interval := time.Duration(s.queueDelay.Load())
-	switch traffic {
-	case ClientTraffic:
-		return interval
-	case PeerTraffic:
+	if traffic == PeerTraffic {
 		return interval / peerIntervalDivisor
-	default:
-		return 0
 	}
+	return interval
 }
 
 func (s *NetworkSpacing) getTurnInterval() time.Duration {

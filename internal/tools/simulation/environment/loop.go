@@ -67,9 +67,6 @@ func (t *timer) IsSet() bool { return t.isSet }
 
 // GetFrameInterval implements executor.Loop.
 func (l *loop) GetFrameInterval(traffic executor.Traffic) time.Duration {
-	if traffic == executor.EntryTraffic {
-		return min(l.process.frameInterval, executor.MaxEntryInterval)
-	}
 	return max(l.process.frameInterval, l.GetMinFrameInterval(traffic))
 }
 
