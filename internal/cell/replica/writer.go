@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -162,3 +163,8 @@ func (l *eventLoop) returnResults() {
 	}
 	l.resultChannels = l.resultChannels[:0]
 }
+
+// ReturnResults implements multiraft.RespondingMachine, for all replicas of the loop.
+func (r *replica) ReturnResults() { r.loop.returnResults() }
+
+var _ multiraft.RespondingMachine = (*replica)(nil)

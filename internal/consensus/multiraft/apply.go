@@ -16,7 +16,14 @@ const (
 	entryOverheadBytes = 128
 )
 
-// moveLeadersFirst reorders groups, so that the first leaderCount are leaders.
+// RespondingMachine is a Machine that collects the results of its own proposals during Apply.
+type RespondingMachine interface {
+	// ReturnResults lets a leader pass them on before the end of a long turn. It follows the publication of the
+	// applied index. The Machine must also return its results without this call.
+	ReturnResults()
+}
+
+// moveLeadersFirst reorders groups. Callers wait for the results of leaders, and most entries are those of followers.
 func moveLeadersFirst(groups []*Group) (leaderCount int) {
 	for index, group := range groups {
 		if group.leader == group.replicaID {
@@ -41,6 +48,7 @@ func applyGroups(groups []*Group) {
 		}
 		for _, group := range groups[:groupCount] {
 			group.cancelPausedEntries()
+			group.returnResults()
 		}
 		groups = groups[groupCount:]
 	}
@@ -81,6 +89,15 @@ func (g *Group) cancelPausedEntries() {
 	}
 	if pausable, isPausable := g.machine.(PausableMachine); isPausable {
 		pausable.CancelPrefetch()
+	}
+}
+
+func (g *Group) returnResults() {
+	if g.leader != g.replicaID {
+		return
+	}
+	if responding, hasResults := g.machine.(RespondingMachine); hasResults {
+		responding.ReturnResults()
 	}
 }
 

@@ -12,6 +12,7 @@ type tracingMachine struct {
 }
 
 func (m *tracingMachine) recordCall(call string) { *m.trace = append(*m.trace, call) }
+func (m *tracingMachine) ReturnResults()         { m.recordCall("return") }
 func (m *tracingMachine) ReleaseEntries()        { m.recordCall("release") }
 func (m *tracingMachine) FinishApply(data []byte) {
 	m.recordCall("finish:" + string(data[:1]))
@@ -46,6 +47,15 @@ func requireTrace(t *testing.T, trace []string, expected string) {
 	if actual := strings.Join(trace, " "); actual != expected {
 		t.Fatalf("the calls are %q, expected %q", actual, expected)
 	}
+}
+
+func TestLeaderReturnsResultsBeforeFollowersApply(t *testing.T) {
+	owner := newApplyLoop(Config{})
+	trace := addTracedGroups(owner, "f", strings.Repeat("l", maxAnnouncedBytes))
+	owner.groups[1].leader = owner.groups[1].replicaID
+	moveLeadersFirst(owner.groups)
+	applyGroups(owner.groups)
+	requireTrace(t, *trace, "apply:l return apply:f")
 }
 
 func TestSmallJobsShareOneBatchThatEndsBeforeTheyFinish(t *testing.T) {

@@ -215,7 +215,8 @@ func (l *loop) flushGroups() {
 		l.sendOutboxes()
 		l.submitBatch()
 		l.applier.finishJobs(leaders)
-		applyGroups(groups)
+		applyGroups(leaders)
+		applyGroups(followers)
 		l.spareDirty = groups
 	}
 	l.isFlushScheduled = false
