@@ -114,6 +114,8 @@ type Manager struct {
 
 	_             cpu.CacheLinePad
 	memoryAccount memoryAccount
+	// pendingFlushCount is the number of queued and running flushes.
+	pendingFlushCount atomic.Int32
 }
 
 // registry is an immutable list of the started replicas and their event loops.

@@ -16,6 +16,10 @@ const (
 	postponementSpread = 0.75
 	// A node counts as overloaded for up to overloadDuration after a refusal.
 	overloadDuration = time.Second
+	// A flush is lagging if laggingFlushCount others of the node are pending, or if it exceeds laggingFlushFactor
+	// times the flush size.
+	laggingFlushCount  = 8
+	laggingFlushFactor = 2
 	// Writes are refused while the unflushed history exceeds both backlogFactor times
 	// the flush size and minBacklogBytes.
 	backlogFactor   = 8
@@ -85,8 +89,11 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	flush := r.history.StartResolvedFlush(state.Revision, r.cell.GetResolvedRevision(r.cell.GetRange()))
 	r.scheduleFlush(flushSpread)
 	r.idle.flushSkipCount = idleFlushFactor - 1
+	flush.IsLagging = r.manager.pendingFlushCount.Add(1) > laggingFlushCount ||
+		r.history.GetUnflushedBytes() > laggingFlushFactor*r.getFlushBytes()
 	r.config.FlushWorkers.Post(func() {
 		err := flush.Run(metadata, state)
+		r.manager.pendingFlushCount.Add(-1)
 		state.Release()
 		done(err)
 	})

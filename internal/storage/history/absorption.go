@@ -227,8 +227,8 @@ func (a absorptions) listFileSources(version *checkpoint.Version, files []*table
 	return sources
 }
 
-// listMergeSources is listFileSources for one pass, which bypasses the page cache.
-func (a absorptions) listMergeSources(version *checkpoint.Version, files []*tableFile) []source {
+// listUncachedSources is listFileSources for one pass, which bypasses the page cache.
+func (a absorptions) listUncachedSources(version *checkpoint.Version, files []*tableFile) []source {
 	sources := listFileSources(version, files)
 	for index, file := range files {
 		sources[index].(*fileSource).bypassesCache = true

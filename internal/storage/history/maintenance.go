@@ -61,9 +61,13 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 	}
 	var added []checkpoint.File
 	if len(next.inputs) > 0 {
+		listSources := files.absorbed.listFileSources
+		if h.bypassesCache.Load() {
+			listSources = files.absorbed.listUncachedSources
+		}
 		parts := make([]filePart, len(next.inputs))
 		for index, input := range next.inputs {
-			parts[index] = filePart{keys: input.keys, sources: files.absorbed.listMergeSources(version, input.listFiles())}
+			parts[index] = filePart{keys: input.keys, sources: listSources(version, input.listFiles())}
 		}
 		file, err := h.writeFile(next.output, parts...)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 // directCountingFS counts the created files that bypass the page cache.
@@ -31,20 +32,22 @@ func (f directCountingFile) SetDirect(isDirect bool) {
 	}
 }
 
-func TestFlushUsesPageCacheOnlyWhileFilesAreRead(t *testing.T) {
+func TestFlushUsesPageCacheOnlyWithReadersOrLag(t *testing.T) {
 	fileSystem := &directCountingFS{FS: memoryfs.New()}
 	h := newHarness(t, fileSystem, Config{SkipsCompression: true})
-	for flushIndex, isRead := range []bool{false, true, true, false} {
-		if isRead {
+	for flushIndex, step := range []struct{ isRead, isLagging bool }{{}, {isRead: true}, {}, {isLagging: true}, {}} {
+		if step.isRead {
 			requireSuccess(t, h.checkPosition(h.revision))
 		}
 		for index := range 30 {
 			h.writeKey(fmt.Sprint(index), strings.Repeat("v", 10<<10))
 		}
 		fileSystem.directCount = 0
-		h.flushHistory()
-		if isCached := fileSystem.directCount == 0; isCached != isRead {
-			t.Errorf("flush %d: isCached is %t, expected %t", flushIndex, isCached, isRead)
+		flush := h.history.StartFlush(h.revision)
+		flush.IsLagging = step.isLagging
+		requireSuccess(t, flush.Run(checkpoint.Metadata{}, strings.NewReader("")))
+		if isCached := fileSystem.directCount == 0; isCached != (step.isRead || step.isLagging) {
+			t.Errorf("flush %d with %+v: isCached is %t, expected %t", flushIndex, step, isCached, !isCached)
 		}
 	}
 }

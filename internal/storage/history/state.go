@@ -10,9 +10,10 @@ import (
 // stateWriter receives the caller's state. A small state is part of the manifest. A
 // large one is a file of its own, which later manifest updates need not rewrite.
 type stateWriter struct {
-	config *Config
-	inline []byte
-	file   *checkpoint.FileWriter
+	config        *Config
+	bypassesCache bool
+	inline        []byte
+	file          *checkpoint.FileWriter
 }
 
 var stateWriterPool = sync.Pool{New: func() any { return new(stateWriter) }}
@@ -26,8 +27,9 @@ func (w *stateWriter) Write(data []byte) (_ int, err error) {
 		if w.file, err = w.config.Store.CreateFile(); err != nil {
 			return 0, err
 		}
-		// Only a restart or a copy reads the state.
-		w.file.BypassCache()
+		if w.bypassesCache {
+			w.file.BypassCache()
+		}
 		if _, err := w.file.Write(w.inline); err != nil {
 			return 0, err
 		}
@@ -37,7 +39,7 @@ func (w *stateWriter) Write(data []byte) (_ int, err error) {
 
 // writeState returns state either as bytes for the manifest, which belong to writer, or as one durable file.
 func (h *History) writeState(state io.WriterTo, writer *stateWriter) (inline []byte, _ []checkpoint.File, err error) {
-	*writer = stateWriter{config: &h.config, inline: writer.inline[:0]}
+	*writer = stateWriter{config: &h.config, bypassesCache: h.bypassesCache.Load(), inline: writer.inline[:0]}
 	_, err = state.WriteTo(writer)
 	if writer.file == nil {
 		return writer.inline, nil, err
