@@ -43,6 +43,10 @@ From 50% on, the starved node stays saturated without any leadership or client, 
 left seven of those ten seeds above 1 s, and was dropped.
 
 The twelve real nodes above show **no gain** with these two faults: the outage was 1.17 s before, and 1.16 and 1.34 s after, without a failed request.
+In a further run, `slow-requests` showed another cause. Writes for the silent leader had gone to the starved voter, and waited in its queue until 0.6 s after the election.
+Avoiding nodes with a penalty in the guess of a leader gave 1.59, 1.19 and 0.74 s, did not fix `TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter`, and was dropped.
+We infer that the writes take `selectRelay` or `selectLeaderRelay`. For a gateway that is the third voter, the starved node is the only relay, which a partial partition needs.
+The next step is to abandon a relayed attempt once the gateway knows a new leader.
 
 **For other regions.** The delay of run 10 reached all regions. A node of another region counts as down only after 1 s, and the requests that it was forwarding waited that long.
 They now move to another paired node after 250 ms, if that one answers pings. The slowest write of `TestWritesOfOtherRegionLeaveSilentPairedNode` took 1.11-1.12 s in three seeds, and now takes under 0.8 s.

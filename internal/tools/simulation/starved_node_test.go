@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // startStarvedRegion returns six nodes, of which the last has no CPU for 70% of the time. The round trips are as long
@@ -135,4 +136,25 @@ func TestWritesOfOtherRegionLeaveSilentPairedNode(t *testing.T) {
 	window := c.RunWindow(6 * time.Second)
 	traffic.Stop()
 	checkAtMost(t, "the slowest write", logWindow(t, "silent", traffic, window).Writes.Max, 800*time.Millisecond)
+}
+
+// A gateway sends the writes for a silent leader to another voter, even if that one is demoted.
+func TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter(t *testing.T) {
+	reserveClusterSlot(t)
+	config := Config{Seed: *firstSeed, RegionCount: 1, NodesPerRegion: 6, CellsPerRegion: 24, CoreCounts: []int{8}}
+	c := newConfiguredLimitedCluster(t, config, smallMachine)
+	traffic := c.StartTraffic(TrafficConfig{Rate: 1000, Gateways: c.Nodes[1:5]})
+	slow, silent := c.Nodes[5], c.Nodes[0].GetProcess()
+	slow.AddPacketDelay(30 * time.Millisecond)
+	c.WaitUntil(RecoveryTimeout, "the slow node leads no cell", func() bool { return countLedCells(c, slow) == 0 })
+	c.Scheduler.RunFor(2 * time.Second)
+	slow.GetProcess().SetExecutorStalled(executor.ClientLoopName, true)
+	silent.Pause()
+	window := c.RunWindow(3 * time.Second)
+	silent.Resume()
+	slow.GetProcess().SetExecutorStalled(executor.ClientLoopName, false)
+	traffic.Stop()
+	if latency := logWindow(t, "silent", traffic, window).Writes.Max; latency <= time.Second {
+		t.Fatalf("the slowest write took %v, so the known bug is fixed", latency)
+	}
 }
