@@ -62,7 +62,7 @@ Three four-core nodes served 1.1M requests/s on 3M keys. No request or scan fail
 | 3 | 91 | 7, 27, 12, 41, 10, 49 |
 | 4, at 5a83d155 | 94 | 12, 35, 11, 37, 9, 9, 10, 51, 39, 8, 11, 11, 55, 53 |
 
-**The p99 is normal in the next second, but does not stay so.** In run 4, each later peak is a garbage collection on a survivor. They then come every 4 to 5 s, probably because the log that is retained for the dead node grows the heap.
+**The p99 is normal in the next second, but does not stay so.** In run 4, each later peak is a garbage collection on a survivor. They then come every 4 to 5 s, probably because the log that is retained for the dead node grows the heap. [That was the cause](collections.md#a-node-that-is-down).
 
 One rolling restart of six two-core nodes at 1.18M requests/s failed no request. Its p99 was 2.2 times that before. After a pause of all six for 3 s, the goodput was full at once, and 4,213 requests failed.
 

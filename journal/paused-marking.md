@@ -46,7 +46,7 @@ Fewer entries lowered the live heap from about 370 to 300 MB, with no measured g
 
 We had hoped for 2 MB/s, which would make collections negligible. A node allocated 27-34 MB/s. The Raft library takes about 9, mostly to copy the entries of each replay, and its interface
 offers no way around that. No other function exceeds 7%. Reused buffers for manifests, a sized buffer for cell states, and entry arrays that no longer shrink and grow in each second
-leave 24 MB/s. They were not measured apart.
+leave 24 MB/s. They were not measured apart. [Later work](collections.md#allocations) avoids most of those copies.
 
 ## Other variants
 
