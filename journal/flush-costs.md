@@ -16,6 +16,7 @@ These are cores of one node of four, from 10 s of `perf` with 6M keys on a share
 | The WAL | 0.11 | 0.14 | 0.14 |
 
 The flushes in 10 s vary, so the last column does not show the smaller changes. Its merges are mostly postponed beyond the run, not saved.
+In a later pair of runs, flushes and merges took 0.36 cores before and 0.19 after. Those runs had 21 and 1 CPU seconds of steal, and the unchanged apply took 0.46 and 0.38.
 
 **Roofline.** A node flushes about 60 MB/s. One sequential and one random pass over those bytes, and two copies, take about 0.03 cores. S2 takes 0.5-1.5 ns for
 each byte, or 0.05 cores, and the system calls 0.04. Flushes are thus still at more than twice the limit of this format.
