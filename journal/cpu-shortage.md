@@ -72,3 +72,6 @@ The timeout is now at least twice the standby's slowest ping of the last 3 s. A 
 
 At 5 times a closed-loop peak of 1.37M requests/s, three one-core nodes had a goodput of 86% with five generator CPUs, and 89% with 17, in one run each. Refusals were not among the 60 largest entries of a node's profile.
 Flushes and merges took 14%, and the peak was measured in the first 5 s of the cluster, which probably had less of them. Nothing was changed, neither for this nor for [hot cells](overload.md#light-clients-and-hot-cells-with-real-processes).
+
+At 16a93864, seed 1 of `TestFlowControlUnderOverload/262144B_at_10x` had one unknown outcome among 4,251 puts, and a write outage of 4.6 s. It began to fail at f22ef632, although no node had a penalty and no leader changed,
+so the longer ping probably only changed the schedule. Later commits changed it again, and the test passes at f8ce7c9d. **The cause was neither traced nor fixed.**
