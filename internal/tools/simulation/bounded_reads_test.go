@@ -75,7 +75,13 @@ func TestBoundedReadsOnSuspendedMirror(t *testing.T) {
 }
 
 func TestBoundedReadsOnStalledMirror(t *testing.T) {
-	runScenario(t, boundedOptions, func(s *scenario) { s.newStaleMirror().readDuringStall() })
+	runScenario(t, boundedOptions, func(s *scenario) {
+		mirror := s.newStaleMirror()
+		mirror.readDuringStall()
+		// No write of the load can raise the voters to this revision before the read arrives there.
+		minRevision := s.GetTrueTime() + (400 * time.Millisecond).Microseconds()
+		s.awaitBoundedRead(mirror.reader, newBoundedGet(mirror.target.key, 0, minRevision))
+	})
 }
 
 func TestBoundedReadsAfterWallClockStepsBack(t *testing.T) {

@@ -247,7 +247,10 @@ func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
 		for index := range keyCount {
 			s.requireAcknowledged(s.deleteKey(formatKey(s.cell, 100+index), s.Nodes...))
 		}
-		s.WaitUntil(2*time.Minute, "the empty cells have merged", func() bool { return len(s.ListCells()) <= expectedCount })
+		// A pin of the load from before the deletions retains all values, which exceed the limit of an automatic merge.
+		s.Scheduler.RunFor(3 * config.Retention)
+		s.deletePins()
+		s.WaitUntil(2*time.Minute-3*config.Retention, "the empty cells have merged", func() bool { return len(s.ListCells()) <= expectedCount })
 		s.Scheduler.RunFor(30 * time.Second)
 		s.require(len(s.ListCells()) == expectedCount && s.FindCell(kept.Range.Start).ID == kept.ID,
 			"a requested boundary is gone: %v", s.ListCells())

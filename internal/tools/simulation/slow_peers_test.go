@@ -61,12 +61,20 @@ func TestCutLookupsAvoidStalledCutLog(t *testing.T) {
 		stalled, gateways := s.findRootFollower()
 		stalled.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
 		request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 10}}
-		// Once enough reads are stalled, the replica refuses further ones itself.
+		// The first attempts start together, before a read of the load can reveal the stall to their nodes.
+		gateways = append(gateways, stalled)
 		timeoutCount := 0
-		for _, gateway := range append([]*Node{stalled}, gateways...) {
-			if s.getCutError(gateway, request) != nil {
-				timeoutCount++
-			}
+		for _, gateway := range gateways {
+			Request(gateway, 2*clientAttemptTimeout, func(running *node.Node, respond func(*cutlinev1.Cut, error)) {
+				running.Root.GetCut(request, clientAttemptTimeout, respond)
+			}, func(_ *cutlinev1.Cut, err error) {
+				if err != nil {
+					timeoutCount++
+				}
+			})
+		}
+		s.Scheduler.RunFor(clientAttemptTimeout + pollInterval)
+		for _, gateway := range gateways {
 			s.requireSuccess(s.getCutError(gateway, request))
 		}
 		s.require(timeoutCount > 1, "the stall has failed the first attempt on %d nodes; expected at least 2", timeoutCount)
