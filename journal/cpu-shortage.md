@@ -75,3 +75,4 @@ Flushes and merges took 14%, and the peak was measured in the first 5 s of the c
 
 At 16a93864, seed 1 of `TestFlowControlUnderOverload/262144B_at_10x` had one unknown outcome among 4,251 puts, and a write outage of 4.6 s. It began to fail at f22ef632, although no node had a penalty and no leader changed,
 so the longer ping probably only changed the schedule. Later commits changed it again, and the test passes at f8ce7c9d. **The cause was neither traced nor fixed.**
+At 481bd20e, none of 32 seeds had an unknown outcome. Seeds 17 and 19 lost 11% of the initial capacity, against a limit of 10%.
