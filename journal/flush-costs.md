@@ -38,7 +38,7 @@ A cell returns to the cache in two cases:
 
 Write-only has not gained. It writes 1.5-1.8 GB/s to the one disk of three nodes, which is about 550 bytes for each put and replica. Twice the rate of Dragonboat would need 2.8 GB/s.
 
-**The cost** is that the first read of a block waits for the disk, and so does a restart of the process.
+**The cost** is that the first read of a block waits for the disk, and so does a restart of the process. A disk slower than that of [these runs](#together) was not tried.
 
 ## Creating files
 
@@ -69,6 +69,20 @@ If rW is at least B, then rT = 2B needs no more space than rT = B. Shorter windo
 
 DNS records and policies do not change. The peak of `TestDiskUseOfMainJob` fell from 17.2 to 16.5 GB. A restart or a scan of a busy cell reads a third more on average, which was not timed.
 Cells below 4 MiB keep their schedule. With the factor for all, `TestLongWindowCostsOnlyItsOwnVersions` exceeded its limit.
+
+## Together
+
+dff855cc alternated with 1ee0fbf1 on an otherwise idle machine. The latter has all changes except the rule for lagging flushes. No request of the main job failed.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Main job, 6M keys, 15 s: write p50, ms | **18.1**, 12.4, 13.6 | **11.9**, 11.4, 10.5 |
+| Write p99, ms | **65**, 29, 51 | 28, **29**, 23 |
+| Write p99.9, ms | **107**, 38, 70 | **40**, 40, 32 |
+| Read p99, ms | **49**, 22, 47 | **22**, 21, 17 |
+| Server CPU, s | 192, 193, **194** | **191**, 189, 189 |
+| Steal, CPU seconds | **18**, 3, 4 | **9**, 6, 1 |
+| `make bench-restart` with 9M keys, soon after their load, s | 2.95, **3.26**, 2.54 | 2.18, **2.43**, 2.35 |
 
 ## What failed
 
