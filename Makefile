@@ -81,7 +81,7 @@ test-race-clusters:
 test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
 
-# Requires each entry of docs/known-issues.md to show; see docs/testing.md.
+# Requires each known issue of the README to show; see docs/testing.md.
 test-known-bugs: build
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug

@@ -1,7 +1,7 @@
 # Conflicts between the promises of 7bd288b
 
 An audit of the documents at 7bd288b found 29 statements that weakened or contradicted a requirement, a guarantee or each other. These are their outcomes, by the labels of that audit.
-*Fixed* is a change of the system. *Open* has its exception beside the promise, and a line in the [known issues](../docs/known-issues.md). *Wording* is intended behaviour that the promise now states.
+*Fixed* is a change of the system. *Open* has its exception beside the promise, and a line in the [known issues](../README.md#known-issues). *Wording* is intended behaviour that the promise now states.
 
 | Label | Conflict | Outcome |
 | --- | --- | --- |

@@ -10,7 +10,7 @@ import (
 )
 
 // releaseName is the newest section of CHANGELOG.md.
-const releaseName = "0.4"
+const releaseName = "0.5"
 
 // releaseVersion is set by `make release`, with -ldflags -X.
 var releaseVersion string

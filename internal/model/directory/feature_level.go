@@ -95,8 +95,12 @@ const (
 	// requests, and the partitions of feeds.
 	FeatureLevelAuditLog
 
+	// FeatureLevelCorrectedApply adds the entries, flags, state and peer messages with which release 0.5 corrects the
+	// results of commands. Entries without them keep their earlier results.
+	FeatureLevelCorrectedApply
+
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelAuditLog
+	SupportedFeatureLevel = FeatureLevelCorrectedApply
 )
 
 // MinPeerFeatureLevel is the level of v0.3, the oldest release that can share a cluster with this one. The handshake

@@ -7,7 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// Each test of this file passes while its entry in docs/known-issues.md is true.
+// Each test of this file passes while its entry in the README's known issues is true.
 
 // requireNoPut requires that no put of key is acknowledged within duration.
 func (s *scenario) requireNoPut(duration time.Duration, key string, gateways ...*Node) {
