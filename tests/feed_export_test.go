@@ -134,7 +134,18 @@ func TestPartitionedExportResumesFromCheckpoint(t *testing.T) {
 	slices.Sort(actual)
 	requireEqual(t, "the exported writes", fmt.Sprint(actual), fmt.Sprint(expected))
 	runChanges := func(flags string) commandResult {
-		return c.runCommand(strings.Fields("changes e/ --from-cut 0 --skip-empty-cuts --to-cut " + lastCut + flags)...)
+		command := c.newClientProcess(binaryPath,
+			strings.Fields("changes e/ -o json --from-cut 0 --skip-empty-cuts --to-cut "+lastCut+flags)...)
+		file, err := os.CreateTemp(t.TempDir(), "")
+		requireNoError(t, err)
+		var stderr strings.Builder
+		command.Stdout = file
+		command.Stderr = &stderr
+		_ = command.Run() // The callers check the exit code.
+		requireNoError(t, file.Close())
+		output, err := os.ReadFile(file.Name())
+		requireNoError(t, err)
+		return commandResult{command.Args, command.ProcessState.ExitCode(), string(output), stderr.String()}
 	}
 	repeated := runChanges(" --partition 0/2 --checkpoint saved/0").requireExitCode(t, 0).stdout
 	requireEqual(t, "the output of a finished export", repeated, `{"type":"start","cut":`+lastCut+"}\n")

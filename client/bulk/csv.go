@@ -70,7 +70,12 @@ func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error)
 		if errors.Is(err, io.EOF) {
 			return 0, nil
 		} else if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
-			return malformed.StartLine, f.describeParseError(malformed.Err)
+			source := bytes.TrimLeft(text[startOffset:], "\r\n")
+			if !bytes.HasPrefix(source, []byte(byteOrderMark+`"`)) {
+				return malformed.StartLine, f.describeParseError(malformed.Err)
+			}
+			line, err = f.parseConcatenatedFile(source[len(byteOrderMark):], addRow)
+			return malformed.StartLine - 1 + line, err
 		} else if err != nil {
 			return 0, err
 		}
@@ -89,6 +94,22 @@ func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error)
 			return line, err
 		}
 	}
+}
+
+// parseConcatenatedFile is parseRows for the text after a byte order mark, which must start with a repetition of the header.
+func (f *csvFormat) parseConcatenatedFile(text []byte, addRow func(key, value []byte) error) (line int, err error) {
+	reader := f.newReader(text, f.padding == PaddingTrim)
+	record, err := reader.Read()
+	if err != nil || !f.isSecondHeader(record) {
+		return 1, errRowWithByteOrderMark
+	}
+	record[0] = byteOrderMark + record[0]
+	if err := f.checkSecondHeader(record); err != nil {
+		return 1, err
+	}
+	headerEnd := reader.InputOffset()
+	line, err = f.parseRows(text[headerEnd:], addRow)
+	return bytes.Count(text[:headerEnd], []byte{'\n'}) + line, err
 }
 
 func (f *csvFormat) describeParseError(cause error) error {
@@ -114,9 +135,8 @@ func (f *csvFormat) addRecord(record []string, source []byte, fields *rowFields,
 		return fmt.Errorf("the row %q could be the totals of a spreadsheet; "+
 			"remove it, or use JSON Lines to store such a row", record[f.columns[keyField]])
 	}
-	if f.lacksValueColumn() && record[f.columns[valueField+base64Offset]] == "" {
-		return errors.New(`"value_base64" is empty, and the header is that of an export without its column "value"; ` +
-			"add that column")
+	if err := f.checkValueColumns(record); err != nil {
+		return err
 	}
 	for field, column := range f.columns {
 		if column < 0 {
@@ -155,10 +175,13 @@ func (f *csvFormat) isTotalRow(record []string) bool {
 	return err != nil || revision > float64(time.Now().AddDate(10, 0, 0).UnixMicro())
 }
 
+var errRowWithByteOrderMark = errors.New(
+	"the row starts with a byte order mark; remove it, or put it inside quotation marks to store it")
+
 // checkRowText rejects the artifacts of concatenation that would become part of a field. source is one valid record.
 func checkRowText(source []byte) error {
 	if bytes.HasPrefix(source, []byte(byteOrderMark)) {
-		return errors.New("the row starts with a byte order mark; remove it, or put the field in quotation marks to store it")
+		return errRowWithByteOrderMark
 	}
 	source = bytes.TrimSuffix(bytes.TrimSuffix(source, []byte("\n")), []byte("\r"))
 	for quoteCount := 0; ; {
@@ -173,10 +196,22 @@ func checkRowText(source []byte) error {
 	}
 }
 
-// lacksValueColumn reports whether the header has both forms of the key, as an export does, but
-// only the base64 form of the value. Every value that is text would then be stored as empty.
-func (f *csvFormat) lacksValueColumn() bool {
-	return f.columns[valueField] < 0 && f.columns[keyField] >= 0 && f.columns[keyField+base64Offset] >= 0
+// checkValueColumns rejects an empty value in an export that has only one of its two value columns. The value may have
+// been in the other one.
+func (f *csvFormat) checkValueColumns(record []string) error {
+	present, missing := valueField, valueField+base64Offset
+	if f.columns[present] < 0 {
+		present, missing = missing, present
+	}
+	if f.columns[missing] >= 0 || record[f.columns[present]] != "" {
+		return nil
+	}
+	hasBothKeyColumns := f.columns[keyField] >= 0 && f.columns[keyField+base64Offset] >= 0
+	if !hasBothKeyColumns && !slices.Contains(f.header, "create_revision") && !slices.Contains(f.header, "source_revision") {
+		return nil
+	}
+	return fmt.Errorf("%q is empty, and the header is that of an export without its column %q; add that column",
+		fieldNames[present], fieldNames[missing])
 }
 
 // hasHeaderWidth reports whether record has a field for each column, and no content beyond them.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,26 +13,28 @@ import (
 const csvDelimiters = ",;\t|"
 
 // findCSVHeader returns the format that the first header in preview defines, and the end
-// of its line. The lines before it must be titles, unless headerLine is not 0 and selects the header.
+// of its last line. The lines before it must be titles, unless headerLine is not 0 and selects the header.
 func findCSVHeader(preview []byte, headerLine uint) (format *csvFormat, headerEnd int, err error) {
 	var line uint
 	var expectedHeader []byte
+	var lineEnd int
 	for content := range bytes.Lines(preview) {
 		line++
-		titles := preview[:headerEnd]
-		headerEnd += len(content)
+		lineStart := lineEnd
+		titles := preview[:lineStart]
+		lineEnd += len(content)
 		if line == max(headerLine, 1) {
 			expectedHeader, titles = content, nil
 		} else if headerLine != 0 {
 			continue
 		}
 		for _, delimiter := range csvDelimiters {
-			format, err := parseCSVHeader(content, delimiter)
+			format, headerBytes, err := parseCSVHeader(preview[lineStart:], delimiter)
 			if err != nil {
 				return nil, 0, newInvalidError("line %d: %v", line, err)
 			}
 			if format != nil {
-				return format, headerEnd, format.checkTitles(titles)
+				return format, lineStart + headerBytes, format.checkTitles(titles)
 			}
 		}
 	}
@@ -39,14 +42,22 @@ func findCSVHeader(preview []byte, headerLine uint) (format *csvFormat, headerEn
 		`"key" and "value", separated by commas, semicolons, tabs or bars`, max(headerLine, 1), bytes.TrimSpace(expectedHeader))
 }
 
-// parseCSVHeader returns nil if line is not a header with delimiter.
-func parseCSVHeader(line []byte, delimiter rune) (*csvFormat, error) {
+// parseCSVHeader returns nil unless the first line of text starts a header with delimiter.
+func parseCSVHeader(text []byte, delimiter rune) (_ *csvFormat, headerBytes int, _ error) {
 	format := &csvFormat{delimiter: delimiter}
-	names, _ := format.newReader(line, true).Read() // A title need not be valid CSV.
-	if !isHeader(names) {
-		return nil, nil
+	if bytes.HasPrefix(text, []byte("\n")) || bytes.HasPrefix(text, []byte("\r\n")) {
+		return nil, 0, nil // The reader would skip this line.
 	}
-	format.isPadded = slices.ContainsFunc(format.splitLine(line), hasPadding)
+	reader := format.newReader(text, true)
+	names, err := reader.Read()
+	if !isHeader(names) {
+		return nil, 0, nil // A title need not be valid CSV.
+	}
+	if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
+		return nil, 0, format.describeParseError(malformed.Err)
+	}
+	headerBytes = int(reader.InputOffset())
+	format.isPadded = slices.ContainsFunc(format.splitLine(text[:headerBytes]), hasPadding)
 	for field := range format.columns {
 		format.columns[field] = -1
 	}
@@ -61,11 +72,11 @@ func parseCSVHeader(line []byte, delimiter rune) (*csvFormat, error) {
 			continue
 		}
 		if format.columns[field] >= 0 && field != typeField {
-			return nil, fmt.Errorf("the header has two columns named %q", name)
+			return nil, 0, fmt.Errorf("the header has two columns named %q", name)
 		}
 		format.columns[field] = column
 	}
-	return format, nil
+	return format, headerBytes, nil
 }
 
 // trimName removes padding, and the byte order mark of a concatenated file.

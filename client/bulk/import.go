@@ -31,6 +31,10 @@ const (
 	byteOrderMark = "\ufeff"
 )
 
+// ErrOmittedRows is the error of an import that has stored all rows except those of etcd namespaces, which an export of
+// all keys holds. Its WriteResult is valid.
+var ErrOmittedRows = errors.New("rows of etcd namespaces are omitted, because only a backup can restore them")
+
 // ImportOptions configure Import.
 type ImportOptions struct {
 	WriteOptions
@@ -51,7 +55,7 @@ type ImportOptions struct {
 // of a group share a batch.
 //
 // A row has the fields key and value, or key_base64 and value_base64 in their place. Other
-// fields are ignored. A CSV file names them in a header. A delete from a feed is an error.
+// fields are ignored. A CSV file names them in a header. A delete from a feed is an error. See also ErrOmittedRows.
 func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
 	if options.Padding != PaddingDefault && options.Padding != PaddingKeep && options.Padding != PaddingTrim {
 		return WriteResult{}, newInvalidError("padding is %q; it must be keep or trim", options.Padding)
@@ -59,19 +63,25 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 	checkedCount, stopPhase := options.ReportProgress.startPhase(PhaseChecking, 0)
 	var sections sectionList
 	var sample keySample
+	var omittedCount int64
 	layout, err := parseFile(ctx, file, options, false, func(parsed *chunk) error {
+		omittedCount += parsed.omittedCount
 		checkedCount.Add(parsed.rowCount)
 		sections = sections.addSection(parsed.section)
 		sample.addKeys(parsed.sampler.keys)
 		return nil
 	})
 	stopPhase()
+	var omission error
+	if omittedCount > 0 {
+		omission = fmt.Errorf("%d %w", omittedCount, ErrOmittedRows)
+	}
 	if err != nil || options.CheckOnly {
-		return WriteResult{RowCount: checkedCount.Load()}, err
+		return WriteResult{RowCount: checkedCount.Load()}, cmp.Or(err, omission)
 	}
 	presplitCells(ctx, store, client.Range{}, &sample)
 	keys := sections.getKeyRange()
-	return writeRuns(ctx, store, keys, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
+	result, err := writeRuns(ctx, store, keys, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
 		var rowCount atomic.Int64
 		newChunkWriter := func() func(*chunk) error {
 			merger := runMerger{output: output}
@@ -95,6 +105,7 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 		}
 		return err
 	})
+	return result, cmp.Or(err, omission)
 }
 
 // writeSortedFile passes the rows of file to output in key order, and counts them in rowCount.
@@ -146,6 +157,8 @@ type chunk struct {
 	err                     error
 	rowCount, replacedCount int64
 	run, lastKey            []byte
+	// omittedCount counts the rows of etcd namespaces, which rowCount excludes.
+	omittedCount int64
 }
 
 var (
@@ -351,6 +364,10 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 	sorter := sorterPool.Get().(*rowSorter)
 	defer sorterPool.Put(sorter)
 	line, err := format.parseRows(*c.text, func(key, value []byte) error {
+		if cutlinev1.IsNamespaceKey(key) {
+			c.omittedCount++
+			return nil
+		}
 		if err := cutlinev1.ValidateNewRow(key, value); err != nil {
 			return err
 		}

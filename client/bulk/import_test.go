@@ -178,3 +178,11 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestImportReportsOmittedRowsOfNamespaces(t *testing.T) {
+	file := strings.NewReader("key,value\na,1\n~cutline/etcd/r00/1/state,1\n")
+	result, err := Import(t.Context(), nil, file, ImportOptions{CheckOnly: true})
+	if result.RowCount != 1 || !errors.Is(err, ErrOmittedRows) {
+		t.Errorf("the row count is %d, and the error %v; expected 1 and ErrOmittedRows", result.RowCount, err)
+	}
+}

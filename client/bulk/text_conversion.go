@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -19,6 +20,8 @@ type carriageReturnReader struct {
 	line      []byte
 	lineCount uint
 	hasHeader bool
+	// unclosedLines holds the lines from the last one with an unmatched quotation mark on, which may start the header.
+	unclosedLines []byte
 }
 
 // scanPreamble takes the next converted character, and sets hasHeader at the end of the header.
@@ -28,8 +31,17 @@ func (r *carriageReturnReader) scanPreamble(character byte) {
 		return
 	}
 	r.lineCount++
-	format, _, _ := findCSVHeader(r.line, 0) // readPreamble reports the errors.
+	// readPreamble reports the errors.
+	format, _, _ := findCSVHeader(r.line, 0)
+	if format == nil && len(r.unclosedLines) > 0 {
+		format, _, _ = findCSVHeader(slices.Concat(r.unclosedLines, r.line), 1)
+	}
 	r.hasHeader = format != nil && r.lineCount >= r.headerLine
+	if bytes.Count(r.line, []byte{'"'})%2 == 1 {
+		r.unclosedLines = append(r.unclosedLines[:0], r.line...)
+	} else if len(r.unclosedLines) > 0 && len(r.unclosedLines) < previewBytes {
+		r.unclosedLines = append(r.unclosedLines, r.line...)
+	}
 	r.line = r.line[:0]
 }
 

@@ -152,13 +152,14 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 		defer file.Close() //nolint:errcheck // The file is only read.
 		settings.RowsPerSecond = int64(*rate)
 		result, err := bulk.Import(ctx, store, file, settings)
-		if err != nil {
+		if err != nil && !errors.Is(err, bulk.ErrOmittedRows) {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
+		action := "imported"
 		if settings.CheckOnly {
-			return options.printWriteResult("checked", result)
+			action = "checked"
 		}
-		return options.printWriteResult("imported", result)
+		return cmp.Or(options.printWriteResult(action, result), err)
 	})
 	return command
 }

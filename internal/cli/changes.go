@@ -55,7 +55,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.skipsEmptyCuts, "skip-empty-cuts", false,
 		"in JSON, as in text, mark the end only of cuts that have writes")
 	flags.Func("partition", "print only partition `I/N` of the keys, by their hash; I is 0 to N-1", c.setPartition)
-	flags.Func("checkpoint", "save the last printed cut in `KEY` each second, and start after it", func(key string) error {
+	flags.Func("checkpoint", "save the last printed cut in `KEY` each second, and start after it; needs a file as output", func(key string) error {
 		c.checkpointKey = key
 		return client.ConvertError(cutlinev1.ValidateKey([]byte(key)))
 	})
@@ -176,7 +176,7 @@ func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.
 	return err
 }
 
-// lockOutputFile returns output if that is a regular file, and nil for a pipe or a terminal. The lock lasts until the
+// lockOutputFile returns output if that is a regular file, and nil for a terminal. The lock lasts until the
 // process ends. A consumer that has lost its checkpoint prints until its next save, so without the lock its lines would
 // follow the start line of its successor, and count twice.
 func lockOutputFile(output io.Writer) (*os.File, error) {
@@ -185,8 +185,14 @@ func lockOutputFile(output io.Writer) (*os.File, error) {
 		return nil, nil
 	}
 	information, err := file.Stat()
-	if err != nil || !information.Mode().IsRegular() {
+	switch {
+	case err != nil:
 		return nil, err
+	case information.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
+		return nil, newUsageError("--checkpoint cannot write to a pipe or a socket, whose reader may stop before it has " +
+			"processed a saved cut; append the output to a file, or let the reader store its cut and give --from-cut")
+	case !information.Mode().IsRegular():
+		return nil, nil
 	}
 	err = filesystem.LockOpenFile(file)
 	if errors.Is(err, syscall.EAGAIN) {
