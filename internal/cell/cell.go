@@ -64,8 +64,8 @@ type Cell struct {
 	// entryCount increases with each Apply. It is not replicated.
 	entryCount uint64
 
-	// hasCheckedRules is that flag of the command that is being applied.
-	hasCheckedRules bool
+	// hasCheckedRules and hasCorrectedRules are those flags of the command that is being applied.
+	hasCheckedRules, hasCorrectedRules bool
 
 	// blockingLock and unstoredPayload complete the last outcome. They and resolvedCount are no replicated state.
 	blockingLock    twophase.Lock
@@ -182,6 +182,7 @@ func (c *Cell) applyEntry(entry *DecodedEntry, observer Observer) error {
 		write := entry.batch.getCommand(index)
 		write.setFingerprints()
 		c.hasCheckedRules = write.flags&hasCheckedRules != 0
+		c.hasCorrectedRules = write.flags&hasCorrectedRules != 0
 		observer.HandleOutcome(&write.attempt, c.applyCommand(write, entry.time, observer))
 	}
 	c.results.dropExpired(c.revision)

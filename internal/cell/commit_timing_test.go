@@ -228,3 +228,42 @@ func TestExpiryDependsOnNoCommitDelayOfFollower(t *testing.T) {
 		}
 	}
 }
+
+func (h *expiryHarness) skipFutureTime(length int64) {
+	h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{StepStart: h.now, StepEnd: h.now + length})
+}
+
+// A leader may exclude future time. An outage or a step within that time is not excluded again.
+func TestTTLThatStartsInExcludedTimeIsNotShortened(t *testing.T) {
+	const ttl = 3 * second
+	for name, writeKey := range map[string]func(h *expiryHarness){
+		"outage during the commit": func(h *expiryHarness) { h.putSlowly("key", ttl, 2600*millisecond) },
+		"step after the commit": func(h *expiryHarness) {
+			h.putSlowly("key", ttl, 0)
+			h.skipFutureTime(900 * millisecond)
+			h.now += 900 * millisecond
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTimingHarness(t)
+			h.hasCorrectedRules = true
+			h.putSlowly("earlier", 60*second, 0)
+			h.skipFutureTime(second)
+			h.now += 50 * millisecond
+			writeKey(h)
+			expectedTime := h.now + ttl
+			h.reportCommits()
+			h.checkExpiryTime(h.measureExpiries(2*ttl), "key", expectedTime, second)
+		})
+	}
+}
+
+func TestCommandOfRelease04SubtractsExcludedFutureTime(t *testing.T) {
+	h := newTimingHarness(t)
+	h.putSlowly("earlier", 60*second, 0)
+	h.skipFutureTime(second)
+	h.putSlowly("key", 3*second, 0)
+	if deadline, _ := h.cell.GetNextDeadline(); deadline != h.cell.GetRevision()+3*second {
+		t.Fatalf("the deadline is %d at revision %d; expected a difference of 3 s", deadline, h.cell.GetRevision())
+	}
+}

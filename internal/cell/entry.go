@@ -38,7 +38,9 @@ const (
 	hasRevisionClass
 	// hasCheckedRules announces no field. It selects the apply rules of directory.FeatureLevelCheckedState.
 	hasCheckedRules
-	knownFlags = hasCheckedRules | hasRevisionClass | hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
+	// hasCorrectedRules announces no field. It selects the apply rules of directory.FeatureLevelCorrectedApply. It is
+	// the last bit of the flags byte, so a further rule needs a new command type.
+	hasCorrectedRules
 )
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
@@ -154,6 +156,12 @@ func EnableCheckedRules(encodedCommand []byte) {
 	encodedCommand[flagsIndex] |= hasCheckedRules
 }
 
+// EnableCorrectedRules is EnableFingerprint for hasCorrectedRules, which needs directory.FeatureLevelCorrectedApply.
+func EnableCorrectedRules(encodedCommand []byte) {
+	const flagsIndex = 1
+	encodedCommand[flagsIndex] |= hasCorrectedRules
+}
+
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if IsCompressedEntry(data) {
@@ -162,6 +170,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasCorrectedRules != 0 }) {
+		return directory.FeatureLevelCorrectedApply
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.operationType.IsCommitStep() }) {
 		return directory.FeatureLevelCrossCellTransactions
 	}
@@ -267,9 +278,6 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 	}
 	decoded.operationType, decoded.flags = cutlinev1.OperationType(header[0]), header[1]
 	decoded.resolveAttributedType()
-	if decoded.flags&^knownFlags != 0 {
-		return fmt.Errorf("its flags %#x are unknown", decoded.flags)
-	}
 	if decoded.flags&hasRevisionClass != 0 && decoded.operationType != commandBoundedTxn {
 		return fmt.Errorf("its flags %#x are unknown for the type %d", decoded.flags, decoded.operationType)
 	}
@@ -342,7 +350,7 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.value = reader.ReadBytes()
 	decoded.costLimit = NoCostLimit
-	if decoded.flags&^(hasPrincipal|hasFingerprint|hasRevisionClass|hasCheckedRules) != 0 {
+	if decoded.flags&^(hasPrincipal|hasFingerprint|hasRevisionClass|hasCheckedRules|hasCorrectedRules) != 0 {
 		reader.Fail()
 	}
 	if decoded.operationType != commandBoundedTxn {

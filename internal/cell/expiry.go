@@ -104,7 +104,12 @@ func (c *Cell) deleteRange(write *command, observer Observer) Outcome {
 // newDeadline returns the expiry of a record that is written now, and is due at the cluster time expiresAt.
 func (c *Cell) newDeadline(expiresAt int64) record.Expiry {
 	expiresAt = min(expiresAt, maxTime)
-	return record.Expiry{ExpiresAt: expiresAt, Basis: max(expiresAt-c.expiry.skippedTime, endedLeaseBasis+1)}
+	basis := expiresAt - c.expiry.skippedTime
+	if c.hasCorrectedRules {
+		// The measured time is constant until skippedUntil, so no outage or step before then would move this deadline.
+		basis = min(basis+max(c.expiry.skippedUntil-c.revision, 0), maxTime)
+	}
+	return record.Expiry{ExpiresAt: expiresAt, Basis: max(basis, endedLeaseBasis+1)}
 }
 
 // getCurrentDeadline returns the deadline of expiry after all outages and steps so far, or 0 if it has none.

@@ -25,6 +25,8 @@ type expiryHarness struct {
 	// result and deletions are the effects of the last command.
 	result    *cutlinev1.Result
 	deletions []string
+	// hasCorrectedRules sets that flag in each command.
+	hasCorrectedRules bool
 }
 
 func newExpiryHarness(t testing.TB) *expiryHarness {
@@ -51,6 +53,9 @@ func (h *expiryHarness) applyOperation(operation *cutlinev1.Operation) *cutlinev
 	entry := encodeEntry(h.now, operation)
 	if operation.Type.HasCostLimit() {
 		entry = AppendBoundedTxn(encodeEntry(h.now), operation, NoCostLimit)
+	}
+	if h.hasCorrectedRules {
+		EnableCorrectedRules(entry[len(encodeEntry(h.now)):])
 	}
 	h.operation = operation
 	h.deletions = nil

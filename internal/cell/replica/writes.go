@@ -201,10 +201,12 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	entry = r.appendCommitReport(entry, entryTime, attempts)
 	recordsRestoredBy := r.manager.hasFeatureLevel(directory.FeatureLevelRestoredClusters)
+	hasCorrectedRules := r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
+	highestAfterRevision := r.expiry.timing.highestAfterRevision
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
-		r.expiry.timing.highestAfterRevision = max(r.expiry.timing.highestAfterRevision, attempts[proposedCount].Operation.AfterRevision)
+		highestAfterRevision = max(highestAfterRevision, attempts[proposedCount].Operation.AfterRevision)
 		commandStart := len(entry)
 		if attempt := &attempts[proposedCount]; attempt.Operation.Type.HasCostLimit() {
 			entry = r.appendTxn(entry, attempt, entryTime)
@@ -213,6 +215,9 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		}
 		cell.EnableFingerprint(entry[commandStart:])
 		cell.EnableCheckedRules(entry[commandStart:])
+		if hasCorrectedRules {
+			cell.EnableCorrectedRules(entry[commandStart:])
+		}
 		if recordsRestoredBy {
 			cell.EnableRestoredBy(entry[commandStart:], attempts[proposedCount].Operation)
 		}
@@ -223,6 +228,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()
+	r.expiry.timing.highestAfterRevision = highestAfterRevision
 	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
 	r.writes.advanceAt = now + r.getAdvanceDelay(entryTime, now)
