@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/latency"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // Health describes a node at one instant.
@@ -121,7 +122,7 @@ func (n *Node) CheckReplicas() error {
 	}
 	isReplaced := func(node directory.NodeID) bool {
 		former := current.GetNode(node)
-		return former != nil && former.Retired && former.Name == n.config.Identity.Name
+		return former != nil && former.Retired && policy.FindSuccessor(current, former) == current.GetNode(self)
 	}
 	// A replica that a new disk has yet to get is known only to the directory.
 	for index, membership := range memberships {

@@ -14,18 +14,18 @@ const maxOpenMergeCount = 64
 // PlanMerge returns the next attempt to remove the cell boundary at key. The error is INVALID or CONDITION_FAILED if
 // waiting cannot help, and otherwise UNAVAILABLE.
 func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cutlinev1.Error) {
-	const invalid, unavailable = cutlinev1.ErrorCode_ERROR_CODE_INVALID, cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	const unavailable = cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	const conditionFailed = cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
 	index := cluster.FindCellIndex(key)
 	if index == 0 || !bytes.Equal(cluster.Cells[index].Range.Start, key) {
 		return nil, cutlinev1.Errorf(unavailable, "the root has recorded no cell boundary at key %q", key)
 	}
 	left, right := &cluster.Cells[index-1], &cluster.Cells[index]
-	switch {
+	switch boundaryError := CheckBoundaryRemoval(cluster.Rules, key); {
 	case cluster.FeatureLevel < directory.FeatureLevelCellMerges:
 		return nil, cutlinev1.Errorf(conditionFailed, "cells merge only once all nodes have been upgraded")
-	case needsBoundary(cluster.Rules, key):
-		return nil, cutlinev1.Errorf(invalid, "the placement rules or quotas need the cell boundary at key %q", key)
+	case boundaryError != nil:
+		return nil, boundaryError
 	case left.Membership.GetEpoch() != right.Membership.GetEpoch():
 		return nil, NewSeparateRecoveryError(left.ID, right.ID)
 	case !slices.Equal(cluster.ListRegions(left.Membership.Voters), cluster.ListRegions(right.Membership.Voters)):
@@ -42,9 +42,12 @@ func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cut
 	}, nil
 }
 
-func needsBoundary(rules []directory.Rule, key []byte) bool {
-	_, isFound := slices.BinarySearchFunc(ListRuleBoundaries(rules), key, bytes.Compare)
-	return isFound
+// CheckBoundaryRemoval returns an INVALID error if rules need the cell boundary at key.
+func CheckBoundaryRemoval(rules []directory.Rule, key []byte) *cutlinev1.Error {
+	if _, isFound := slices.BinarySearchFunc(ListRuleBoundaries(rules), key, bytes.Compare); !isFound {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the placement rules or quotas need the cell boundary at key %q", key)
 }
 
 // NewSeparateRecoveryError refuses the merge of two cells whose epochs or lost intervals differ. One list of intervals

@@ -6,14 +6,14 @@ import (
 )
 
 // PlanReplacement returns the nodes of a group after each replica on a retired node has moved
-// to the node that has taken its name, if that isAvailable. It returns nil if none can move.
+// to its successor, if that isAvailable. It returns nil if none can move.
 func PlanReplacement(cluster *directory.Directory, current directory.Membership, isAvailable func(directory.NodeID) bool) (voters, learners []directory.NodeID) {
 	isChanged := false
 	replaceNodes := func(replicas []directory.ReplicaID) []directory.NodeID {
 		nodes := directory.ListNodes(replicas)
 		for index, id := range nodes {
 			if node := cluster.GetNode(id); node != nil && node.Retired {
-				if successor := cluster.FindNodeByName(node.Name); successor.IsActive() && !current.HasNode(successor.ID) && isAvailable(successor.ID) {
+				if successor := FindSuccessor(cluster, node); successor.IsActive() && !current.HasNode(successor.ID) && isAvailable(successor.ID) {
 					nodes[index], isChanged = successor.ID, true
 				}
 			}
@@ -26,12 +26,21 @@ func PlanReplacement(cluster *directory.Directory, current directory.Membership,
 	return voters, learners
 }
 
-// FindLocalSuccessor returns the node that has taken the name of retired at its address and in its
-// zone, or nil. Unlike a successor at another address, it cannot be running while retired is.
-func FindLocalSuccessor(cluster *directory.Directory, retired *directory.Node) *directory.Node {
+// FindSuccessor returns the node that has taken the name of retired in its region and zone, or nil. The name of a
+// decommissioned node may be reused in any zone.
+func FindSuccessor(cluster *directory.Directory, retired *directory.Node) *directory.Node {
 	successor := cluster.FindNodeByName(retired.Name)
-	if successor == nil || successor.PeerAddress != retired.PeerAddress ||
-		successor.Region != retired.Region || successor.Zone != retired.Zone {
+	if successor == nil || successor.Region != retired.Region || successor.Zone != retired.Zone {
+		return nil
+	}
+	return successor
+}
+
+// FindLocalSuccessor returns the successor of retired if that has its address, and otherwise nil.
+// Unlike a successor at another address, it cannot be running while retired is.
+func FindLocalSuccessor(cluster *directory.Directory, retired *directory.Node) *directory.Node {
+	successor := FindSuccessor(cluster, retired)
+	if successor == nil || successor.PeerAddress != retired.PeerAddress {
 		return nil
 	}
 	return successor

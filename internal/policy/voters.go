@@ -112,3 +112,17 @@ func countVoters(voterRegions []string, region string) (voterCount int) {
 	}
 	return voterCount
 }
+
+// FindColocatedVoter returns the node of the first of voters that is in the zone of an earlier one, or nil.
+func FindColocatedVoter(cluster *directory.Directory, voters []directory.ReplicaID) *directory.Node {
+	for index, voter := range voters {
+		node := cluster.GetNode(voter.GetNode())
+		if node != nil && slices.ContainsFunc(voters[:index], func(earlier directory.ReplicaID) bool {
+			other := cluster.GetNode(earlier.GetNode())
+			return other != nil && other.Region == node.Region && other.Zone == node.Zone
+		}) {
+			return node
+		}
+	}
+	return nil
+}

@@ -26,7 +26,7 @@ func (s *Service) retireDrainedNodes(cluster *directory.Directory, root director
 	var drained []directory.NodeID
 	versions := make(map[directory.NodeID]uint64)
 	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; policy.IsDrained(cluster, node) && !root.HasNode(node.ID) {
+		if node := &cluster.Nodes[index]; policy.IsDrained(cluster, node) && !hasReplicaUnderName(cluster, root, node.Name) {
 			drained = append(drained, node.ID)
 			versions[node.ID] = cmp.Or(s.drainedVersions[node.ID], cluster.Version)
 		}
@@ -46,6 +46,14 @@ func (s *Service) retireDrainedNodes(cluster *directory.Directory, root director
 		if s.isRetiring = index >= 0; s.isRetiring {
 			s.config.RetireNode(drained[index], func(error) { s.config.Loop.Post(func() { s.isRetiring = false }) })
 		}
+	})
+}
+
+// hasReplicaUnderName reports whether a group has a replica on a node with name, retired or not. A node that restarts
+// with an empty disk passes its decommissioning to a new ID, while its replicas stay on the previous one.
+func hasReplicaUnderName(cluster *directory.Directory, root directory.Membership, name string) bool {
+	return slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool {
+		return node.Name == name && (root.HasNode(node.ID) || cluster.HasReplicaOn(node.ID))
 	})
 }
 

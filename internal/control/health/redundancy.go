@@ -9,7 +9,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// checkRedundancy names the groups with a voter that does not catch up or is on a retired node, or without a mirror.
+// checkRedundancy names the groups with a voter that does not catch up, is on a retired node or shares its zone, or
+// without a mirror.
 func (o *Observation) checkRedundancy() (warnings []string) {
 	const lagFormat = "node %s does not catch up with the leader of "
 	for _, name := range o.Groups[directory.RootGroupID].LaggingNodes {
@@ -27,6 +28,7 @@ func (o *Observation) checkRedundancy() (warnings []string) {
 		addConditions(lagFormat, group.LaggingNodes)
 		addConditions("a retired disk of node %s still counts as a voter of ", cell.RetiredReplicas)
 		addConditions("region %s has no mirror of ", group.MissingMirrorRegions)
+		addConditions("zone %s has several voters of ", group.SharedZones)
 	}
 	for _, condition := range slices.Sorted(maps.Keys(idsByCondition)) {
 		warnings = append(warnings, condition+formatNames("cell", idsByCondition[condition]))

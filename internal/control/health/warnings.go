@@ -32,6 +32,8 @@ type Group struct {
 	LaggingNodes []string
 	// MissingMirrorRegions holds the regions in which the rule of a cell lists a mirror that it does not have.
 	MissingMirrorRegions []string
+	// SharedZones describes zones that have more than one voter of a cell.
+	SharedZones []string
 }
 
 // Observation is the cluster as one node has seen it.

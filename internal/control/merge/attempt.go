@@ -149,7 +149,20 @@ func (a *attempt) checkReplicas(left, right replicaStatuses) *cutlinev1.Error {
 	if !slices.Equal(left[left.findLeader()].LostIntervals, right[right.findLeader()].LostIntervals) {
 		return policy.NewSeparateRecoveryError(a.merge.Left, a.merge.Right)
 	}
-	return nil
+	return a.checkPlacement(left, right)
+}
+
+// checkPlacement requires that the keys of the right cell lose no region and no boundary that a rule needs. It uses
+// the memberships of the leaders, because the directory may lack moves.
+func (a *attempt) checkPlacement(left, right replicaStatuses) *cutlinev1.Error {
+	cluster := a.config.GetRoutedDirectory()
+	leftRegions := cluster.ListRegions(left[left.findLeader()].Membership.ListReplicas())
+	for _, region := range cluster.ListRegions(right[right.findLeader()].Membership.ListReplicas()) {
+		if !slices.Contains(leftRegions, region) {
+			return newUnavailableError("cell %d has no replica in region %q yet, unlike cell %d", a.merge.Left, region, a.merge.Right)
+		}
+	}
+	return policy.CheckBoundaryRemoval(cluster.Rules, a.merge.Keys.Start)
 }
 
 func checkCellReplicas(id directory.GroupID, statuses replicaStatuses) *cutlinev1.Error {
@@ -229,14 +242,18 @@ func (a *attempt) stageExport(export []byte) {
 	stage := a.newRequest(a.merge.Left, cell.StageStep)
 	stage.Export = export
 	a.callCell(stage, func(replicaStatuses) {
-		a.runStep(a.newRequest(a.merge.Right, 0), action, isSaved, func(replicaStatuses) {
-			a.runStep(a.newRequest(a.merge.Left, 0), action, isSaved, a.commitMerge)
+		a.runStep(a.newRequest(a.merge.Right, 0), action, isSaved, func(right replicaStatuses) {
+			a.runStep(a.newRequest(a.merge.Left, 0), action, isSaved, func(left replicaStatuses) { a.commitMerge(left, right) })
 		})
 	})
 }
 
-// commitMerge is step 5.
-func (a *attempt) commitMerge(left replicaStatuses) {
+// commitMerge is step 5. Rules and memberships may have changed since step 1.
+func (a *attempt) commitMerge(left, right replicaStatuses) {
+	if err := a.checkPlacement(left, right); err != nil {
+		a.settleMerge(err)
+		return
+	}
 	commit := a.newRequest(a.merge.Left, cell.CommitStep)
 	commit.MembershipGeneration = left[left.findLeader()].Membership.Generation
 	isCommitted := func(statuses replicaStatuses) bool { return statuses.getPhase() == cell.MergeCommitted }

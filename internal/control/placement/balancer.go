@@ -83,6 +83,7 @@ const (
 	ReasonDeadNode      = "dead node"
 	ReasonDecommission  = "decommission"
 	ReasonRule          = "rule"
+	ReasonSharedZone    = "shared zone"
 	ReasonMirrors       = "mirrors"
 	ReasonSpace         = "space"
 	ReasonReplicas      = "replica balance"
@@ -180,6 +181,7 @@ func (r *round) planRest(own []*modelCell) Plan {
 		r.cancelIfTargetIsFull(cell)
 		r.followRules(cell)
 		r.replaceVoters(cell, ReasonDecommission, func(node *modelNode) bool { return node.Decommissioning })
+		r.separateVoters(cell)
 		r.updateMirrors(cell)
 		cell.isSettled = cell.isSettled && cell.IsCaughtUp &&
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
@@ -230,7 +232,7 @@ func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 // its successor without a balancer (PlanReplacement).
 func (r *round) isLost(node *modelNode) bool {
 	if node.Retired {
-		successor := r.view.Directory.FindNodeByName(node.Name)
+		successor := policy.FindSuccessor(r.view.Directory, node.Node)
 		return !successor.IsActive() || node.IsDead && !r.view.Nodes[successor.ID].IsLive
 	}
 	return node.IsDead || node.Decommissioning && !node.IsLive
@@ -312,6 +314,13 @@ func (r *round) replaceVoters(cell *modelCell, reason string, matches func(*mode
 		}
 	}
 	r.addMove(cell, voters, reason)
+}
+
+// separateVoters moves one voter of cell that shares its zone with another.
+func (r *round) separateVoters(cell *modelCell) {
+	if colocated := policy.FindColocatedVoter(r.view.Directory, cell.Membership.Voters); colocated != nil {
+		r.replaceVoters(cell, ReasonSharedZone, func(node *modelNode) bool { return node.ID == colocated.ID })
+	}
 }
 
 // cancelIfRepairIsDue cancels a move that delays the replacement of a lost voter. A later round starts it again.

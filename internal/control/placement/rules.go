@@ -17,8 +17,7 @@ func ListTargetRegions(cluster *directory.Directory, region string) []string {
 		if !slices.Contains(voterRegions, region) {
 			continue
 		}
-		rule := cluster.ResolveRule(cell.Range.Start)
-		for _, named := range slices.Concat(rule.ListVoterRegions(), rule.Mirrors, voterRegions) {
+		for _, named := range slices.Concat(policy.ListRuleRegions(cluster.Rules, cell.Range.Start), voterRegions) {
 			if !slices.Contains(regions, named) {
 				regions = append(regions, named)
 			}

@@ -45,6 +45,12 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		for _, mirror := range cell.Mirrors {
 			nodes[mirror.Node].ReplicaCount++
 		}
+		// A decommissioning also waits for the replicas on the earlier disks of its node.
+		for _, name := range cell.RetiredReplicas {
+			if nodes[name].GetDecommissioning() {
+				nodes[name].ReplicaCount++
+			}
+		}
 		group := groups[directory.GroupID(cell.Id)]
 		// A leader with another rule may still start a move for it.
 		hasOtherRule := !group.MatchesRules(current.Rules, cell.Start)
@@ -78,7 +84,8 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 	}
 }
 
-// hasExpectedVoters reports whether the voters of group are in ruleRegions, and stay there after its running change.
+// hasExpectedVoters reports whether the voters of group are in ruleRegions, and in distinct zones of them after its
+// running change.
 func hasExpectedVoters(current *directory.Directory, group ledGroup, ruleRegions []string) bool {
 	isPlaced := func(voters []directory.ReplicaID) bool { return slices.Equal(current.ListRegions(voters), ruleRegions) }
 	voters, _ := group.divideReplicas()
@@ -86,7 +93,7 @@ func hasExpectedVoters(current *directory.Directory, group ledGroup, ruleRegions
 	if group.IsChanging() {
 		finalVoters = group.NextVoters
 	}
-	return isPlaced(voters) && isPlaced(finalVoters)
+	return isPlaced(voters) && isPlaced(finalVoters) && policy.FindColocatedVoter(current, finalVoters) == nil
 }
 
 // mayServeUnseen reports whether the voters of cell whose liveness is unknown may have a leader. Those must be all

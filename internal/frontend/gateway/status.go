@@ -68,6 +68,9 @@ func describeGroups(status *cutlinev1.Status, current *directory.Directory, grou
 		group.MissingMirrorRegions = slices.DeleteFunc(mirrorRegions, func(region string) bool {
 			return slices.ContainsFunc(cell.Mirrors, func(mirror *cutlinev1.MirrorStatus) bool { return mirror.Region == region })
 		})
+		if node := policy.FindColocatedVoter(current, groups[directory.GroupID(cell.Id)].Voters); node != nil {
+			group.SharedZones = []string{node.Zone + " of region " + node.Region}
+		}
 		described[directory.GroupID(cell.Id)] = group
 	}
 	return described
