@@ -16,6 +16,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // A conversion creates a loading namespace, copies the native keys into it, and opens it. The record of the namespace
@@ -112,10 +113,9 @@ func (c *converter) scanPrefix(ctx context.Context, addRow func(*cutlinev1.Row))
 		addRow(row)
 		return true
 	}
-	reserved := client.Prefix(cutlinev1.NamespaceKeyPrefix)
-	for _, outside := range []client.Range{{End: reserved.Start}, {Start: reserved.End}} {
-		if part := keys.Intersect(outside); err == nil && !part.IsEmpty() {
-			err = c.store.ScanBorrowing(ctx, part, snapshot, visitRow,
+	for _, part := range keyspace.ExcludeNamespaces(keyspace.NewPrefixRange(c.namespace.SourcePrefix)) {
+		if err == nil {
+			err = c.store.ScanBorrowing(ctx, client.Between(string(part.Start), string(part.End)), snapshot, visitRow,
 				client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
 		}
 	}

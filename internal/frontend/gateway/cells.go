@@ -26,8 +26,10 @@ type CellSurvey struct {
 type cellSurveyor struct {
 	gateway       *Gateway
 	groupsVersion uint64
-	deadline      time.Duration
-	done          func(CellSurvey, error)
+	// minRevision is the revision to which a cell is advanced before it counts as read.
+	minRevision int64
+	deadline    time.Duration
+	done        func(CellSurvey, error)
 
 	mutex        sync.Mutex
 	survey       CellSurvey
@@ -37,16 +39,56 @@ type cellSurveyor struct {
 
 // SurveyCells reads every cell of keys linearizably, once its key groups have at least groupsVersion.
 func (g *Gateway) SurveyCells(keys keyspace.Range, groupsVersion uint64, timeout time.Duration, done func(CellSurvey, error)) {
-	boundaries, parts := g.ListBoundaries(keys), []keyspace.Range{keys}
-	for _, boundary := range boundaries {
-		parts[len(parts)-1].End = boundary
-		parts = append(parts, keyspace.Range{Start: boundary, End: keys.End})
+	s := &cellSurveyor{gateway: g, groupsVersion: groupsVersion, deadline: g.config.Clock.GetElapsed() + timeout, done: done}
+	s.readRanges([]keyspace.Range{keys})
+}
+
+// SeparateWrites returns a time of at least minTime that separates the writes to ranges. Each one that was acknowledged
+// before the call has a revision at or below it, and each one that starts after the result has a higher one.
+func (g *Gateway) SeparateWrites(ranges []keyspace.Range, minTime int64, timeout time.Duration, done func(int64, error)) {
+	first := &cellSurveyor{gateway: g, deadline: g.config.Clock.GetElapsed() + timeout}
+	first.done = func(survey CellSurvey, err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		second := &cellSurveyor{gateway: g, deadline: first.deadline, minRevision: max(minTime, survey.Revision)}
+		second.done = func(_ CellSurvey, err error) { done(second.minRevision, err) }
+		second.readRanges(ranges)
 	}
-	s := &cellSurveyor{gateway: g, groupsVersion: groupsVersion, deadline: g.config.Clock.GetElapsed() + timeout, done: done, pendingCount: len(parts)}
-	s.survey.Boundaries = boundaries
+	first.readRanges(ranges)
+}
+
+func (s *cellSurveyor) readRanges(ranges []keyspace.Range) {
+	var parts []keyspace.Range
+	for _, keys := range ranges {
+		parts = append(parts, keys)
+		for _, boundary := range s.gateway.ListBoundaries(keys) {
+			parts[len(parts)-1].End = boundary
+			parts = append(parts, keyspace.Range{Start: boundary, End: keys.End})
+			s.survey.Boundaries = append(s.survey.Boundaries, boundary)
+		}
+	}
+	if s.pendingCount = len(parts); len(parts) == 0 {
+		s.done(s.survey, nil)
+	}
 	for _, part := range parts {
 		s.readFirstCell(part)
 	}
+}
+
+// advanceFirstCell reads the cell again afterwards, because it may have split before the advance.
+func (s *cellSurveyor) advanceFirstCell(part keyspace.Range) {
+	g := s.gateway
+	advance := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: part.Start, AfterRevision: s.minRevision}
+	g.executeOperation(advance, 0, s.deadline-g.config.Clock.GetElapsed(), func(result *cutlinev1.Result) {
+		if result.Error != nil {
+			// An advance changes no key, so even an unknown outcome is a refusal.
+			s.finishPart(0, cutlinev1.Errorf(codeUnavailable, "advance the cell of key %q: %v", part.Start, result.Error))
+			return
+		}
+		g.config.Loop.Post(func() { s.readFirstCell(part) })
+	})
 }
 
 func (s *cellSurveyor) readFirstCell(part keyspace.Range) {
@@ -60,6 +102,8 @@ func (s *cellSurveyor) readFirstCell(part keyspace.Range) {
 			s.finishPart(0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell of key %q has not adopted the key groups yet", part.Start))
 		case uint64(result.Counter) < s.groupsVersion:
 			g.config.Loop.PostAfter(keyGroupsPollInterval, func() { s.readFirstCell(part) })
+		case result.Revision < s.minRevision:
+			g.config.Loop.Post(func() { s.advanceFirstCell(part) })
 		case len(result.NextKey) > 0 && part.EndsAfter(result.NextKey):
 			rest := keyspace.Range{Start: bytes.Clone(result.NextKey), End: part.End}
 			s.mutex.Lock()

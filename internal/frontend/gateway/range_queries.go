@@ -99,7 +99,7 @@ type Diff struct {
 // DiffOptions are the options of a Diff that serves a revert.
 type DiffOptions struct {
 	// RevertTime, unless it is 0, sets Difference.IsWrittenLater for the writes through that time, and adds the outages
-	// since each write to its deadline.
+	// since each write to its deadline. It also skips the rows of namespaces, which only the etcd API writes.
 	RevertTime int64
 	// Principal, unless it is empty, selects the keys that the principal with this name has written.
 	Principal string
@@ -141,6 +141,9 @@ func (g *Gateway) OpenDiff(request *cutlinev1.DiffRequest, options DiffOptions, 
 				}
 			}
 			to.segments = pairSegments(from.segments, to.segments)
+			if options.RevertTime != 0 {
+				to.segments = excludeNamespaces(to.segments)
+			}
 			for _, unread := range to.segments {
 				unread.request.Diff.Writers = writers
 				unread.request.Diff.CurrentPosition = revertTime
@@ -169,6 +172,17 @@ func pairSegments(from, to []*segment) (paired []*segment) {
 		}
 	}
 	return paired
+}
+
+func excludeNamespaces(segments []*segment) (native []*segment) {
+	for _, whole := range segments {
+		for _, keys := range keyspace.ExcludeNamespaces(whole.request.Range) {
+			part := *whole
+			part.request.Range = keys
+			native = append(native, &part)
+		}
+	}
+	return native
 }
 
 // CheckHistory fails unless every segment of s is readable now. It must precede ReadNext.

@@ -132,11 +132,21 @@ func (s *rangeService) openRevert(
 		Range: request.Range, From: request.From, To: request.To, TimeoutMs: request.TimeoutMs,
 	}
 	now := max(backend.cells.GetClusterTime(), request.AfterRevision)
+	if now == 0 {
+		return gateway.Diff{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node has no cluster time yet")
+	}
 	if request.From.GetSelector() == nil {
-		compared.From = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: now}}
+		start, err := awaitRead(ctx, s.server, func(_ *storeBackend, done func(int64, error)) {
+			ranges := keyspace.ExcludeNamespaces(apimodel.ConvertRange(request.Range))
+			backend.cells.SeparateWrites(ranges, now, cutlinev1.GetTimeout(request.TimeoutMs), done)
+		})
+		if err != nil {
+			return gateway.Diff{}, err
+		}
+		compared.From = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: start}}
 	}
 	diff, err := s.openDiff(ctx, compared, gateway.DiffOptions{RevertTime: now, Principal: request.Principal})
-	if err != nil || request.DryRun {
+	if err != nil {
 		return diff, err
 	}
 	return awaitRead(ctx, s.server, func(_ *storeBackend, done func(gateway.Diff, error)) {

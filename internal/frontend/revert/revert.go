@@ -4,18 +4,23 @@
 // absent there must have no later version: the diff searches for one through Reverter.SearchedRevision, and the leader
 // of the key from that revision through the write.
 //
+// The put of a row with a TTL has a deadline below that of the row, so the cell rejects it once it would only delete the key.
+//
 // A key whose condition fails is read: either an earlier run has reverted it, or it is a conflict. A revert therefore
 // keeps no state, and may be repeated with the same snapshots from any key.
 package revert
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 const (
@@ -54,6 +59,12 @@ type task struct {
 	needsRead bool
 	// failure is that of the last operation, if that has decided nothing.
 	failure *cutlinev1.Error
+	// hasExpired is set once the row to restore can no longer be written.
+	hasExpired bool
+	// writeDeadline is that of the last put of a row with a TTL.
+	writeDeadline int64
+	// unknownOutcome is the failure of that put if its deadline was that of the row. The following read decides it.
+	unknownOutcome *cutlinev1.Error
 }
 
 // MayHaveWritten reports whether any write of r may have taken effect.
@@ -92,33 +103,37 @@ func (r *Reverter) RevertPage(
 	return ctx.Err()
 }
 
-// planTasks omits the rows of namespaces, which only the etcd API writes.
 func (r *Reverter) planTasks(differences []*cutlinev1.Difference) []task {
-	tasks := make([]task, 0, len(differences))
+	tasks := make([]task, len(differences))
 	now := r.Backend.GetClusterTime()
-	for _, difference := range differences {
-		if !cutlinev1.IsNamespaceKey(difference.Key) {
-			entry := &cutlinev1.RevertEntry{Difference: difference, Outcome: findEarlyOutcome(difference, now)}
-			needsRead := r.IsDryRun || difference.IsWrittenLater || difference.IsHistoryExpired
-			tasks = append(tasks, task{entry: entry, needsRead: needsRead})
+	for index, difference := range differences {
+		planned := &tasks[index]
+		planned.entry = &cutlinev1.RevertEntry{Difference: difference}
+		planned.needsRead = r.IsDryRun || difference.IsWrittenLater || difference.IsHistoryExpired
+		if planned.checkExpiry(now); !planned.hasExpired {
+			planned.entry.Outcome = findEarlyOutcome(difference)
 		}
 	}
 	return tasks
 }
 
+// getLastWriteTime returns the highest revision at which the row to restore is live, or 0 if it has no TTL.
+func (t *task) getLastWriteTime() int64 { return max(t.entry.Difference.Row.GetExpiresAt()-1, 0) }
+
+func (t *task) checkExpiry(now int64) {
+	if lastWriteTime := t.getLastWriteTime(); lastWriteTime != 0 && now > lastWriteTime {
+		t.hasExpired = true
+		t.needsRead = true
+	}
+}
+
 // findEarlyOutcome returns the outcome of a key that must not be written, or outcomePending.
-func findEarlyOutcome(difference *cutlinev1.Difference, now int64) cutlinev1.RevertOutcome {
-	deadline := difference.Row.GetExpiresAt()
-	hasExpired := deadline != 0 && deadline <= now
+func findEarlyOutcome(difference *cutlinev1.Difference) cutlinev1.RevertOutcome {
 	switch {
-	case hasExpired && difference.Previous == nil:
-		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED
 	case difference.HasOtherWriter:
 		return cutlinev1.RevertOutcome_REVERT_OUTCOME_OTHER_WRITER
 	case difference.Previous.GetLease() != 0 || difference.Row.GetLease() != 0:
 		return cutlinev1.RevertOutcome_REVERT_OUTCOME_LEASED
-	case hasExpired:
-		return cutlinev1.RevertOutcome_REVERT_OUTCOME_EXPIRED
 	default:
 		return outcomePending
 	}
@@ -129,9 +144,11 @@ func findEarlyOutcome(difference *cutlinev1.Difference, now int64) cutlinev1.Rev
 func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	tasks = tasks[:min(len(tasks), max(r.roundSize, minRoundSize))]
 	var operations []*cutlinev1.Operation
+	now := r.Backend.GetClusterTime()
 	for index := range tasks {
 		if tasks[index].entry.Outcome == outcomePending {
-			operation := tasks[index].buildOperation()
+			tasks[index].checkExpiry(now)
+			operation := tasks[index].buildOperation(now + r.Timeout.Microseconds() + 2*clock.MaxRevisionLead)
 			if operation.Type.IsWrite() && tasks[index].entry.Difference.Previous == nil {
 				operation.SetAbsentSince(r.SearchedRevision)
 			}
@@ -152,7 +169,7 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	completedCount := 0
 	for _, finished := range tasks {
 		code := finished.failure.GetCode()
-		if finished.entry.Revision != 0 || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		if finished.entry.Revision != 0 || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN || finished.unknownOutcome != nil {
 			r.mayHaveWritten = true
 		}
 		if finished.failure == nil {
@@ -169,14 +186,20 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	return failure
 }
 
-func (t *task) buildOperation() *cutlinev1.Operation {
+// buildOperation gives the put of a row with a TTL a deadline of at most maxDeadline.
+func (t *task) buildOperation(maxDeadline int64) *cutlinev1.Operation {
 	difference := t.entry.Difference
 	if t.needsRead {
 		return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: difference.Key}
 	}
 	expectedRevision := difference.Previous.GetRevision()
 	if difference.Row.GetExpiresAt() != 0 {
-		return buildExpiringPut(difference, expectedRevision)
+		put := buildExpiringPut(difference, expectedRevision)
+		t.writeDeadline = min(maxDeadline, t.getLastWriteTime())
+		put.Deadline = t.writeDeadline
+		put.RequestId = make([]byte, cutlinev1.RequestIDBytes)
+		_, _ = rand.Read(put.RequestId) // It has no failing path.
+		return put
 	}
 	write := &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: difference.Key, Value: difference.Row.GetValue(),
@@ -215,14 +238,35 @@ func (t *task) handleResult(result *cutlinev1.Result, isDryRun bool) {
 	case !t.needsRead && result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED:
 		t.entry.Difference.IsHistoryExpired = true
 		t.needsRead = true
+	case !t.needsRead && result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && t.isLastWrite():
+		t.unknownOutcome = result.Error.CloneVT()
+		t.hasExpired = true
+		t.needsRead = true
 	case result.Error != nil:
 		t.failure = result.Error.CloneVT()
+	case t.unknownOutcome != nil && result.Revision <= t.writeDeadline:
+		t.failure = t.unknownOutcome // The put can still take effect.
+	case t.hasExpired:
+		t.entry.Outcome = classifyExpiredRow(t.entry.Difference, result.Row)
 	case t.needsRead:
 		t.entry.Outcome = classifyCurrentRow(t.entry.Difference, result.Row, isDryRun)
 	default:
 		t.entry.Outcome = cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED
 		t.entry.Revision = result.Revision
 	}
+}
+
+// isLastWrite reports whether the deadline of the last put was that of its row.
+func (t *task) isLastWrite() bool {
+	return t.writeDeadline != 0 && t.writeDeadline == t.getLastWriteTime()
+}
+
+// classifyExpiredRow is classifyCurrentRow if the row to restore has expired.
+func classifyExpiredRow(difference *cutlinev1.Difference, current *cutlinev1.Row) cutlinev1.RevertOutcome {
+	if current == nil || record.HaveSameContent(convertRow(current), convertRow(difference.Row)) {
+		return cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED
+	}
+	return cmp.Or(findEarlyOutcome(difference), cutlinev1.RevertOutcome_REVERT_OUTCOME_EXPIRED)
 }
 
 // classifyCurrentRow returns the outcome of a key that is not written. current is nil if the key is absent.

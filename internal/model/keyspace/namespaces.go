@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"slices"
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
@@ -54,4 +55,11 @@ func ParseNamespacePrefix(prefix []byte) (region string, id uint64, isValid bool
 	region = string(prefix[len(NamespaceRoot) : idOffset-1])
 	id, _ = strconv.ParseUint(string(prefix[idOffset:len(prefix)-1]), 16, 64)
 	return region, id, id != 0 && region != "" && len(region) < 64 && utf8.ValidString(region)
+}
+
+// ExcludeNamespaces returns the non-empty parts of keys that are below and above NamespaceRoot, in key order.
+func ExcludeNamespaces(keys Range) []Range {
+	reserved := NewPrefixRange([]byte(NamespaceRoot))
+	parts := []Range{keys.Intersect(Range{End: reserved.Start}), keys.Intersect(Range{Start: reserved.End})}
+	return slices.DeleteFunc(parts, Range.IsEmpty)
 }

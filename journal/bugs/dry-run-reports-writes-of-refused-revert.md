@@ -1,0 +1,13 @@
+# A dry run printed `reverted` lines for a revert that is refused as a whole
+
+**Found by.** Independent testing of backups and reverts at a6f3282a.
+
+**Symptom.** If the snapshot had expired for a later cell, the dry run printed the lines of the earlier cells before it exited 7.
+
+**Cause.** A dry run skipped the check of the history.
+
+**Fix.** Both make the check. A dry run still sends no write, so it does not show that a quota, a full disk or an overload would refuse one.
+
+**Cost.** `ResolveRevert` and a dry run read one row of each cell first.
+
+**Tests.** `tests.TestRevertChecksOnlyHistoryOfNativeKeys`.
