@@ -85,9 +85,10 @@ func (c *Cell) GetRange() keyspace.Range { return c.keys }
 // GetRevision returns the revision of the last applied command or advance entry.
 func (c *Cell) GetRevision() int64 { return c.revision }
 
-// GetMemoryBytes returns the size of the records, the retry results, the intents and the decisions.
+// GetMemoryBytes returns the size of the records, the retry results, the intents, the decisions and the ends of
+// released leases.
 func (c *Cell) GetMemoryBytes() int64 {
-	return c.GetTableBytes() + c.results.getMemoryBytes() + c.commits.GetMemoryBytes()
+	return c.GetTableBytes() + c.results.getMemoryBytes() + c.commits.GetMemoryBytes() + c.expiry.leases.GetReleaseBytes()
 }
 
 // Release returns the memory of the cell to its arena. Afterwards the cell has no

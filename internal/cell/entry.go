@@ -170,7 +170,7 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
-	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasCorrectedRules != 0 }) {
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsCorrectedApply() }) {
 		return directory.FeatureLevelCorrectedApply
 	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.operationType.IsCommitStep() }) {
@@ -231,6 +231,12 @@ func (c *command) hasKeyedFences() bool {
 
 func (c *command) tracksLocks() bool {
 	return c.hasLeaseField((*lease.Arguments).NeedsExtendedState, (*cutlinev1.LeaseCheck).GetTracksAllKeys)
+}
+
+// needsCorrectedApply reports whether c needs directory.FeatureLevelCorrectedApply.
+func (c *command) needsCorrectedApply() bool {
+	hasAction := func(arguments *lease.Arguments) bool { return arguments.Action >= lease.ActionListReleases }
+	return c.flags&hasCorrectedRules != 0 || c.hasLeaseField(hasAction, func(*cutlinev1.LeaseCheck) bool { return false })
 }
 
 // needsCheckedState reports whether c needs directory.FeatureLevelCheckedState.

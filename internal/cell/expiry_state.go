@@ -44,7 +44,7 @@ func (s *expiryState) getFormatVersion() byte {
 	version := max(stateFormatVersion, s.leases.GetFormatVersion())
 	switch {
 	case s.grace.isEnabled:
-		return latestStateFormatVersion
+		return max(version, graceStateFormatVersion)
 	case s.longDelayRevision != 0:
 		return max(version, checkedStateFormatVersion)
 	case len(s.commitDelays) > 0:
@@ -105,9 +105,12 @@ func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 	if formatVersion >= extendedStateFormatVersion {
 		buffer = s.leases.AppendSection(buffer, extendedStateFormatVersion)
 	}
+	if formatVersion >= graceStateFormatVersion {
+		buffer = s.leases.AppendSection(buffer, graceStateFormatVersion)
+		buffer = s.grace.appendEncoding(buffer)
+	}
 	if formatVersion >= latestStateFormatVersion {
 		buffer = s.leases.AppendSection(buffer, latestStateFormatVersion)
-		buffer = s.grace.appendEncoding(buffer)
 	}
 	return buffer
 }
@@ -126,11 +129,14 @@ func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	if formatVersion >= extendedStateFormatVersion {
 		state.leases.ReadSection(reader, extendedStateFormatVersion)
 	}
-	if formatVersion >= latestStateFormatVersion {
-		state.leases.ReadSection(reader, latestStateFormatVersion)
+	if formatVersion >= graceStateFormatVersion {
+		state.leases.ReadSection(reader, graceStateFormatVersion)
 		state.grace = readGraceState(reader)
 	} else if !state.isUsed() {
 		reader.Fail()
+	}
+	if formatVersion >= latestStateFormatVersion {
+		state.leases.ReadSection(reader, latestStateFormatVersion)
 	}
 	return state
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -170,5 +171,34 @@ func TestMigrationAcceptsOnlyLastWriteOfUnrecordedKey(t *testing.T) {
 	h.checkVerdict("lost", lostToken, lease.TokenInvalid)
 	if result := putLegacyKey("kept", successorID); result.Error.GetReason() != cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
 		t.Fatalf("a takeover of v0.3 has the result %v in a migrated cell", result)
+	}
+}
+
+func TestFirstUseOfTokenWaitsForTransactionThatDeletesLock(t *testing.T) {
+	h := newStepHarness(t)
+	token := h.part.attachKey("x", holderID).Revision
+	h.part.attachKey("y", holderID)
+	attempt := h.startRequest(client.Txn{Then: []client.Op{client.OpIncrement("a", 1), client.OpDelete("x"), client.OpDelete("y")}})
+	answer := attempt.prepareParts().sendDecide()
+	// The command of release 0.4 ignores the intent.
+	h.part.checkVerdict("y", token+1, lease.TokenValid)
+	h.part.hasCorrectedRules = true
+	h.requireLocked(h.part.applyFenceStep(lease.ActionOpenFence, "x", token))
+	attempt.resolveParts(answer)
+	h.part.checkVerdict("x", token, lease.TokenInvalid)
+}
+
+func TestOnlyCorrectedReleaseRecordsItsLease(t *testing.T) {
+	for hasCorrectedRules, expectedVersion := range map[bool]byte{false: graceStateFormatVersion, true: latestStateFormatVersion} {
+		h := newExpiryHarness(t)
+		h.hasCorrectedRules = hasCorrectedRules
+		endRevision := h.attachKey("key", holderID).Revision + 1
+		h.applyLeaseCommand(cutlinev1.OperationReleaseKeys, lease.Arguments{ID: holderID, EndRevision: endRevision})
+		h.checkDeletions("key")
+		h.restartCell()
+		releases, version := h.cell.expiry.leases.ListReleases(lease.Keys, 0), h.cell.CaptureState().Encode()[0]
+		if version != expectedVersion || (len(releases) == 1) != hasCorrectedRules {
+			t.Errorf("corrected rules %v: the state has format %d and the releases %v", hasCorrectedRules, version, releases)
+		}
 	}
 }

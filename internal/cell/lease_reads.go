@@ -52,6 +52,9 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 		return newErrorResult(newInvalidError("the arguments of the lease operation are malformed"), c.revision)
 	}
 	requested := keyspace.Range{Start: operation.Key, End: arguments.End}
+	if arguments.Action == lease.ActionListReleases {
+		return c.listReleases(requested, &arguments, buffer)
+	}
 	rows := func(yield func(*record.Record) bool) {
 		for row := range c.table.Scan(requested.Intersect(c.keys).Intersect(lease.Keys)) {
 			isSelected := row.Expiry.IsLeaseRecord() && (arguments.IsExpired || row.Expiry.Basis != endedLeaseBasis)

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
@@ -14,6 +15,10 @@ import (
 func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	switch arguments.Action {
 	case lease.ActionOpenFence:
+		// An acknowledged transaction may have deleted or overwritten the key.
+		if lock, isLocked := c.commits.FindConflict(cutlinev1.TxnAccess{Key: write.key}); isLocked && c.hasCorrectedRules {
+			return c.reportLock(lock)
+		}
 		return Outcome{revision: c.revision, detail: c.expiry.leases.OpenFence(c, write.key, arguments)}
 	case lease.LegacyActionConfirmHolder, lease.LegacyActionVerifyToken:
 		return c.applyLegacyVerification(write, arguments)
@@ -31,6 +36,11 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 		}
 		for _, key := range keys {
 			c.deleteKey(key, write.principal, arguments.IsExpired, observer)
+		}
+		if len(keys) > 0 && c.hasCorrectedRules {
+			c.expiry.leases.RecordRelease(leasing.ReleasedLease{
+				ID: arguments.ID, EndRevision: arguments.EndRevision, IsExpired: arguments.IsExpired,
+			})
 		}
 		c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
 		if remainingKey != nil {

@@ -92,8 +92,10 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 		return c.applyRelease(write, &arguments, observer)
 	case cutlinev1.OperationRemoveLease:
 		// A late duplicate must not remove a later lease with the same ID.
-		stored, _ := c.findLease(write.key)
-		if stored.EndRevision != 0 && stored.EndRevision == arguments.EndRevision {
+		stored, isFound := c.findLease(write.key)
+		if isFound && arguments.Action == lease.ActionRepeatEnd {
+			c.repeatLostEnd(&stored, &arguments, observer)
+		} else if stored.EndRevision != 0 && stored.EndRevision == arguments.EndRevision {
 			c.deleteKey(write.key, 0, stored.IsExpired, observer)
 		}
 	default:

@@ -95,8 +95,13 @@ func (c *Cell) yieldDueKeys(scanFrom deadlineScanner, lastDeadline int64, yield 
 	return true
 }
 
-// applyLegacyExpire executes an OperationExpire. With a step, that remains the command for all feature levels.
+// applyLegacyExpire executes an OperationExpire. With a step or a stall, that remains the command for all feature levels.
 func (c *Cell) applyLegacyExpire(arguments *lease.Arguments, observer Observer) {
+	if arguments.Action == lease.ActionExcludeStall {
+		// skippedUntil stays, so the leader still proposes each step of its clock from before the end of the stall.
+		c.expiry.skippedTime = max(c.expiry.skippedTime, arguments.Time)
+		return
+	}
 	c.addCommitDelays(arguments.CommitDelays)
 	if arguments.StepEnd != 0 {
 		// The leader may know further steps, so nothing expires yet.

@@ -23,3 +23,6 @@ func (c *Cell) applyLegacyVerification(write *command, arguments *lease.Argument
 	nextKey := c.findNextCellKey(keyspace.Range{Start: write.key, End: arguments.End})
 	return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
 }
+
+// NeedsLockMigration reports whether the next keyed command would convert locks of v0.3.
+func (c *Cell) NeedsLockMigration() bool { return c.expiry.leases.NeedsMigration() }

@@ -15,6 +15,8 @@ const (
 	mergeEntryType = 0x84
 	// mergeStateMarker is not a format version of a State.
 	mergeStateMarker = 0x82
+	// correctedStepFlag is added to the step of a MergeEntry with HasCorrectedRules.
+	correctedStepFlag = 0x40
 )
 
 // MergeStep is the action of a MergeEntry. Logs store these values.
@@ -45,6 +47,8 @@ type MergeEntry struct {
 	Merge directory.Merge
 	// Export is the encoded Export of a StageStep.
 	Export []byte
+	// HasCorrectedRules selects the apply rules of directory.FeatureLevelCorrectedApply, and needs that level.
+	HasCorrectedRules bool
 }
 
 // IsMergeEntry reports whether a log entry is for ApplyMerge instead of Apply.
@@ -55,14 +59,20 @@ func IsLayoutEntry(data []byte) bool { return IsSplitEntry(data) || IsMergeEntry
 
 // Encode returns the log entry.
 func (e MergeEntry) Encode() []byte {
-	return append(e.Merge.AppendTo(codec.AppendInt([]byte{mergeEntryType, byte(e.Step)}, e.Time)), e.Export...)
+	step := byte(e.Step)
+	if e.HasCorrectedRules {
+		step |= correctedStepFlag
+	}
+	return append(e.Merge.AppendTo(codec.AppendInt([]byte{mergeEntryType, step}, e.Time)), e.Export...)
 }
 
 // DecodeMergeEntry is the inverse of MergeEntry.Encode. It requires IsMergeEntry. Export aliases data.
 func DecodeMergeEntry(data []byte) (MergeEntry, error) {
 	reader := codec.NewReader(data[1:])
-	step := reader.ReadUint()
+	flaggedStep := reader.ReadUint()
+	step := flaggedStep &^ correctedStepFlag
 	entry := MergeEntry{Step: MergeStep(step), Time: reader.ReadInt(), Merge: *directory.ReadMerge(reader)}
+	entry.HasCorrectedRules = flaggedStep != step
 	entry.Export = reader.ReadRest()
 	if step < uint64(FreezeStep) || step > uint64(KeepStep) || entry.Time > maxTime {
 		reader.Fail()
@@ -150,6 +160,7 @@ func (c *Cell) ApplyMerge(entry MergeEntry) (absorbed *Export, err error) {
 		merge = state.Open
 	}
 	phase := c.GetMergePhase(merge)
+	c.hasCorrectedRules = entry.HasCorrectedRules
 	if !c.isFrozen {
 		c.expiry.observeEntryTime(c.revision, entry.Time)
 		c.revision = max(c.revision+1, entry.Time)
@@ -172,6 +183,10 @@ func (c *Cell) ApplyMerge(entry MergeEntry) (absorbed *Export, err error) {
 		c.closeMerge()
 	}
 	state.lastID = max(state.lastID, merge.ID)
+	if c.hasCorrectedRules && !c.isFrozen && state.IsFrozen() {
+		// The end of the freeze excludes the time from this revision on, which after_revision may have put in the future.
+		c.expiry.skipTime(entry.Time, c.revision)
+	}
 	c.isFrozen = state.IsFrozen()
 	return absorbed, err
 }

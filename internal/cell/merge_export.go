@@ -104,6 +104,9 @@ func (c *Cell) absorbStagedCell() (*Export, error) {
 		c.copyVersion(version, UnknownTime)
 	}
 	c.expiry.leases.AbsorbState(&right.expiry.leases, c.table.Scan(right.keys), c.revision)
+	if c.hasCorrectedRules {
+		c.expiry.leases.RestartClosings(c.revision)
+	}
 	return export, nil
 }
 
@@ -136,6 +139,10 @@ func (c *Cell) absorbMeasuredTime(right *Cell) (basisShift int64) {
 		grace.extendPeriod(gracePeriod{length: length, lastDeadline: unreported.lastDeadline})
 	}
 	right.expiry.skipTime(right.revision, c.revision)
+	if c.hasCorrectedRules {
+		// As in newDeadline, no outage or step before this time would move the deadlines of right.
+		right.expiry.skipTime(c.revision, c.expiry.skippedUntil)
+	}
 	c.expiry.markUsed(c.revision)
 	basisShift = right.expiry.skippedTime - c.expiry.skippedTime
 	if grace.length > minGracePeriod {

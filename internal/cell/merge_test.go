@@ -8,6 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -16,6 +17,8 @@ import (
 type mergeHarness struct {
 	left, right *expiryHarness
 	merge       directory.Merge
+	// hasCorrectedRules is that field of each step.
+	hasCorrectedRules bool
 }
 
 func newMergeHarness(t testing.TB) *mergeHarness {
@@ -31,7 +34,7 @@ func newMergeHarness(t testing.TB) *mergeHarness {
 // applyStep also restarts the cell from its state, and requires the phase expected.
 func (h *mergeHarness) applyStep(subject *expiryHarness, step MergeStep, expected MergePhase) {
 	subject.t.Helper()
-	entry := MergeEntry{Step: step, Time: subject.now, Merge: h.merge}
+	entry := MergeEntry{Step: step, Time: subject.now, Merge: h.merge, HasCorrectedRules: h.hasCorrectedRules}
 	if step == StageStep {
 		entry.Export = AppendExportHeader(nil, h.right.cell.CaptureState(), []cut.Span{{Keys: h.merge.Keys}})
 		for row := range h.right.cell.table.Scan(h.merge.Keys) {
@@ -175,5 +178,58 @@ func BenchmarkMergeCommit(b *testing.B) {
 			b.Fatal("the merge has not committed: ", err)
 		}
 		left.Release()
+	}
+}
+
+// Each case without the corrected rules shows that a log of release 0.4 replays unchanged.
+func TestClockStepDuringMergeMovesDeadline(t *testing.T) {
+	const ttl, step = 8 * second, 900 * millisecond
+	for name, mergeWithStep := range map[string]func(h *mergeHarness){
+		"revision lead of the right cell": func(h *mergeHarness) {
+			h.right.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte("y"), AfterRevision: h.right.now + step})
+			h.applyStep(h.right, FreezeStep, MergeOpen)
+			h.left.now += step
+			h.applyStep(h.left, StageStep, MergeOpen)
+			h.applyStep(h.left, CommitStep, MergeCommitted)
+		},
+		"excluded future of the left cell": func(h *mergeHarness) {
+			h.left.putSlowly("a", 60*second, 0)
+			h.left.skipFutureTime(step)
+			h.mergeCells()
+			h.left.skipFutureTime(step)
+		},
+	} {
+		for hasCorrectedRules, expectedShift := range map[bool]int64{false: 0, true: step} {
+			h := newMergeHarness(t)
+			h.hasCorrectedRules = hasCorrectedRules
+			h.right.putSlowly("x", ttl, 0)
+			deadline, _ := h.right.cell.GetNextDeadline()
+			mergeWithStep(h)
+			shift := getKey(h.left.cell, "x").Row.ExpiresAt - deadline
+			if shift < expectedShift-millisecond || shift > expectedShift+millisecond {
+				t.Errorf("%s, corrected rules %v: the deadline has moved by %d µs; expected %d", name, hasCorrectedRules, shift, expectedShift)
+			}
+		}
+	}
+}
+
+// The rejection in the left cell has the higher revision, but precedes the opening of the other fence.
+func TestRejectionBeforeMergeClosesNoFenceOfOtherCell(t *testing.T) {
+	for _, hasCorrectedRules := range []bool{false, true} {
+		h := newMergeHarness(t)
+		h.hasCorrectedRules = hasCorrectedRules
+		h.left.now += second
+		h.left.checkVerdict("a", h.left.attachKey("a", holderID).Revision, lease.TokenValid)
+		leftRejection := h.left.rejectTakeover("a")
+		h.right.checkVerdict("z", h.right.attachKey("z", holderID).Revision, lease.TokenValid)
+		h.right.rejectTakeover("z")
+		h.mergeCells()
+		h.left.applyFenceStep(lease.ActionCloseFences, "a", leftRejection)
+		if hasCorrectedRules {
+			h.left.applyFenceStep(lease.ActionCloseFences, "z", h.left.rejectTakeover("z"))
+		}
+		if failure := h.left.attachKey("z", successorID).Error; failure != nil {
+			t.Errorf("corrected rules %v: the takeover of a closed fence has the error %v", hasCorrectedRules, failure)
+		}
 	}
 }

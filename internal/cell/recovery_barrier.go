@@ -1,6 +1,8 @@
 package cell
 
 import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -44,4 +46,28 @@ func (c *Cell) ListRangesOfRecoveredLease(key []byte) []keyspace.Range {
 		return stored.ListRanges()
 	}
 	return nil
+}
+
+// FindUnannouncedStart returns the revision after which the cell may lack the ends of leases, while FindUnannouncedLoss
+// is not 0.
+func (c *Cell) FindUnannouncedStart() (lostAfter int64) {
+	lost, _ := directory.FindNextLostInterval(c.lostIntervals, c.expiry.leases.Barrier.SettledThrough)
+	return lost.After
+}
+
+// listReleases evaluates a lease.ActionListReleases.
+func (c *Cell) listReleases(requested keyspace.Range, arguments *lease.Arguments, buffer *ResultBuffer) *cutlinev1.Result {
+	result := buffer.startResult(c.revision)
+	releases := c.expiry.leases.ListReleases(arguments.CellKeys, arguments.EndRevision)
+	result.Row = &cutlinev1.Row{Value: releases.AppendEncoding(nil)}
+	result.NextKey = c.findNextCellKey(requested)
+	return result
+}
+
+// repeatLostEnd executes a lease.ActionRepeatEnd. A lease that was granted after that end only has the same ID. The new
+// end is no expiry, because an unconfirmed renewal may have restarted the TTL.
+func (c *Cell) repeatLostEnd(stored *storedLease, arguments *lease.Arguments, observer Observer) {
+	if stored.EndRevision == 0 && stored.row.CreateRevision < arguments.EndRevision && c.mayHaveLostEnd(stored) {
+		c.endLease(stored, observer)
+	}
 }

@@ -26,7 +26,9 @@ const (
 	// Format 5 adds the fields of directory.FeatureLevelExtendedState, if any is set.
 	extendedStateFormatVersion = 5
 	// Format 6 adds the fields of the feature levels after v0.3, if any is set. Its expiryState may be unused.
-	latestStateFormatVersion = 6
+	graceStateFormatVersion = 6
+	// Format 7 adds the fields of directory.FeatureLevelCorrectedApply, if any is set.
+	latestStateFormatVersion = 7
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
 	fingerprintMarker = 1 << 6

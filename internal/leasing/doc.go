@@ -39,7 +39,8 @@
 //   - Step 2 compares R with the start of the tenure, not with the creation of K. Otherwise a token would be valid
 //     again after two overwrites had passed K to another lease and back.
 //   - Step 7 spares a fence that began to close after J. Otherwise a delayed copy could close a fence that was
-//     opened again, before the steps 5 and 6 of the next takeover.
+//     opened again, before the steps 5 and 6 of the next takeover. A merge restarts each closing, because J
+//     may be a revision of the other cell.
 //   - Step 4 makes the checks of the rejected put stale. It stores no result, so a delayed copy could otherwise take
 //     effect after its caller was refused.
 //

@@ -29,6 +29,9 @@ func (s *State) migrateLocks(cell Cell) {
 	}
 }
 
+// NeedsMigration reports whether the next keyed command would convert locks.
+func (s *State) NeedsMigration() bool { return !s.legacy.isEmpty() }
+
 func (l *legacyLocks) isEmpty() bool {
 	return l.acquisitions.entryKeyByKey.Len() == 0 && l.holders.leaseByKey.Len() == 0
 }

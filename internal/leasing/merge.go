@@ -27,6 +27,7 @@ func (s *State) AbsorbState(other *State, rows iter.Seq[*record.Record], revisio
 		minLiveRevision: max(s.Barrier.minLiveRevision, other.Barrier.minLiveRevision),
 		SettledThrough:  min(s.Barrier.SettledThrough, other.Barrier.SettledThrough),
 	}
+	s.absorbReleases(other.released)
 	if !s.IsKeyed() && !other.IsKeyed() {
 		return
 	}
@@ -40,5 +41,16 @@ func (s *State) AbsorbState(other *State, rows iter.Seq[*record.Record], revisio
 	}
 	for key, stored := range other.fences.byKey.Scan {
 		s.fences.setFence(key, stored)
+	}
+}
+
+// RestartClosings follows AbsorbState, and makes the merge at revision the start of each closing. Step 7 compares two
+// revisions to find out which rejection was first, and those of the two logs before the merge have no such order.
+func (s *State) RestartClosings(revision int64) {
+	for _, key := range s.fences.byKey.Keys() {
+		if current, _ := s.fences.byKey.Get(key); current.state == fenceClosing {
+			current.closingRevision = revision
+			s.fences.setFence(key, current)
+		}
 	}
 }

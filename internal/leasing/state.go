@@ -31,6 +31,8 @@ type State struct {
 	fences       fenceTable
 	// legacy only shrinks once IsKeyed holds, and shares no key with fences.
 	legacy legacyLocks
+	// released is empty below directory.FeatureLevelCorrectedApply.
+	released ReleasedLeases
 }
 
 // IsKeyed reports whether the cell has applied a command of directory.FeatureLevelKeyedFences.
@@ -70,6 +72,7 @@ func (s *State) Clone() State {
 		Barrier:      s.Barrier,
 		fences:       s.fences.cloneTable(),
 		legacy:       s.legacy.cloneLocks(),
+		released:     slices.Clip(s.released),
 	}
 }
 
@@ -87,6 +90,8 @@ func (s *State) GetMemoryBytes() int64 {
 // GetFormatVersion returns the lowest format of a cell state that holds s, or 0 if any format with an expiry state does.
 func (s *State) GetFormatVersion() byte {
 	switch {
+	case len(s.released) > 0:
+		return 7
 	case s.IsKeyed():
 		return 6
 	case s.legacy.holders.hasOtherKeys() || s.legacy.acquisitions.byLease.Len() > 0:
@@ -116,6 +121,8 @@ func (s *State) AppendSection(buffer []byte, formatVersion byte) []byte {
 		buffer = s.legacy.acquisitions.appendEncoding(s.legacy.holders.appendOtherKeys(buffer))
 	case 6:
 		buffer = s.fences.appendEncoding(buffer)
+	case 7:
+		buffer = s.released.AppendEncoding(buffer)
 	}
 	return buffer
 }
@@ -140,5 +147,7 @@ func (s *State) ReadSection(reader *codec.Reader, formatVersion byte) {
 		s.legacy.acquisitions = readAcquisitionTable(reader)
 	case 6:
 		s.fences = readFenceTable(reader)
+	case 7:
+		s.released = ReadReleasedLeases(reader)
 	}
 }

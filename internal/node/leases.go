@@ -20,10 +20,10 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
 		AdvanceBarrier: func(recoveryVersion uint64) (bool, bool) { return n.Leases.AdvanceBarrier(recoveryVersion) },
-		AnnounceRecovery: func(recoveryVersion uint64, ranges []keyspace.Range) bool {
-			return n.Leases.AnnounceRecovery(recoveryVersion, ranges)
+		AnnounceRecovery: func(recovery lease.Recovery, ranges []keyspace.Range) bool {
+			return n.Leases.AnnounceRecovery(recovery, ranges)
 		},
-		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(bool)) {
+		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome)) {
 			n.Leases.RepairAttachments(attachments, cellKeys, done)
 		},
 	}

@@ -40,12 +40,12 @@ type ExpiryConfig struct {
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
 	// is complete, and whether that is because every cell has applied it. It must not block.
 	AdvanceBarrier func(recoveryVersion uint64) (isComplete, hasReachedAllCells bool)
-	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recoveryVersion, and
-	// otherwise starts to tell them. It must not block or retain ranges.
-	AnnounceRecovery func(recoveryVersion uint64, ranges []keyspace.Range) (isComplete bool)
+	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recovery, and each lease
+	// of recovery whose keys they have deleted has ended. Otherwise it starts that. It must not block or retain ranges.
+	AnnounceRecovery func(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool)
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
-	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(isComplete bool))
+	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome))
 }
 
 // expiryState belongs to the event loop.
@@ -68,6 +68,7 @@ type expiryState struct {
 	nextLeaseID int64
 	repair      attachmentRepair
 	timing      expiryTiming
+	stalls      stallDetector
 }
 
 func (r *replica) leadsExpiries() bool { return r.cell.HasExpiries() && r.mayProposeLeaseCommands() }
@@ -91,6 +92,7 @@ func (r *replica) tickExpiry() {
 		r.releaseEndedLeases(cluster.RecoveryVersion)
 		r.scheduleExpiry()
 		r.repairAttachments()
+		r.migrateLegacyLocks()
 	}
 }
 

@@ -61,6 +61,7 @@ func (r *replica) observeProposedEntry(entryTime int64) {
 func (r *replica) observeAppliedEntry() {
 	timing := &r.expiry.timing
 	timing.entryTerm = 0
+	r.detectStall()
 	switch {
 	case !r.cell.HasExpiries() && !r.group.IsLeader():
 		timing.previousLeader = 0

@@ -93,6 +93,8 @@ func (*fixture) SetRoundTrip(time.Duration) {}
 
 func (*fixture) GetFrameInterval(executor.Traffic) time.Duration { return 0 }
 
+func (*fixture) HasQuorumRestartedWithin(time.Duration) bool { return false }
+
 func (*fixture) IsBehind() bool { return false }
 
 func (*fixture) ClaimLeadership(*multiraft.Confirmer, uint32, multiraft.ReadCallback) multiraft.LeaderClaim {

@@ -102,10 +102,10 @@ func (r *replica) listEntrySteps(entryTime int64) []clock.Step {
 	return []clock.Step{{Start: previousTime, End: entryTime}, {Start: entryTime, End: entryTime + lead}}
 }
 
-// appendEntrySteps appends the commands for those steps to the header of an entry at entryTime.
+// appendEntrySteps appends the commands for those steps, and for a stall, to the header of an entry at entryTime.
 func (r *replica) appendEntrySteps(entry []byte, entryTime int64) []byte {
 	for _, step := range r.listEntrySteps(entryTime) {
 		entry = cell.AppendCommand(entry, r.newStepOperation(step))
 	}
-	return entry
+	return r.appendStallExclusion(entry)
 }

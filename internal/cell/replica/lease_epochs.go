@@ -4,6 +4,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -17,6 +18,7 @@ import (
 //     lease or the invalidation of its tokens.
 //  3. A recovered cell confirms no renewal of an earlier lease until the cells of its keys apply rule 1. The earlier
 //     epoch may still run in a partition with them, where it ends that lease one TTL after the last renewal that it has.
+//     If one of those cells has already deleted keys of the lease, the recovered cell ends the lease instead.
 
 // findCurrentDirectory returns the directory of the node, or nil if that has another epoch of the cell than
 // this replica.
@@ -106,7 +108,14 @@ func (r *replica) mayConfirmRenewal(leaseKey []byte) bool {
 		return true
 	}
 	cluster := r.findCurrentDirectory()
-	return cluster != nil && r.config.Expiry.AnnounceRecovery(cluster.RecoveryVersion, ranges)
+	return cluster != nil && r.announceRecovery(cluster, ranges)
+}
+
+func (r *replica) announceRecovery(cluster *directory.Directory, ranges []keyspace.Range) (isComplete bool) {
+	recovery := lease.Recovery{
+		Version: cluster.RecoveryVersion, Keys: r.cell.GetRange().Intersect(lease.Keys), LostAfter: r.cell.FindUnannouncedStart(),
+	}
+	return r.config.Expiry.AnnounceRecovery(recovery, ranges)
 }
 
 func (r *replica) newUnsettledError() *cutlinev1.Error {
@@ -138,7 +147,7 @@ func (r *replica) settleRecovery(cluster *directory.Directory) {
 	}
 	isComplete, hasReachedAllCells := r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion)
 	endRevision := r.cell.FindUnsettledLoss()
-	if hasReachedAllCells {
+	if hasReachedAllCells && (r.cell.CountLeases() == 0 || r.announceRecovery(cluster, []keyspace.Range{{}})) {
 		endRevision = r.cell.FindUnannouncedLoss()
 	}
 	if !isComplete || endRevision == 0 || r.expiry.isBusy {

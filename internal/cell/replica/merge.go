@@ -139,6 +139,7 @@ func (r *replica) proposeMergeEntry(entry cell.MergeEntry) {
 		return
 	}
 	entry.Time = entryTime
+	entry.HasCorrectedRules = r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
 	if r.group.ProposeSplit(entry.Encode()) == nil {
 		s.proposedID = entry.Merge.ID
 		s.proposedStep = entry.Step

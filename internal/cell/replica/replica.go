@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -43,6 +44,7 @@ type raftGroup interface {
 	SpansRegions() bool
 	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
+	HasQuorumRestartedWithin(interval time.Duration) bool
 	IsBehind() bool
 	ConfirmReadWith(
 		confirmer *multiraft.Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done multiraft.ReadCallback,
@@ -367,6 +369,8 @@ func (r *replica) HandleLeadershipChange() {
 	r.abandonTxns()
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.expiry.timing.firstEntryTime, r.expiry.timing.hasOwnEntry = 0, false
+	// Another leader may have committed during a stall that this replica has measured.
+	r.expiry.stalls.minSkippedTime = 0
 	r.group.RequestFlush()
 }
 

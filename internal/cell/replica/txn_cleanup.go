@@ -108,6 +108,9 @@ func (r *replica) checkCommitStep(step *cutlinev1.Operation) *cutlinev1.Error {
 	if err := r.checkSpace(&part); err != nil {
 		return err
 	}
+	if err := r.checkLeaseEpochs(&part); err != nil {
+		return err
+	}
 	return r.checkFlushBacklog(step)
 }
 

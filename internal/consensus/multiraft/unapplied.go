@@ -2,8 +2,11 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // GetAppliedTerm returns the current term if all later entries of the log are of that term, and otherwise 0. It is safe for
@@ -21,4 +24,16 @@ func (g *Group) HasUnappliedProposals() bool {
 	return slices.ContainsFunc(unapplied, func(entry raftpb.Entry) bool {
 		return entry.Type == raftpb.EntryNormal && len(entry.Data) > 0
 	})
+}
+
+// HasQuorumRestartedWithin reports whether a voter has restarted within the last interval, and the other live voters are
+// no majority.
+func (g *Group) HasQuorumRestartedWithin(interval time.Duration) bool {
+	hasRestarted := func(voter directory.ReplicaID) bool {
+		return g.host.config.Endpoint.HasRestartedWithin(voter.GetNode(), interval)
+	}
+	hasKeptRunning := func(voter directory.ReplicaID) bool { return !hasRestarted(voter) && g.isLive(voter) }
+	membership := g.membership.Load()
+	hasRestartedVoter := slices.ContainsFunc(membership.Voters, hasRestarted) || slices.ContainsFunc(membership.Outgoing, hasRestarted)
+	return hasRestartedVoter && !membership.HasQuorum(hasKeptRunning)
 }

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -13,6 +14,9 @@ const responseHeaderBytes = 16
 
 func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchRequest) (*cutlinev1.BatchResponse, error) {
 	if failure := stream.ValidateBatch(len(request.Operations), request.SizeVT()); failure != nil {
+		return nil, failure
+	}
+	if failure := refuseTokenHeaders(ctx); failure != nil && slices.ContainsFunc(request.Operations, isWrite) {
 		return nil, failure
 	}
 	operations := request.Operations
@@ -62,3 +66,5 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		})
 	})
 }
+
+func isWrite(operation *cutlinev1.Operation) bool { return operation.GetType().IsWrite() }

@@ -156,6 +156,10 @@ func (s *storeService) startOperation(
 	ctx context.Context, backend *storeBackend, operation *cutlinev1.Operation, done func(*cutlinev1.Result),
 ) {
 	operations := []*cutlinev1.Operation{operation}
+	if failure := checkTokenHeaders(ctx, operation); failure != nil {
+		done(&cutlinev1.Result{Error: failure})
+		return
+	}
 	if !leases.NeedsLeaseChecks(operation) {
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) { done(result.Clone()) })
 		return
@@ -168,6 +172,31 @@ func (s *storeService) startOperation(
 	} else {
 		backend.leases.ExecuteTxn(operation, token, done)
 	}
+}
+
+// checkTokenHeaders refuses a write without a fence in a call that has a header of a fencing token.
+func checkTokenHeaders(ctx context.Context, operation *cutlinev1.Operation) *cutlinev1.Error {
+	if !operation.Type.IsWrite() {
+		return nil
+	}
+	failure := refuseTokenHeaders(ctx)
+	if failure != nil && operation.Type.IsTxn() {
+		if request, _ := operation.DecodeTxn(); request.GetFenceLease() != 0 {
+			return nil
+		}
+	}
+	return failure
+}
+
+// refuseTokenHeaders fails if the call of ctx has a header of a fencing token.
+func refuseTokenHeaders(ctx context.Context) *cutlinev1.Error {
+	for _, header := range [...]string{cutlinev1.FenceKeyHeader, cutlinev1.FenceRevisionHeader} {
+		if len(metadata.ValueFromIncomingContext(ctx, header)) > 0 {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+				"the call has the header %s, but no fence_lease; a fenced write needs Store.Put or Store.Txn with that field", header)
+		}
+	}
+	return nil
 }
 
 // parseTokenHeaders takes the last value of each header.

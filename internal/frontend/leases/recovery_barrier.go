@@ -34,14 +34,13 @@ type recoveryBarrier struct {
 	// announcedAt and retryAt are elapsed times.
 	announcedAt, retryAt time.Duration
 	isBusy, isComplete   bool
-	// announcements has the start and the end of each cell as its key.
-	announcements map[[2]string]recoveryAnnouncement
+	announcements        map[announcementKey]recoveryAnnouncement
 }
 
 // getBarrier returns the barrier of recoveryVersion, or that of a later one. The caller holds s.mutex.
 func (s *Service) getBarrier(recoveryVersion uint64) *recoveryBarrier {
 	if s.barrier == nil || s.barrier.recoveryVersion < recoveryVersion {
-		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion, announcements: map[[2]string]recoveryAnnouncement{}}
+		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion, announcements: map[announcementKey]recoveryAnnouncement{}}
 	}
 	return s.barrier
 }

@@ -15,10 +15,10 @@ import (
 // incomplete until it is removed: its release may not have closed all its cells yet, so a deletion of its lock
 // would let a fenced write follow those of the next holder.
 func (s *Service) RepairAttachments(
-	attachments []lease.Attachment, cellKeys keyspace.Range, done func(isComplete bool),
+	attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome),
 ) {
 	if len(attachments) == 0 {
-		done(true)
+		done(lease.RepairComplete)
 		return
 	}
 	deadline := s.config.GetElapsed() + releaseTimeout
@@ -29,9 +29,12 @@ func (s *Service) RepairAttachments(
 		leaseKey := lease.BuildKey(attachment.ID)
 		checks[index] = s.newOperation(cutlinev1.OperationAttachToLease, leaseKey, &arguments, deadline)
 	}
-	var isIncomplete atomic.Bool
+	var isIncomplete, hasAnswer atomic.Bool
 	releases := make([]*cutlinev1.Operation, len(attachments))
 	handleCheck := func(index int, result *cutlinev1.Result) {
+		if result.Error == nil || result.Error.IsLeaseNotFound() {
+			hasAnswer.Store(true)
+		}
 		if result.Error.IsLeaseNotFound() {
 			id := attachments[index].ID
 			releases[index] = s.newAbsentLeaseRelease(id, result.Error.Revision, recoveryVersion, cellKeys)
@@ -44,7 +47,16 @@ func (s *Service) RepairAttachments(
 			isIncomplete.Store(true)
 		}
 	}
-	finishRepair := func() { done(!isIncomplete.Load()) }
+	finishRepair := func() {
+		switch {
+		case !hasAnswer.Load():
+			done(lease.RepairUnanswered)
+		case isIncomplete.Load():
+			done(lease.RepairIncomplete)
+		default:
+			done(lease.RepairComplete)
+		}
+	}
 	s.executeOperations(checks, handleCheck, func() {
 		releases = slices.DeleteFunc(releases, func(operation *cutlinev1.Operation) bool { return operation == nil })
 		if len(releases) == 0 {

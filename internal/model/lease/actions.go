@@ -32,6 +32,19 @@ const (
 	ActionCloseFences
 )
 
+// These need directory.FeatureLevelCorrectedApply.
+const (
+	// ActionListReleases is a read of lease keys. Its row has the ends above Arguments.EndRevision of those leases in
+	// Arguments.CellKeys of which the cell has deleted keys.
+	ActionListReleases Action = 18 + iota
+	// ActionRepeatEnd is a removal that ends a live lease instead, if a recovery has lost its end at
+	// Arguments.EndRevision.
+	ActionRepeatEnd
+	// ActionExcludeStall is an expiry that ends no record. It raises the total time that the cell excludes from its
+	// TTLs to Arguments.Time.
+	ActionExcludeStall
+)
+
 // IsKeyed reports whether a needs directory.FeatureLevelKeyedFences.
 func (a Action) IsKeyed() bool { return a >= ActionRecordKey && a <= ActionCloseFences }
 

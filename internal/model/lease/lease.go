@@ -7,8 +7,10 @@ package lease
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -38,6 +40,19 @@ func BuildKey(id int64) []byte {
 	return hex.AppendEncode(key, encoded[:])
 }
 
+// FindFirstIDAfter returns the ID with the lowest key at or above the end of keys, if there is one.
+func FindFirstIDAfter(keys keyspace.Range) (id int64, exists bool) {
+	low, high := uint64(0), uint64(math.MaxUint64)
+	for low < high {
+		if middle := low + (high-low)/2; keys.EndsAfter(BuildKey(int64(middle))) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return int64(low), !keys.EndsAfter(BuildKey(int64(low)))
+}
+
 // IsKey reports whether key has the form of a result of BuildKey.
 func IsKey(key []byte) bool {
 	return len(key) == keyBytes && string(key[:len(KeyPrefix)]) == KeyPrefix &&
@@ -53,6 +68,9 @@ const maxRegionNumber = 1<<(63-uniqueBits) - 1
 func HashRegion(region string) RegionNumber {
 	return RegionNumber(xxh3.HashString(region)).GetSuccessor()
 }
+
+// GetRegionNumber returns the leading bits of id. They are arbitrary if a caller has chosen id.
+func GetRegionNumber(id int64) RegionNumber { return RegionNumber(uint64(id) >> uniqueBits) }
 
 // GetSuccessor returns the next number in cyclic order.
 func (n RegionNumber) GetSuccessor() RegionNumber { return 1 + n%maxRegionNumber }
@@ -78,6 +96,32 @@ func BuildRegionPrefix(region string) []byte { return HashRegion(region).BuildPr
 type Attachment struct {
 	ID  int64
 	Key []byte
+}
+
+// Compare orders attachments as the keys of their leases, and then by their own keys.
+func (a Attachment) Compare(other Attachment) int {
+	return cmp.Or(cmp.Compare(uint64(a.ID), uint64(other.ID)), bytes.Compare(a.Key, other.Key))
+}
+
+// RepairOutcome is the result of the repair of some attachments after a recovery.
+type RepairOutcome uint8
+
+const (
+	// RepairComplete means that each key is recorded by its lease, or deleted.
+	RepairComplete RepairOutcome = iota
+	// RepairIncomplete means that the repair must be repeated.
+	RepairIncomplete
+	// RepairUnanswered is RepairIncomplete without an answer for any lease.
+	RepairUnanswered
+)
+
+// Recovery describes the leases of a recovered cell.
+type Recovery struct {
+	// Version is the directory.Directory.RecoveryVersion of a directory with that recovery.
+	Version uint64
+	// Keys has the records of the leases. The cell may lack their ends above the revision LostAfter.
+	Keys      keyspace.Range
+	LostAfter int64
 }
 
 // Lease is the value of a lease record.

@@ -48,6 +48,8 @@ type witnessState struct {
 	// acceptedStartID names the start whose messages are delivered.
 	acceptedStartID uint64
 	nextChallengeAt time.Duration
+	// restartedAt is the elapsed time at which acceptedStartID has last replaced an earlier start, or 0.
+	restartedAt time.Duration
 }
 
 // AppendStart closes the last of starts at recoveredSequence, and appends a new
@@ -92,6 +94,14 @@ func (e *Endpoint) ListWitnessed() []Witnessed {
 		known.witnessMutex.Unlock()
 	}
 	return witnessed
+}
+
+// HasRestartedWithin reports whether this node has learned of a restart of node within the last interval.
+func (e *Endpoint) HasRestartedWithin(node directory.NodeID, interval time.Duration) bool {
+	known := e.getPeer(node)
+	known.witnessMutex.Lock()
+	defer known.witnessMutex.Unlock()
+	return known.restartedAt != 0 && e.config.Clock.GetElapsed()-known.restartedAt <= interval
 }
 
 // witnessStamp records stamp, and reports whether its message may be delivered.
@@ -154,6 +164,7 @@ func (e *Endpoint) handleProof(sender *peerState, stamp Stamp, payload []byte) {
 	defer sender.witnessMutex.Unlock()
 	if proven == sender.stamp && stamp.StartID != sender.acceptedStartID {
 		sender.acceptStamp(stamp)
+		sender.restartedAt = e.config.Clock.GetElapsed()
 		e.config.Loop.Post(func() { e.notifyLoss(sender.id) })
 	}
 }

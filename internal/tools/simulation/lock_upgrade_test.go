@@ -118,3 +118,13 @@ func TestContendedLocksSurviveRollingUpgrade(t *testing.T) {
 		s.Scheduler.RunFor(10 * time.Second)
 	})
 }
+
+func TestCellWithLockFromBeforeUpgradeMerges(t *testing.T) {
+	runAcrossUpgrade(t, (*leaseStore).acquireToken, func(s *scenario, store *leaseStore, lock string, holder int64, delayed *cutlinev1.Operation) {
+		s.splitAt(lock, s.Nodes...)
+		s.waitForHealth()
+		s.mergeAt(lock, s.Nodes...)
+		s.requireValidFence(store, holder)
+		s.requireOnlyHolder(store, s.passLockToNewLease(store, lock), holder, delayed)
+	})
+}

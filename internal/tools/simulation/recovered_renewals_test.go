@@ -10,7 +10,8 @@ import (
 )
 
 // The cell of the key is cut off together with the earlier epoch of the lease, so it does not learn of the recovery.
-// That epoch deletes the key one TTL after its last renewal, so the new one must confirm no later renewal.
+// That epoch deletes the key one TTL after its last renewal, so the new one must confirm no later renewal, and
+// must end the lease once it learns of the deletion.
 func TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated(t *testing.T) {
 	options := newClockOptions(5)
 	options.HasRecoveries = true
@@ -31,8 +32,14 @@ func TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated(t *testing.T)
 			err := holder.RenewLease(id)
 			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "a renewal returned %v, expected OUTCOME_UNKNOWN", err)
 		}
+		s.require(s.newLeaseStore(s.ListRegionNodes(4)...).isAbsent(key), "the earlier epoch has not deleted %q", key)
 		s.Network.Heal()
-		s.WaitUntil(ttl/2, "the lease is renewed", func() bool { return holder.RenewLease(id) == nil })
+		s.WaitUntil(ttl/2, "the lease has ended", func() bool {
+			s.requireSuccess(holder.RenewLease(reachableID))
+			err := holder.RenewLease(id)
+			s.require(err != nil, "the renewal of the lease of the deleted key is confirmed")
+			return cutlinev1.FindError(err).IsLeaseNotFound()
+		})
 		s.requireSuccess(holder.GetKey(reachableKey))
 	})
 }

@@ -1,0 +1,128 @@
+package leasing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// A recovery can lose the end of a lease after another cell has deleted its keys. That cell therefore records the end,
+// and the recovered cell repeats it before it confirms a renewal.
+
+// Applying a command depends on these limits, so changing one needs a feature level.
+const (
+	// MaxReleasedLeaseCount is the number of recorded ends at which a cell drops some of the oldest.
+	MaxReleasedLeaseCount = 32_768
+	// minEvictedClassCount is the size from which the largest releaseClass is the only one that loses ends.
+	minEvictedClassCount = MaxReleasedLeaseCount / 16
+)
+
+const releasedLeaseBytes = 24
+
+// ReleasedLease is the end of a lease of which a cell has deleted keys.
+type ReleasedLease struct {
+	ID, EndRevision int64
+	IsExpired       bool
+}
+
+// releaseClass separates the ends of a lost region from the turnover of the other regions, and expiries from the
+// revocations of locks.
+type releaseClass struct {
+	region    lease.RegionNumber
+	isExpired bool
+}
+
+func (r ReleasedLease) getClass() releaseClass {
+	return releaseClass{region: lease.GetRegionNumber(r.ID), isExpired: r.IsExpired}
+}
+
+// ReleasedLeases is in the order of the deletions. Its elements are immutable, so copies share them.
+type ReleasedLeases []ReleasedLease
+
+// RecordRelease follows the deletion of keys of the lease of released.
+func (s *State) RecordRelease(released ReleasedLease) {
+	if count := len(s.released); count > 0 && s.released[count-1] == released {
+		return
+	}
+	if len(s.released) >= MaxReleasedLeaseCount {
+		s.released = s.released.evictOldest()
+	}
+	s.released = append(s.released, released)
+}
+
+// evictOldest returns a copy of l without the older half of its largest class, or of l if all classes are small.
+func (l ReleasedLeases) evictOldest() ReleasedLeases {
+	counts := make(map[releaseClass]int)
+	var largest releaseClass
+	for _, released := range l {
+		class := released.getClass()
+		if counts[class]++; counts[class] > counts[largest] {
+			largest = class
+		}
+	}
+	if counts[largest] < minEvictedClassCount {
+		return slices.Clone(l[len(l)/2:])
+	}
+	kept, remainingCount := make(ReleasedLeases, 0, len(l)), counts[largest]/2
+	for _, released := range l {
+		if remainingCount > 0 && released.getClass() == largest {
+			remainingCount--
+		} else {
+			kept = append(kept, released)
+		}
+	}
+	return kept
+}
+
+// absorbReleases adds the ends of other. Both may have those from before a split.
+func (s *State) absorbReleases(other ReleasedLeases) {
+	merged := slices.Concat(s.released, other)
+	slices.SortStableFunc(merged, func(left, right ReleasedLease) int {
+		return cmp.Or(cmp.Compare(left.EndRevision, right.EndRevision), cmp.Compare(left.ID, right.ID))
+	})
+	s.released = nil
+	for _, released := range merged {
+		s.RecordRelease(released)
+	}
+}
+
+// ListReleases returns the ends above afterRevision of the leases whose records are in leaseKeys.
+func (s *State) ListReleases(leaseKeys keyspace.Range, afterRevision int64) (selected ReleasedLeases) {
+	for _, released := range s.released {
+		if released.EndRevision > afterRevision && leaseKeys.Contains(lease.BuildKey(released.ID)) {
+			selected = append(selected, released)
+		}
+	}
+	return selected
+}
+
+// GetReleaseBytes returns the size of the recorded ends.
+func (s *State) GetReleaseBytes() int64 { return int64(len(s.released)) * releasedLeaseBytes }
+
+// AppendEncoding appends the input of ReadReleasedLeases to buffer.
+func (l ReleasedLeases) AppendEncoding(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(l)))
+	var previousRevision int64
+	for _, released := range l {
+		buffer = codec.AppendInt(buffer, released.ID)
+		buffer = codec.AppendInt(buffer, released.EndRevision-previousRevision)
+		buffer = codec.AppendBool(buffer, released.IsExpired)
+		previousRevision = released.EndRevision
+	}
+	return buffer
+}
+
+// ReadReleasedLeases reads what AppendEncoding wrote, or fails reader.
+func ReadReleasedLeases(reader *codec.Reader) (decoded ReleasedLeases) {
+	var released ReleasedLease
+	for range reader.ReadCount() {
+		released = ReleasedLease{
+			ID: reader.ReadInt(), EndRevision: released.EndRevision + reader.ReadInt(), IsExpired: reader.ReadBool(),
+		}
+		decoded = append(decoded, released)
+	}
+	return decoded
+}
