@@ -124,3 +124,23 @@ func TestCacheProbeWithPrepareNeedsLaterRevision(t *testing.T) {
 		t.Fatalf("a cache that may lack the transaction has the proof %+v", proof)
 	}
 }
+
+func TestLostOwnWriteIsReportedOnce(t *testing.T) {
+	const lostRevision, currentRevision = 10, 100
+	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		switch {
+		case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_PUT:
+			return &cutlinev1.Result{Revision: lostRevision}
+		case operation.MinRevision == lostRevision:
+			return newFailure(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED)
+		}
+		return &cutlinev1.Result{Revision: currentRevision}
+	}})
+	c := connectClient(t, node)
+	_, err := c.Put(t.Context(), "key", nil)
+	checkError(t, err, nil)
+	for _, expected := range []error{ErrExpired, ErrNotFound} {
+		_, err = c.Get(t.Context(), "key", MaxStaleness(time.Second))
+		checkError(t, err, expected)
+	}
+}

@@ -91,5 +91,6 @@ func (c *Client) callListRange(
 	}
 	page, err := callUnary[cutlinev1.ListRangeResponse](ctx, c, cutlinev1.Ranges_ListRange_FullMethodName, request)
 	c.observeRevision(page.GetRevision())
+	c.skipLostRevision(ctx, list, err)
 	return page, err
 }

@@ -3,7 +3,6 @@ package cell
 import (
 	"bytes"
 
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 )
@@ -32,6 +31,5 @@ func (c *Cell) ListAttachments(
 // mayHaveLostEnd reports whether stored was granted before a recovery of its cell. The lost interval may
 // hold its end, after which its lock had another holder. Such a lease must never again be a valid fence.
 func (c *Cell) mayHaveLostEnd(stored *storedLease) bool {
-	_, isFound := directory.FindNextLostInterval(c.lostIntervals, stored.row.CreateRevision)
-	return isFound
+	return c.precedesLoss(stored.row.CreateRevision)
 }

@@ -14,9 +14,9 @@ import (
 // the lost interval. The state already has the end of that interval, lostThrough, because a replica answers reads of
 // history before it has applied the loss entry.
 func (c *Cell) DeriveState(
-	keys keyspace.Range, uncommitted [][]byte, lostThrough int64, observer Observer,
+	keys keyspace.Range, uncommitted [][]byte, lostThrough int64, level directory.FeatureLevel, observer Observer,
 ) (*State, error) {
-	committedRevision := c.GetResolvedRevision(keys)
+	lost := c.startLostInterval(keys, level >= directory.FeatureLevelCorrectedApply)
 	for _, entry := range uncommitted {
 		if IsMergeEntry(entry) {
 			continue
@@ -36,6 +36,7 @@ func (c *Cell) DeriveState(
 			break
 		}
 	}
-	c.addLostInterval(directory.LostInterval{After: committedRevision, Through: max(c.revision, lostThrough)})
+	lost.Through = max(c.revision, lostThrough)
+	c.addLostInterval(lost)
 	return c.captureChildState(keys), nil
 }

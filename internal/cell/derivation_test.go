@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -20,7 +19,7 @@ func TestDerivedStateHasWholeLostIntervalAndNoWriteAfterItsSplit(t *testing.T) {
 		encodeEntry(20, newWrite(put, 2, "n/uncommitted", "value")),
 		EncodeSplitEntry(30, directory.Split{Key: keys.Start, Child: directory.FirstChildID, Membership: membership}),
 		encodeEntry(40, newWrite(put, 3, "n/refused", "value")),
-	}, lostThrough, donor)
+	}, lostThrough, directory.SupportedFeatureLevel, donor)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,8 +27,8 @@ func TestDerivedStateHasWholeLostIntervalAndNoWriteAfterItsSplit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := []directory.LostInterval{{After: committedRevision, Through: lostThrough}}
-	if actual := derived.ListLostIntervals(); !slices.Equal(actual, expected) || !derived.GetRange().Equal(keys) {
+	expected := []directory.LostInterval{{After: committedRevision, Through: lostThrough, SourceRevision: committedRevision}}
+	if actual := derived.ListLostIntervals(); !directory.AreLostIntervalsEqual(actual, expected) || !derived.GetRange().Equal(keys) {
 		t.Errorf("the state has the intervals %v and the keys %v; expected %v and %v", actual, derived.GetRange(), expected, keys)
 	}
 	for key, isExpected := range map[string]bool{"n/uncommitted": true, "n/refused": false} {

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -31,7 +30,7 @@ func TestLostIntervalsSurviveRestartsAndSplits(t *testing.T) {
 	}
 	expected := []directory.LostInterval{{After: 10, Through: 20}, {After: 30, Through: 40}}
 	for _, part := range []*Cell{subject.cell, divider.Finish()} {
-		if actual := part.ListLostIntervals(); !slices.Equal(actual, expected) {
+		if actual := part.ListLostIntervals(); !directory.AreLostIntervalsEqual(actual, expected) {
 			t.Errorf("range %v has the lost intervals %v; expected %v", part.GetRange(), actual, expected)
 		}
 	}
@@ -39,6 +38,7 @@ func TestLostIntervalsSurviveRestartsAndSplits(t *testing.T) {
 
 func FuzzLossEntry(f *testing.F) {
 	f.Add(EncodeLossEntry(20)[1:])
+	f.Add(EncodeExactLossEntry(20, true)[1:])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		subject := newHarness(t, keyspace.Range{})
@@ -46,7 +46,7 @@ func FuzzLossEntry(f *testing.F) {
 		err := subject.cell.Apply(append([]byte{lossEntryType}, data...), subject)
 		intervals := subject.cell.ListLostIntervals()
 		subject.restartCell(2)
-		isRestored := slices.Equal(subject.cell.ListLostIntervals(), intervals)
+		isRestored := directory.AreLostIntervalsEqual(subject.cell.ListLostIntervals(), intervals)
 		if !isRestored || subject.cell.GetRevision() != 10 || err != nil && len(intervals) > 0 {
 			t.Fatalf("error %v left revision %d and the intervals %v", err, subject.cell.GetRevision(), intervals)
 		}

@@ -3,7 +3,6 @@ package cell
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -207,7 +206,7 @@ func (c *Cell) openMerge(merge *directory.Merge, export []byte) error {
 		}
 		defer right.Release()
 		isFrozen := right.isFrozen && right.merge.Open.ID == merge.ID
-		if !isFrozen || !slices.Equal(c.lostIntervals, right.lostIntervals) ||
+		if !isFrozen || !directory.AreLostIntervalsEqual(c.lostIntervals, right.lostIntervals) ||
 			c.commits.SharesDecisionRevision(&right.commits) {
 			return nil
 		}

@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
@@ -31,16 +30,14 @@ func (r namespaceRows) GetDeadline(row *record.Record) int64 {
 }
 
 func (r namespaceRows) GetLostThrough() int64 {
-	if len(r.cell.lostIntervals) == 0 {
+	intervals := r.cell.listPastLostIntervals()
+	if len(intervals) == 0 {
 		return 0
 	}
-	return r.cell.lostIntervals[len(r.cell.lostIntervals)-1].Through
+	return intervals[len(intervals)-1].Through
 }
 
-func (r namespaceRows) IsBeforeLoss(revision int64) bool {
-	_, isFound := directory.FindNextLostInterval(r.cell.lostIntervals, revision)
-	return isFound
-}
+func (r namespaceRows) IsBeforeLoss(revision int64) bool { return r.cell.precedesLoss(revision) }
 
 // namespaceStore implements namespace.Store for one command.
 type namespaceStore struct {

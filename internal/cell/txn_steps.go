@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -15,6 +14,18 @@ import (
 // maxVoteAge, in microseconds, is the time between the two surveys of a recovery. A lost interval therefore extends at
 // least that far beyond each vote of its epoch. It exceeds clock.MaxRegionOffset by more than a round trip.
 const maxVoteAge = 2_500_000
+
+// CommitObserver is an Observer that also follows the transactions across key groups.
+type CommitObserver interface {
+	// HandleCommittedPart is called for each part with writes, and for the home of such a part.
+	HandleCommittedPart(part *twophase.CommittedPart)
+}
+
+func reportCommittedPart(observer Observer, part twophase.CommittedPart) {
+	if listener, isListening := observer.(CommitObserver); isListening {
+		listener.HandleCommittedPart(&part)
+	}
+}
 
 // applyCommitStep executes a command for which cutlinev1.OperationType.IsCommitStep holds.
 func (c *Cell) applyCommitStep(write *command, entryTime int64, observer Observer) Outcome {
@@ -200,8 +211,7 @@ func (c *Cell) checkHomeKeys(write *command, home *homePart) (outcome Outcome, m
 // isVoteStale reports whether a recovery may have lost the intent of vote, or the abort marker that has released it.
 // A transaction above the lost interval would then be acknowledged, and lack that part.
 func (c *Cell) isVoteStale(vote twophase.Vote) bool {
-	_, precedesRecovery := directory.FindNextLostInterval(c.lostIntervals, vote.Revision)
-	return precedesRecovery || c.revision > vote.Revision+maxVoteAge
+	return c.precedesLoss(vote.Revision) || c.revision > vote.Revision+maxVoteAge
 }
 
 // executeHomePart selects the branch, applies the writes of the home, and stores the response and the decision.
@@ -226,10 +236,12 @@ func (c *Cell) executeHomePart(
 	}
 	if len(partKeys) > 0 {
 		verdict := twophase.NewCommitVerdict(branch)
+		homeKey := bytes.Clone(write.key)
 		c.commits.AddDecision(&twophase.Decision{
 			Resolve: twophase.Resolve{Attempt: write.request.ID, Verdict: verdict, Revision: c.revision},
-			HomeKey: bytes.Clone(write.key), PartKeys: partKeys,
+			HomeKey: homeKey, PartKeys: partKeys,
 		})
+		reportCommittedPart(observer, twophase.CommittedPart{Revision: c.revision, Key: homeKey, HomeKey: homeKey, PartKeys: partKeys})
 	}
 	return outcome
 }
@@ -345,6 +357,11 @@ func (c *Cell) applyResolve(memory *txnMemory, write *command, observer Observer
 		pending := c.newPartTransaction(memory, intent.Principal, resolve.Revision, NoCostLimit)
 		_, failure := pending.executeOperations(branch.ListOperations(intent.DecodePart(&memory.request)))
 		if failure == nil {
+			if len(pending.writes.versions) > 0 {
+				reportCommittedPart(observer, twophase.CommittedPart{
+					Revision: resolve.Revision, Key: bytes.Clone(intent.Key), HomeKey: bytes.Clone(intent.HomeKey),
+				})
+			}
 			pending.commitWrites(observer)
 		} else if len(c.lostIntervals) == 0 {
 			// Only a recovery can keep a Prepare whose vote was not the one that the home received.

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 func newInspectCommand(options *globalOptions) *cobra.Command {
@@ -20,7 +23,8 @@ func newInspectCommand(options *globalOptions) *cobra.Command {
 		Short: "Print the data that a fenced replica has left",
 		Long: `Print the last rows of a replica that was fenced by a recovery, as changes.
 DIRECTORY is one of the directories data-*/fenced/CELL-* of a node. The command needs no cluster.
-With the LOST AFTER of the cell as --after-revision, it prints the writes of the lost interval.`,
+With the LOST AFTER of the cell as --after-revision, it prints the writes of the lost interval.
+The writes of transactions across groups that the replica has prepared, but not yet applied, follow.`,
 		Example: "  cutline inspect /var/lib/cutline/data-*/fenced/7-1 --after-revision 1767225600000000",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -43,9 +47,52 @@ With the LOST AFTER of the cell as --after-revision, it prints the writes of the
 		} else {
 			err = fenced.VisitRows(printRecord)
 		}
-		return cmp.Or(err, printer.writer.Flush())
+		if err := cmp.Or(err, printer.writer.Flush()); err != nil {
+			return err
+		}
+		return options.printIntents(fenced.ListIntents())
 	}
 	return command
+}
+
+// printIntents prints one line for each write of intents.
+func (o *globalOptions) printIntents(intents []*twophase.Intent) error {
+	for _, intent := range intents {
+		part := intent.DecodePart(nil)
+		writes := slices.Concat(listPartWrites("then", part.Success), listPartWrites("else", part.Failure))
+		for _, write := range writes {
+			fields := object{
+				{"type", "prepared"}, {"prepared_at", intent.Revision}, {"home_key", string(intent.HomeKey)},
+				{"branch", write.branch}, {"operation", write.operation}, {"key", write.key}, {"argument", write.argument},
+			}
+			text := fmt.Sprintf("%d\tprepared\thome=%s\t%s %s\t%s\t%s", intent.Revision, formatText(string(intent.HomeKey)),
+				write.branch, write.operation, formatText(write.key), formatText(write.argument))
+			if err := o.printResult(fields, text); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// partWrite is a write in a branch of a prepared part. argument is the value, the end of the range or the delta.
+type partWrite struct{ branch, operation, key, argument string }
+
+func listPartWrites(branch string, operations []*cutlinev1.TxnOperation) (writes []partWrite) {
+	for _, operation := range operations {
+		switch kind := operation.Kind.(type) {
+		case *cutlinev1.TxnOperation_Put:
+			writes = append(writes, partWrite{branch, "put", string(kind.Put.Key), string(kind.Put.Value)})
+		case *cutlinev1.TxnOperation_Delete:
+			writes = append(writes, partWrite{branch, "delete", string(kind.Delete.Key), string(kind.Delete.End)})
+		case *cutlinev1.TxnOperation_Increment:
+			writes = append(writes, partWrite{branch, "increment", string(kind.Increment.Key), fmt.Sprint(kind.Increment.Delta)})
+		case *cutlinev1.TxnOperation_Txn:
+			writes = slices.Concat(writes,
+				listPartWrites(branch+".then", kind.Txn.Success), listPartWrites(branch+".else", kind.Txn.Failure))
+		}
+	}
+	return writes
 }
 
 // convertFencedRecord omits the writer, whose name only the cluster knows.

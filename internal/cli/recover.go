@@ -96,7 +96,7 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 				{"pins", append([]string{}, pinLoss.Pins...)}, {"schedules", append([]string{}, pinLoss.Schedules...)},
 			}...)
 		}
-		if len(response.Transactions) > 0 && index == len(groups)-1 {
+		if (len(response.Transactions) > 0 || response.HasMoreTransactions) && index == len(groups)-1 {
 			fields = append(fields, object{
 				{"transactions", convertAll(response.Transactions, describeTransaction)},
 				{"has_more_transactions", response.HasMoreTransactions},
@@ -113,23 +113,28 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 }
 
 func describeTransaction(part *cutlinev1.TransactionInDoubt) object {
-	return object{{"key", string(part.Key)}, {"home_key", string(part.HomeKey)}, {"prepared_at", part.PreparedAt}}
+	return object{
+		{"key", string(part.Key)}, {"home_key", string(part.HomeKey)},
+		{"prepared_at", part.PreparedAt}, {"committed_at", part.CommittedAt},
+	}
 }
 
-// formatTransactions returns the paragraph about the transactions that the recovery decides, if there are any.
-func formatTransactions(response *cutlinev1.RecoverResponse) string {
-	if len(response.Transactions) == 0 {
-		return ""
-	}
-	table := [][]string{{"KEY IN DOUBT", "HOME KEY", "PREPARED AT"}}
+// formatTransactions returns the paragraph about the transactions that the recovery may keep only in part.
+func formatTransactions(response *cutlinev1.RecoverResponse) (text string) {
+	table := [][]string{{"KEY", "HOME KEY", "STATE", "REVISION"}}
 	for _, part := range response.Transactions {
+		state, revision := "in doubt", part.PreparedAt
+		if part.CommittedAt != 0 {
+			state, revision = "committed", part.CommittedAt
+		}
 		key, homeKey := formatText(string(part.Key)), formatText(string(part.HomeKey))
-		table = append(table, []string{key, homeKey, formatTime(part.PreparedAt)})
+		table = append(table, []string{key, homeKey, state, fmt.Sprintf("%d (%s)", revision, formatTime(revision))})
 	}
-	text := "\n\nThe recovery decides these transactions from what has survived, so each may be kept only in part:\n"
-	text += formatTable(table)
+	if len(response.Transactions) > 0 {
+		text = "\n\nThe transactions of these parts may be kept only in part:\n" + formatTable(table)
+	}
 	if response.HasMoreTransactions {
-		text += "\nLater ones are omitted."
+		text += "\n\nTransactions across cells after LOST AFTER that are not listed may be kept only in part too."
 	}
 	return text
 }

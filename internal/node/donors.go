@@ -22,7 +22,7 @@ func (n *Node) createSource(cell *directory.Cell) {
 		n.Host.CreateEmptySource(cell.ID, cell.Membership, replica.NewInitialState(*cell), done)
 	case donor != nil:
 		n.pendingSources[cell.ID] = true
-		donor.DeriveSource(cell, done)
+		donor.DeriveSource(cell, n.GetDirectory().FeatureLevel, done)
 	}
 }
 

@@ -87,6 +87,14 @@ func (i *Intent) IsWithin(keys keyspace.Range) bool {
 	return keys.Contains(i.Key) && IncludesAccesses(keys, i.Locks)
 }
 
+// GetAccessedKeys returns the keys of access, which the result aliases.
+func GetAccessedKeys(access cutlinev1.TxnAccess) keyspace.Range {
+	if len(access.End) == 0 {
+		return keyspace.NewKeyRange(access.Key)
+	}
+	return keyspace.Range{Start: access.Key, End: access.End}
+}
+
 // IncludesAccesses reports whether keys has all keys of accesses.
 func IncludesAccesses(keys keyspace.Range, accesses []cutlinev1.TxnAccess) bool {
 	for _, access := range accesses {

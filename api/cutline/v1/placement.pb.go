@@ -1222,9 +1222,10 @@ type RecoverResponse struct {
 	SilentSources []string `protobuf:"bytes,3,rep,name=silent_sources,json=silentSources,proto3" json:"silent_sources,omitempty"`
 	// Set for a recovery of the root that is planned, starting or recovered.
 	PinLoss *PinLoss `protobuf:"bytes,4,opt,name=pin_loss,json=pinLoss,proto3" json:"pin_loss,omitempty"`
-	// The transactions that the planned recoveries decide, oldest first. Each may be kept only in part.
+	// The transactions that the planned recoveries may keep only in part: first the unresolved parts, then the applied
+	// ones, each oldest first.
 	Transactions []*TransactionInDoubt `protobuf:"bytes,5,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// Set if transactions omits some, because of its size.
+	// Set if transactions may omit some: because of its size, or because the surviving nodes no longer know them.
 	HasMoreTransactions bool `protobuf:"varint,6,opt,name=has_more_transactions,json=hasMoreTransactions,proto3" json:"has_more_transactions,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1302,14 +1303,17 @@ func (x *RecoverResponse) GetHasMoreTransactions() bool {
 	return false
 }
 
-// TransactionInDoubt is an unresolved part of a transaction across key groups, whose own cell or whose home is lost.
+// TransactionInDoubt is a part of a transaction across key groups that a recovery may keep only in part. It is either
+// unresolved, and its own cell or its home is lost; or it is applied in a surviving cell, and another part may be lost.
 type TransactionInDoubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first key of the part.
 	Key     []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	HomeKey []byte `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
-	// The revision at which the part has locked its keys.
-	PreparedAt    int64 `protobuf:"varint,3,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	// The revision at which an unresolved part has locked its keys, or 0.
+	PreparedAt int64 `protobuf:"varint,3,opt,name=prepared_at,json=preparedAt,proto3" json:"prepared_at,omitempty"`
+	// The revision of the writes of an applied part, or 0.
+	CommittedAt   int64 `protobuf:"varint,4,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1365,13 @@ func (x *TransactionInDoubt) GetHomeKey() []byte {
 func (x *TransactionInDoubt) GetPreparedAt() int64 {
 	if x != nil {
 		return x.PreparedAt
+	}
+	return 0
+}
+
+func (x *TransactionInDoubt) GetCommittedAt() int64 {
+	if x != nil {
+		return x.CommittedAt
 	}
 	return 0
 }
@@ -1531,12 +1542,13 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x0esilent_sources\x18\x03 \x03(\tR\rsilentSources\x12.\n" +
 	"\bpin_loss\x18\x04 \x01(\v2\x13.cutline.v1.PinLossR\apinLoss\x12B\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x1e.cutline.v1.TransactionInDoubtR\ftransactions\x122\n" +
-	"\x15has_more_transactions\x18\x06 \x01(\bR\x13hasMoreTransactions\"b\n" +
+	"\x15has_more_transactions\x18\x06 \x01(\bR\x13hasMoreTransactions\"\x85\x01\n" +
 	"\x12TransactionInDoubt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1f\n" +
 	"\vprepared_at\x18\x03 \x01(\x03R\n" +
-	"preparedAt\"c\n" +
+	"preparedAt\x12!\n" +
+	"\fcommitted_at\x18\x04 \x01(\x03R\vcommittedAt\"c\n" +
 	"\aPinLoss\x12&\n" +
 	"\x0flost_after_time\x18\x01 \x01(\x03R\rlostAfterTime\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x1c\n" +

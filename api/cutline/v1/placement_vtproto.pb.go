@@ -519,6 +519,7 @@ func (m *TransactionInDoubt) CloneVT() *TransactionInDoubt {
 	}
 	r := new(TransactionInDoubt)
 	r.PreparedAt = m.PreparedAt
+	r.CommittedAt = m.CommittedAt
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1690,6 +1691,11 @@ func (m *TransactionInDoubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedAt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PreparedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedAt))
 		i--
@@ -2217,6 +2223,9 @@ func (m *TransactionInDoubt) SizeVT() (n int) {
 	}
 	if m.PreparedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparedAt))
+	}
+	if m.CommittedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4846,6 +4855,25 @@ func (m *TransactionInDoubt) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreparedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedAt", wireType)
+			}
+			m.CommittedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7629,6 +7657,25 @@ func (m *TransactionInDoubt) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreparedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedAt", wireType)
+			}
+			m.CommittedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package replica
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // AddBoundedRead is AddRead without a quorum round. It returns false, and does nothing, unless the local replica has
@@ -35,4 +36,22 @@ func (r *replica) mayLackRecoveredSplit() bool {
 
 func (r *replica) newRecoveredSplitError() *cutlinev1.Error {
 	return newUnavailableError("the replica of recovered cell %d may lack a split", r.id)
+}
+
+// checkLostMinimum fails a get or a list whose result must include a revision that a recovery may have lost. A read
+// that has become linearizable has its min_revision in AfterRevision. The caller holds the lock of the cell.
+func (r *replica) checkLostMinimum(read *confirmedRead) *cutlinev1.Error {
+	operation := read.Operation
+	minRevision := max(operation.MinRevision, operation.AfterRevision)
+	switch {
+	case minRevision == 0:
+		return nil
+	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET:
+		return r.checkLostPosition(keyspace.NewKeyRange(read.Key), minRevision)
+	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST:
+		return r.checkLostPosition(keyspace.Range{Start: operation.Key, End: operation.End}, minRevision)
+	case operation.Type == cutlinev1.OperationListRange:
+		return r.checkLostPosition(r.cell.GetRange(), minRevision)
+	}
+	return nil
 }

@@ -75,7 +75,7 @@ func (m *Manager) GetPosition(cell directory.GroupID) int64 {
 func (c *changeRead) finishRead(page history.ChangePage, err error) {
 	c.target.manager.changeReadCount.Add(-1)
 	if err == nil && c.nextLost.Through != 0 {
-		page.EndAt(c.nextLost.After)
+		page.EndAt(c.nextLost.NarrowTo(c.Range).After)
 	}
 	if err == nil && !page.HasMore {
 		page.InDoubt = c.inDoubt
@@ -147,7 +147,7 @@ func (c *changeRead) readPage() {
 	}
 	if !c.IsKeyHistory {
 		c.nextLost, _ = directory.FindNextLostInterval(r.cell.ListLostIntervals(), c.After+1)
-		if err := r.checkLostPosition(c.After + 1); err != nil {
+		if err := r.checkLostPosition(c.Range, c.After+1); err != nil {
 			c.failRead(err)
 			return
 		}

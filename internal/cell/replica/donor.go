@@ -58,7 +58,7 @@ func (m *Manager) writeDerivedCheckpoint(
 	}
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donorCopy}
-	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, appender)
+	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
 	if err != nil {
 		return err
 	}

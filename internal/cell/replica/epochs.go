@@ -25,7 +25,9 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //  1. They mark all revisions from the last committed one through Recovery.LostThrough as lost. The lost voters
 //     may have committed other writes there, which a published cut contains (I5, I7).
 //  2. They repeat the uncommitted writes, of which most were acknowledged. Those follow the mark, because another
-//     leader may have replaced them: a read at their revisions could then differ from an earlier one.
+//     leader may have replaced them: a read at their revisions could then differ from an earlier one. The writes
+//     themselves do not see the mark, so each gets the result of its own epoch, unless this replica knows that it has
+//     acknowledged none. Another leader may then have given those results to other writes.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3).
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
 func (r *replica) BuildEpochEntries(
@@ -46,7 +48,11 @@ func (r *replica) BuildEpochEntries(
 		advance = cell.AppendCommand(advance, cell.NewKeyGroupsOperation(groups))
 	}
 	uncommitted = r.settleMergeInEpoch(cluster, uncommitted, firstRevision)
-	entries := slices.Concat([][]byte{cell.EncodeLossEntry(firstRevision - 1)}, uncommitted, [][]byte{advance})
+	loss := cell.EncodeLossEntry(firstRevision - 1)
+	if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
+		loss = cell.EncodeExactLossEntry(firstRevision-1, !r.group.HasProposedAllUncommitted())
+	}
+	entries := slices.Concat([][]byte{loss}, uncommitted, [][]byte{advance})
 	for _, child := range slices.Backward(cluster.ListCellsInside(keys)) {
 		split := directory.Split{Parent: r.id, Key: child.Range.Start, Child: child.ID, Membership: child.Membership}
 		isSourceOfChild := child.Recovery != nil && child.Recovery.SourceCell == r.id &&
@@ -72,7 +78,7 @@ func MatchesRecovery(
 
 // publishLostIntervals must precede the position of each entry.
 func (r *replica) publishLostIntervals() {
-	if !slices.Equal(r.cell.ListLostIntervals(), r.descriptor.Load().lostIntervals) {
+	if !directory.AreLostIntervalsEqual(r.cell.ListLostIntervals(), r.descriptor.Load().lostIntervals) {
 		r.publishDescriptor()
 	}
 }
@@ -85,10 +91,10 @@ func (m *Manager) ListLostIntervals(id directory.GroupID) []directory.LostInterv
 	return nil
 }
 
-// checkLostPosition returns an error if position is in a lost interval. It is safe for concurrent use.
-func (r *replica) checkLostPosition(position int64) error {
+// checkLostPosition returns an error if position is in a lost interval of any of keys. It is safe for concurrent use.
+func (r *replica) checkLostPosition(keys keyspace.Range, position int64) *cutlinev1.Error {
 	lost, _ := directory.FindNextLostInterval(r.descriptor.Load().lostIntervals, position)
-	if !lost.Contains(position) {
+	if !lost.NarrowTo(keys).Contains(position) {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,

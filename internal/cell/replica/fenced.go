@@ -6,6 +6,7 @@ import (
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // initialFencedPageBytes is doubled until a page holds a whole revision.
@@ -15,6 +16,7 @@ const initialFencedPageBytes = 1 << 20
 type FencedHistory struct {
 	store    *checkpoint.Store
 	versions *history.History
+	intents  []*twophase.Intent
 }
 
 // OpenFencedHistory opens the checkpoint at path. The caller must close the result.
@@ -28,9 +30,12 @@ func OpenFencedHistory(fileSystem filesystem.FS, path string) (*FencedHistory, e
 		store.Close()
 		return nil, err
 	}
-	restored.Release()
-	return &FencedHistory{store: store, versions: versions}, nil
+	defer restored.Release()
+	return &FencedHistory{store: store, versions: versions, intents: restored.GetCommitState().ListIntents()}, nil
 }
+
+// ListIntents returns the prepared parts of transactions, oldest first. Their writes may have been acknowledged.
+func (h *FencedHistory) ListIntents() []*twophase.Intent { return h.intents }
 
 // Close releases h.
 func (h *FencedHistory) Close() {

@@ -109,6 +109,8 @@ func (f *fixture) ConfirmReadWith(
 
 func (f *fixture) SpansRegions() bool { return false }
 
+func (f *fixture) HasProposedAllUncommitted() bool { return false }
+
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
 func (*fixture) GetAppliedTerm() uint64 { return 1 }

@@ -99,6 +99,7 @@ type Manager struct {
 	cluster atomic.Pointer[directory.Directory]
 
 	namespaceListeners namespaceListeners
+	committedParts     committedParts
 
 	// unstartedChildren maps a cell ID to the *replica that a split has derived, until that starts or closes.
 	unstartedChildren sync.Map

@@ -216,7 +216,10 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 		return ErrNotApplied
 	}
 	// A lost interval is published before the positions in it, so it is read after the position.
-	return r.checkLostPosition(request.Position)
+	if err := r.checkLostPosition(request.Range, request.Position); err != nil {
+		return err
+	}
+	return nil
 }
 
 func (m *Manager) readViewPage(view *history.View, request *PageRequest) (*Page, error) {

@@ -180,6 +180,9 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		queue.taskNumber = r.taskNumber
 		queue.resultBytes = 0
 	}
+	if failure := target.checkLostMinimum(read); failure != nil {
+		return &cutlinev1.Result{Error: failure}
+	}
 	switch {
 	case target.isClosed.Load():
 		return &cutlinev1.Result{Error: target.newClosedError()}

@@ -30,6 +30,7 @@ type raftGroup interface {
 	GetLeader() directory.NodeID
 	IsAdmitted() bool
 	IsMirror() bool
+	HasProposedAllUncommitted() bool
 	ReportCorruption(err error)
 	SetUnreadable(isUnreadable bool)
 	GetMembership() directory.Membership
@@ -61,6 +62,8 @@ type replica struct {
 	group   raftGroup
 	loop    *eventLoop
 	history *history.History
+	// loadedRevision is that of the cell before this process has applied any entry to it.
+	loadedRevision int64
 	// The loop holds cellMutex to change the content of cell, and other goroutines to read it.
 	cell *cell.Cell
 
@@ -170,6 +173,7 @@ func (m *Manager) newRandom(id directory.GroupID) *rand.Rand {
 func (m *Manager) newReplica(id directory.GroupID, versions *history.History, state *cell.Cell) *replica {
 	created := &replica{
 		id: id, manager: m, config: &m.config, history: versions, cell: state, random: m.newRandom(id),
+		loadedRevision: state.GetRevision(),
 	}
 	created.publishDescriptor()
 	created.position.Store(state.GetRevision())

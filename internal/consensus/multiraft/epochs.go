@@ -105,6 +105,13 @@ func (g *Group) ListUncommitted() (proposals [][]byte) {
 	return proposals
 }
 
+// HasProposedAllUncommitted reports whether this process has appended every entry after the commit index as the
+// leader. It has then acknowledged none of them.
+func (g *Group) HasProposedAllUncommitted() bool {
+	entries := g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1)
+	return len(entries) > 0 && entries[0].Term == g.lastLeaderTerm && entries[len(entries)-1].Term == g.lastLeaderTerm
+}
+
 // forceCommit replaces the log after the commit index by entries and proposals, and applies them as if a leader
 // of term had committed them. The WAL stores all of that or nothing. The caller has drained the library.
 func (g *Group) forceCommit(term uint64, entries []raftpb.Entry, proposals [][]byte) {

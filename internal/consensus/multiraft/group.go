@@ -61,6 +61,8 @@ type Group struct {
 	// epoch counts the replacements of node.
 	epoch     uint64
 	hardState raftpb.HardState
+	// lastLeaderTerm is the last term in which this process has led the group, or 0.
+	lastLeaderTerm uint64
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
@@ -168,6 +170,7 @@ func (g *Group) restartRaft(image *replicaImage) {
 func (g *Group) setLeader(leader directory.ReplicaID) {
 	g.setRole(leader)
 	if g.IsLeader() {
+		g.lastLeaderTerm = g.hardState.Term
 		g.logger.Info("became the leader", "term", g.hardState.Term)
 		if observe := g.host.config.ObserveLeadership; observe != nil {
 			observe(g.id, g.membership.Load().GetEpoch(), g.hardState.Term)

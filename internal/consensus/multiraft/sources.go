@@ -28,6 +28,8 @@ type Derivation struct {
 	// DonorIndex is the applied index of the donor, and Uncommitted holds the proposals after it.
 	DonorIndex  uint64
 	Uncommitted [][]byte
+	// FeatureLevel is that of the cluster.
+	FeatureLevel directory.FeatureLevel
 }
 
 // CreateEmptySource creates the voter of first, with state as its checkpoint, unless this node has a replica of
@@ -46,7 +48,7 @@ func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membershi
 
 // DeriveSource is CreateEmptySource for the source of cell, which gets its keys from g. It fails until g has applied
 // its log.
-func (g *Group) DeriveSource(cell *directory.Cell, done func(error)) {
+func (g *Group) DeriveSource(cell *directory.Cell, level directory.FeatureLevel, done func(error)) {
 	g.host.createSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
 		g.loop.executor.Post(func() {
 			isDrained := !g.isDeleted() && g.drainBacklog()
@@ -57,7 +59,7 @@ func (g *Group) DeriveSource(cell *directory.Cell, done func(error)) {
 			}
 			request := Derivation{
 				Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
-				DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(),
+				DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(), FeatureLevel: level,
 			}
 			if observe := g.host.config.ObserveDerivation; observe != nil {
 				observe(cell.ID, g, request)

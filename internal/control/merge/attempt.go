@@ -146,7 +146,7 @@ func (a *attempt) checkReplicas(left, right replicaStatuses) *cutlinev1.Error {
 	if err := cmp.Or(checkCellReplicas(a.merge.Left, left), checkCellReplicas(a.merge.Right, right)); err != nil {
 		return err
 	}
-	if !slices.Equal(left[left.findLeader()].LostIntervals, right[right.findLeader()].LostIntervals) {
+	if !directory.AreLostIntervalsEqual(left[left.findLeader()].LostIntervals, right[right.findLeader()].LostIntervals) {
 		return policy.NewSeparateRecoveryError(a.merge.Left, a.merge.Right)
 	}
 	return a.checkPlacement(left, right)

@@ -22,6 +22,8 @@ type call struct {
 	GetDirectory bool `json:"get_directory,omitempty"`
 	// WithHeldPins adds HeldPins and Pins to the nodeReport.
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
+	// ListPartsOf asks for a partReport. Releases up to 0.4 respond with a nodeReport.
+	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
 	StorePending    *Pending `json:"store_pending,omitempty"`
@@ -102,6 +104,8 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(nil, err)
 		case request.GetDirectory:
 			respond(s.config.GetDirectory().Encode(), nil)
+		case len(request.ListPartsOf) > 0:
+			respond(json.Marshal(s.buildPartReport(request.ListPartsOf)))
 		case request.GetSavedVersion:
 			respond(json.Marshal(savedVersion{RecoveryVersion: s.config.GetSavedRecoveryVersion()}))
 		case request.StorePending != nil:

@@ -97,8 +97,15 @@ func (s *Service) Recover(
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the request must set prefix or root"))
 		return
 	}
-	c := &command{Service: s, request: request, deadline: s.config.Clock.GetElapsed() + timeout, done: done}
+	c := &command{Service: s, request: request, deadline: s.config.Clock.GetElapsed() + timeout}
 	c.authorID = authorID
+	c.done = func(response *cutlinev1.RecoverResponse, err error) {
+		if err != nil || request.GetRoot() {
+			done(response, err)
+			return
+		}
+		s.config.Loop.Post(func() { c.addSurvivingParts(response, func() { done(response, nil) }) })
+	}
 	c.survey = survey{cluster: s.config.GetDirectory(), reports: make(map[directory.NodeID]*nodeReport)}
 	s.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) })
 }

@@ -119,6 +119,8 @@ func (c *call) enterLinearizableStage() {
 	c.front.boundedReads.fallbackCount.Add(1)
 	c.boundedStage = stageLinearizable
 	c.copied.minRevision = c.operation.MinRevision
+	// The cell fails the read if it has lost that revision.
+	c.operation.AfterRevision = c.operation.MinRevision
 	c.operation.MinRevision = 0
 	c.operation.MaxStalenessMs = 0
 }

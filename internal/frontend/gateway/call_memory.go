@@ -108,11 +108,17 @@ type callMemory struct {
 	refusal cutlinev1.Result
 }
 
+// isPlainGet reports whether sharedGet can stand for operation. See enterLinearizableStage for AfterRevision.
+func isPlainGet(operation *cutlinev1.Operation) bool {
+	return operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_GET && !operation.HasReadBounds() &&
+		operation.AfterRevision == 0
+}
+
 // copyOperation replaces the borrowed operation of c by a copy.
 func (m *callMemory) copyOperation(c *call) {
 	borrowed := c.operation
 	c.key = append(c.shortKey[:0], borrowed.Key...)
-	if borrowed.Type == cutlinev1.OperationType_OPERATION_TYPE_GET && !borrowed.HasReadBounds() {
+	if isPlainGet(borrowed) {
 		c.operation = sharedGet
 		return
 	}

@@ -123,8 +123,7 @@ func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller)
 // startLocalGet is startCall for the usual operation of a stream: a valid get, which needs no admission, of a cell
 // whose local replica is current. For any other operation it returns false, and changes nothing.
 func (f *FrontEnd) startLocalGet(c *call, operation *cutlinev1.Operation) bool {
-	isGet := operation.GetType() == cutlinev1.OperationType_OPERATION_TYPE_GET && !operation.HasReadBounds()
-	if !isGet || !f.hasCurrentReplica(c.route) || cutlinev1.ValidateKey(operation.Key) != nil {
+	if !isPlainGet(operation) || !f.hasCurrentReplica(c.route) || cutlinev1.ValidateKey(operation.Key) != nil {
 		return false
 	}
 	c.operation = sharedGet

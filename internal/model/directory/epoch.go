@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -105,6 +106,34 @@ func (d *Directory) ListCellsInside(keys keyspace.Range) []Cell {
 type LostInterval struct {
 	After   int64 `json:"after"`
 	Through int64 `json:"through"`
+
+	// The remaining fields concern revisions, and need FeatureLevelCorrectedApply.
+
+	// SourceRevision is the last revision that the source knew to be committed, or 0 if all keys have lost those above
+	// After. Only the keys of InDoubt, which transactions had locked, have lost the revisions through it.
+	SourceRevision int64            `json:"source_revision,omitempty"`
+	InDoubt        []keyspace.Range `json:"in_doubt,omitempty"`
+	// IsDeferred hides the interval from the commands with revisions in it, which the source has repeated.
+	IsDeferred bool `json:"is_deferred,omitempty"`
+}
+
+// Equal reports whether i and other have equal fields.
+func (i LostInterval) Equal(other LostInterval) bool {
+	return i.After == other.After && i.Through == other.Through && i.SourceRevision == other.SourceRevision &&
+		i.IsDeferred == other.IsDeferred && slices.EqualFunc(i.InDoubt, other.InDoubt, keyspace.Range.Equal)
+}
+
+// AreLostIntervalsEqual reports whether left and right have equal intervals.
+func AreLostIntervalsEqual(left, right []LostInterval) bool {
+	return slices.EqualFunc(left, right, LostInterval.Equal)
+}
+
+// NarrowTo returns the revisions of i that any of keys has lost.
+func (i LostInterval) NarrowTo(keys keyspace.Range) LostInterval {
+	if !slices.ContainsFunc(i.InDoubt, keys.Overlaps) {
+		i.After = max(i.After, i.SourceRevision)
+	}
+	return i
 }
 
 // Losses holds the lost intervals of a cell in one epoch, in order. Values are immutable.

@@ -43,7 +43,8 @@ func (s *State) CheckLostRevision(keys keyspace.Range, revision int64) *cutlinev
 		if cell.Losses == nil {
 			continue
 		}
-		if lost, _ := directory.FindNextLostInterval(cell.Losses.Intervals, revision); lost.Contains(revision) {
+		lost, _ := directory.FindNextLostInterval(cell.Losses.Intervals, revision)
+		if lost.NarrowTo(keys).Contains(revision) {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
 				"revision %d of cell %d is in %s", revision, cell.ID, lost.DescribeRevisions())
 		}

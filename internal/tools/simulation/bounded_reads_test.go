@@ -157,8 +157,11 @@ func TestBoundedReadsBeforeRecoveryRepeatsSplit(t *testing.T) {
 			}
 			preemptionCount++
 			source.GetProcess().SetExecutorStalled("raft", true)
+			// This minimum covers write, and is above the lost interval.
+			minRevision := source.GetRunning().Replicas.GetPosition(s.cell.ID)
+			s.require(minRevision > write.Revision, "the source is at revision %d", minRevision)
 			for _, maxStaleness := range []time.Duration{0, time.Hour} {
-				list := newBoundedGet(string(parentWrite.Key), maxStaleness, write.Revision)
+				list := newBoundedGet(string(parentWrite.Key), maxStaleness, minRevision)
 				list.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
 				list.End = []byte(childKey + "~")
 				reader.ReadWithinBounds(list, func(*checker.SnapshotRead) {})
@@ -171,9 +174,9 @@ func TestBoundedReadsBeforeRecoveryRepeatsSplit(t *testing.T) {
 		s.requireValue(write, survivors...)
 
 		// After the split, the recovered replica answers without its new voters.
-		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "a"), source)
+		laterWrite := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "a"), source)
 		s.partitionNodes(source)
-		s.requireLocalRow(source, newBoundedGet(string(parentWrite.Key), 0, write.Revision), parentWrite)
+		s.requireLocalRow(source, newBoundedGet(string(parentWrite.Key), 0, laterWrite.Revision), parentWrite)
 	})
 }
 

@@ -67,7 +67,8 @@ func (i *invariants) recordDerivation(group directory.GroupID, donor *multiraft.
 	log.isEmptyStart = true
 	log.newCell = func() *cell.Cell {
 		replayed := i.replayCell(donorLog, int(request.DonorIndex)-1)
-		derived, err := replayed.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, discardingObserver{})
+		derived, err := replayed.DeriveState(
+			request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, discardingObserver{})
 		i.cluster.requireSuccess(err)
 		return copyCell(replayed, derived)
 	}

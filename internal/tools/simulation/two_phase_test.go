@@ -164,6 +164,8 @@ func TestTwoPhaseReportsKeysInDoubtUntilRecovery(t *testing.T) {
 		leader, _ := s.getRoles(s.partCell)
 		s.require(leader.GetRunning().BuildHealthReport().HasWarning(health.KindTxnInDoubt), "the leader has no warning")
 
+		// Before the deadline of the transfer, its coordinator could commit a new attempt in the recovered home.
+		s.Scheduler.RunFor(10 * time.Second)
 		plan, err := s.requestRecovery(newPrefixRecovery("r02"), s.partNodes...)
 		s.requireSuccess(err)
 		listed := plan.Transactions

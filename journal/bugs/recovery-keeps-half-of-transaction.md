@@ -1,0 +1,17 @@
+# A recovery kept half of a completed transaction, and did not name it
+
+Found by independent testing of recovery at a6f3282a. After a recovery from a lagging mirror, a transfer had one half for good, and the plan was silent.
+
+**Cause.** The plan listed only open intents. Nothing recorded that an applied version had other parts.
+
+**Fix.** Each node remembers the parts that its replicas apply, in one queue for the cell of each other part, and shortens only the largest queue. A lost cell adds no part,
+so traffic between healthy cells cannot displace its last ones. The plan collects those above `lost_after`. It sets `has_more_transactions` unless each surviving cell has a replica
+that has applied all its entries since then.
+
+**Rejected.** A flag in each version would list every transaction of the outage, also those between healthy cells. The keys of the other parts in each version would multiply the size of the history.
+
+**Cost.** Up to 16 MiB for each node, two allocations for each part, and one more round of calls in `recover`.
+
+**Open.** The queues are not durable, and the rest of a transaction is not applied if its home has already forgotten the decision.
+
+**Tests.** `TestRecoveryPlanNamesSurvivingPartOfCompletedTxn`, `TestBusyCellDisplacesNoPartOfLostCell`; `TestKnownBugRestartedSurvivorsNameNoPartOfCompletedTxn`.
