@@ -35,8 +35,8 @@ var mergeMutations = []mutation{
 	{
 		name: "merge_other_lost_intervals", path: "internal/cell/merge.go",
 		scenario:    "TestCellsWithOtherLostIntervalsDoNotMerge",
-		original:    "!slices.Equal(c.lostIntervals, right.lostIntervals)",
-		replacement: "!slices.Equal(c.lostIntervals, c.lostIntervals)",
+		original:    "!directory.AreLostIntervalsEqual(c.lostIntervals, right.lostIntervals)",
+		replacement: "!directory.AreLostIntervalsEqual(c.lostIntervals, c.lostIntervals)",
 	},
 	{
 		name: "split_staged_cell", path: "internal/cell/split.go", scenario: "TestStagedCellRefusesSplits",

@@ -50,8 +50,8 @@ var twoPhaseMutations = []mutation{
 	},
 	{
 		name: "decide_after_lost_marker", path: "internal/cell/txn_steps.go", scenario: "TestStepsAbortStaysFinal",
-		original:    "return precedesRecovery ||",
-		replacement: "return precedesRecovery &&",
+		original:    "return c.precedesLoss(vote.Revision) ||",
+		replacement: "return c.precedesLoss(vote.Revision) &&",
 	},
 	{
 		name: "no_stored_result", path: "internal/cell/txn_steps.go", scenario: "TestStepsTakeEffectAtMostOnce",
