@@ -115,5 +115,12 @@ func (c *Config) checkReady(needsReplicas bool) error {
 	if err := running.CheckReady(); err != nil || !needsReplicas {
 		return err
 	}
-	return running.CheckReplicas()
+	result := make(chan error, 1)
+	running.ProbeReplicas(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(livenessTimeout):
+		return fmt.Errorf("the check of the replicas has not ended within %v", livenessTimeout)
+	}
 }

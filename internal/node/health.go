@@ -143,6 +143,16 @@ func (n *Node) CheckReplicas() error {
 	return nil
 }
 
+// ProbeReplicas is CheckReplicas, and then asks the leaders whether the voters of this node count for a majority. done
+// runs once, on any goroutine.
+func (n *Node) ProbeReplicas(done func(error)) {
+	if err := n.CheckReplicas(); err != nil {
+		done(err)
+	} else {
+		n.Balancer.CheckVoters(done)
+	}
+}
+
 // ProbeLoops calls done once every event loop of the node has run a task.
 func (n *Node) ProbeLoops(done func()) {
 	loops := []executor.Executor{n.controlLoop}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -10,7 +11,7 @@ import (
 
 // The atomic fields of quotaState are safe for concurrent use.
 type quotaState struct {
-	// size is as of the last tick or split, and lacks IsLeader.
+	// size is as of the last tick, split or merge, and lacks IsLeader and IsFrozen.
 	size    atomic.Pointer[CellSize]
 	refusal atomic.Pointer[cutlinev1.Error]
 	// unpurgedBytes is the size of the records in the table that belong to children, which count them too.
@@ -23,20 +24,33 @@ type CellSize struct {
 	Range     keyspace.Range
 	SizeBytes int64
 	IsLeader  bool
+	// IsFrozen is set while another cell may absorb this one.
+	IsFrozen bool
+	// LastAbsorbedID is the right cell of the last merge that SizeBytes includes, or 0.
+	LastAbsorbedID directory.GroupID
 }
 
 func (r *replica) publishSize() {
 	keys, sizeBytes := r.cell.GetRange(), r.cell.GetRecordBytes()-r.quota.unpurgedBytes
 	if last := r.quota.size.Load(); last == nil || last.SizeBytes != sizeBytes || !last.Range.Equal(keys) {
-		r.quota.size.Store(&CellSize{ID: r.id, Range: keys, SizeBytes: sizeBytes})
+		r.quota.size.Store(&CellSize{ID: r.id, Range: keys, SizeBytes: sizeBytes, LastAbsorbedID: r.findLastAbsorbedCell()})
 	}
+}
+
+func (r *replica) findLastAbsorbedCell() directory.GroupID {
+	for _, split := range slices.Backward(r.cell.ListSplits()) {
+		if split.Merge != nil {
+			return split.Child
+		}
+	}
+	return 0
 }
 
 // ListSizes returns the size of each replica, by cell ID.
 func (m *Manager) ListSizes() (sizes []CellSize) {
 	for _, hosted := range m.registry.Load().sorted {
 		size := *hosted.quota.size.Load()
-		size.IsLeader = hosted.group.IsLeader()
+		size.IsLeader, size.IsFrozen = hosted.group.IsLeader(), hosted.descriptor.Load().merge.IsFrozen()
 		sizes = append(sizes, size)
 	}
 	return sizes
@@ -54,7 +68,7 @@ func (m *Manager) IsRefusingGrowth() bool {
 	return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil
 }
 
-// checkGrowth returns an error if a quota is reached, or this node or a follower that the quorum needs lacks space.
+// checkGrowth returns an error if this node or a follower that the quorum needs lacks space.
 func (r *replica) checkGrowth() *cutlinev1.Error {
 	if r.config.CheckGrowth != nil {
 		if err := r.config.CheckGrowth(); err != nil {
@@ -62,9 +76,15 @@ func (r *replica) checkGrowth() *cutlinev1.Error {
 		}
 	}
 	if r.config.HasFullPeer != nil && r.config.HasFullPeer() {
-		if err := r.config.CheckQuorumGrowth(r.group.GetMembership()); err != nil {
-			return err
-		}
+		return r.config.CheckQuorumGrowth(r.group.GetMembership())
+	}
+	return nil
+}
+
+// checkQuota returns an error if a quota is reached. An advance takes space only for its result, which no quota counts.
+func (r *replica) checkQuota(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+		return nil
 	}
 	return r.quota.refusal.Load()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ const (
 	advanceInterval = time.Second
 
 	maxRetainedWaiters = 256
-	// maxFullCellResultBytes bounds the retry results of a cell that refuses puts. A delete stores its result
+	// maxFullCellResultBytes bounds the retry results of a cell whose nodes lack space. A delete stores its result
 	// even if it frees nothing.
 	maxFullCellResultBytes = 16 << 20
 )
@@ -136,12 +137,13 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type.IsRenewal() {
 		return r.checkRenewal(operation.Key)
 	}
-	err := r.checkGrowth()
-	switch {
-	case err == nil:
-		return nil
-	case operation.CanGrow() && !r.fitsWithoutGrowth(operation):
+	shortage := r.checkGrowth()
+	switch err := cmp.Or(shortage, r.checkQuota(operation)); {
+	case err != nil && operation.CanGrow() && !r.fitsWithoutGrowth(operation):
 		return cloneError(err)
+	case shortage == nil:
+		// A quota refuses only growth. Retry results do not count against it.
+		return nil
 	case operation.Type.HasLeaseArguments() && operation.Type != cutlinev1.OperationEndLease:
 		return nil
 	}

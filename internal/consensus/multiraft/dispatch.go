@@ -157,7 +157,7 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		// The heartbeat of commitMembership has no sender.
 		if m.To != raft.None {
-			g.sendHeartbeatReply(recipient, m.Term, g.election.isReadyToLead())
+			g.sendHeartbeatReply(recipient, m.Term, g.election.isReadyForRole())
 		}
 	default:
 		g.loop.sendMessage(g.id, kindRaft, m)

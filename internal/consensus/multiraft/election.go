@@ -205,6 +205,18 @@ func (e *election) isReadyToLead() bool {
 	return e.canLead() && g.hasClusterTime() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
+// isReadyForRole is the readiness in a heartbeat reply. A learner that is not becoming a voter never leads, so it needs
+// only its Machine and the log. Its node may have no cluster time, as the only one of its region.
+func (e *election) isReadyForRole() bool {
+	g := e.group
+	membership := g.membership.Load()
+	if !slices.Contains(membership.Learners, g.replicaID) || slices.Contains(membership.NextVoters, g.replicaID) {
+		return e.isReadyToLead()
+	}
+	isNodeAvailable := !g.loop.isStalled && !g.host.isDraining.Load()
+	return isNodeAvailable && g.IsServing() && g.hardState.Commit <= g.applied.index+maxLagEntries
+}
+
 // handleTick runs on replicas that do not lead.
 func (e *election) handleTick(now time.Duration) {
 	g := e.group

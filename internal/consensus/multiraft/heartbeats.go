@@ -115,7 +115,7 @@ func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, 
 	isCurrent := leader == g.leader && received.term == g.hardState.Term
 	if isCurrent && received.commitIndex <= g.hardState.Commit && g.node.IsQuiescent() {
 		g.election.recordLeaderContact(received.term, now)
-		g.sendHeartbeatReply(leader, received.term, g.election.isReadyToLead())
+		g.sendHeartbeatReply(leader, received.term, g.election.isReadyForRole())
 		return
 	}
 	g.stepRaft(&raftpb.Message{

@@ -13,8 +13,10 @@ type LeaderStatus struct {
 	Membership directory.Membership `json:"membership"`
 	// FormerVoters is the result of Group.GetFormerVoters.
 	FormerVoters []directory.ReplicaID `json:"former_voters,omitempty"`
-	// CaughtUp holds the leader, and the replicas that could take over at once.
+	// CaughtUp holds the leader, the voters that could take over at once, and the learners that have nearly the whole log.
 	CaughtUp []directory.ReplicaID `json:"caught_up"`
+	// LaggingVoters is the result of Group.GetLaggingVoters.
+	LaggingVoters []directory.ReplicaID `json:"lagging_voters,omitempty"`
 	// CheckpointBytes is the size of the files that a new replica copies.
 	CheckpointBytes int64 `json:"checkpoint_bytes"`
 }
@@ -54,6 +56,7 @@ func (l *loop) inspectLeaders() (statuses []LeaderStatus) {
 			Group:           g.id,
 			Membership:      g.GetMembership(),
 			FormerVoters:    g.GetFormerVoters(),
+			LaggingVoters:   g.GetLaggingVoters(),
 			CheckpointBytes: g.recovery.store.GetSizeBytes(),
 		}
 		for _, member := range status.Membership.ListReplicas() {

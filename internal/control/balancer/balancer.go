@@ -65,6 +65,8 @@ type Service struct {
 
 	// The remaining fields belong to Config.Loop.
 	outages outageTable
+	// hasCaughtUp is set once CheckVoters has succeeded.
+	hasCaughtUp bool
 	clientState
 	regionState
 	rootState
@@ -101,7 +103,7 @@ func (s *Service) requestMove(move placement.Move) {
 		"nodes", s.listNames(move.Voters), "mirrors", s.listNames(move.Mirrors))
 	// A Move holds only integers.
 	request, _ := json.Marshal(move)
-	s.config.Endpoint.Call(move.Leader, peer.MethodMove, request, callTimeout, func([]byte, error) {})
+	s.sendRequest(move.Leader, peer.MethodMove, request)
 }
 
 func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]byte, error)) {

@@ -21,6 +21,7 @@ type regionState struct {
 	planner      placement.Balancer
 	isCollecting bool
 	splitCount   int
+	relayed      map[directory.NodeID]*relayedNode
 	// idleRoundCount further rounds are skipped, while the directory has idleVersion and no watched node is down.
 	idleRoundCount int
 	idleVersion    uint64
@@ -33,7 +34,7 @@ func (s *Service) balanceRegion() {
 	// Only the nodes up to the first live one are watched.
 	regionNodes := placement.ListBalancerCandidates(cluster, region)
 	if index := slices.IndexFunc(regionNodes, s.config.Endpoint.IsLive); index < 0 || regionNodes[index] != s.self {
-		s.planner = placement.Balancer{}
+		s.planner, s.relayed = placement.Balancer{}, nil
 		return
 	}
 	if s.isCollecting {
@@ -52,13 +53,14 @@ func (s *Service) balanceRegion() {
 	}
 	s.collectReports(asked, callTimeout, func(reports reportTable) {
 		s.isCollecting = false
+		s.addRelayedReports(cluster, asked, reports)
 		view := &placement.View{Directory: cluster, Region: region, Nodes: buildNodeStates(cluster, regions, reports)}
 		view.Cells = buildCellStates(s.config.GetRoutedDirectory(), regions, reports)
 		repairs, planRest := s.planner.PlanRepairs(view)
 		s.executePlan(placement.Plan{Moves: repairs})
 		plan := planRest()
 		s.executePlan(plan)
-		if len(repairs)+len(plan.Moves)+len(plan.SplitKeys) == 0 && len(reports) == len(asked) && areCellsIdle(view.Cells) {
+		if len(repairs)+len(plan.Moves)+len(plan.SplitKeys) == 0 && len(s.relayed) == 0 && areCellsIdle(view.Cells) {
 			s.idleRoundCount = len(view.Cells) / cellsPerSkippedRound
 			s.idleVersion = cluster.Version
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -52,9 +53,13 @@ func (g *ledGroup) listLaggingVoters() (nodes []directory.NodeID) {
 	return nodes
 }
 
-func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
+func (s *Service) serveReport(from directory.NodeID, _ []byte, respond func([]byte, error)) {
 	// A node that knows of a decommissioning adds no replica to that node, so this precedes the inspection.
 	cluster := s.config.GetDirectory()
+	if from != s.self && ignoresReturningNodes(cluster, from) && s.config.Endpoint.GetReturnPenalty() > 0 {
+		respond(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet taken back its work", s.self))
+		return
+	}
 	s.config.Host.InspectLeaders(func(statuses []multiraft.LeaderStatus) {
 		s.config.Loop.Post(func() {
 			built := s.buildReport(statuses)
@@ -65,6 +70,13 @@ func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte,
 	})
 }
 
+// ignoresReturningNodes reports whether node may run release 0.3. Its CheckStop ignores report.IsReturning, but counts
+// no voter whose node gives no report.
+func ignoresReturningNodes(cluster *directory.Directory, node directory.NodeID) bool {
+	described := cluster.GetNode(node)
+	return described != nil && max(cluster.FeatureLevel, described.FeatureLevel) <= directory.MinPeerFeatureLevel
+}
+
 func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 	built := &report{
 		State: s.config.GetSpace(), ReplicaCount: len(s.config.Host.ListGroups()), DeadNodes: s.listDeadNodes(),
@@ -73,6 +85,8 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 	built.IsReturning = s.config.Endpoint.GetReturnPenalty() > 0
 	built.HasLowPenalty = built.State.IsSlow && !s.config.Endpoint.GetSpeedStatus().EvictsWideGroups()
 	built.State.ClientRate = s.clientRate
+	_, hasClusterTime := s.config.Clock.GetClusterTime()
+	built.State.LacksClusterTime = !hasClusterTime
 	built.VotingGroups, built.DownNodes = s.config.Host.InspectVoters()
 	led := make(map[directory.GroupID]*ledGroup)
 	for index, status := range statuses {

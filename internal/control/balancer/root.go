@@ -11,6 +11,7 @@ import (
 type rootState struct {
 	retirementState
 	rootSpaceState
+	rootTargetState
 }
 
 // maintainRoot does the work of the node that leads the root.
@@ -19,19 +20,22 @@ func (s *Service) maintainRoot() {
 	group := s.config.Host.GetGroup(directory.RootGroupID)
 	if group == nil || !group.IsLeader() {
 		s.drainedVersions = nil
+		s.failedTargets, s.lacksClusterTime = placement.FailedTargets{}, nil
 		return
 	}
 	cluster, current := s.config.GetDirectory(), group.GetMembership()
 	s.retireDrainedNodes(cluster, current)
+	s.failedTargets.ObserveMembership(current)
 	if current.IsJoint() || slices.ContainsFunc(current.ListReplicas(), func(member directory.ReplicaID) bool { return cluster.GetNode(member.GetNode()) == nil }) {
 		return
 	}
 	if current.IsChanging() {
 		s.cancelRootMoveForRepair(group, cluster, current)
+		s.cancelRootMoveWithoutClusterTime(group, current)
 		return
 	}
 	voters, learners := s.planRoot(cluster, current)
-	isReady := len(voters) > 0
+	isReady := s.checkClusterTimes(current, voters) && len(voters) > 0
 	for _, node := range slices.Concat(voters, learners) {
 		// A candidate that does not answer is passed over from the next round on.
 		if !current.HasNode(node) && !s.config.Endpoint.IsResponsive(node) {
@@ -51,12 +55,24 @@ func (s *Service) maintainRoot() {
 	}
 }
 
-// planRoot keeps a member that is down until it is dead. The exception is a learner that would succeed a dead or
-// decommissioned voter: it cannot be promoted, so it would block that replacement.
+// planRoot leaves out as many of the failed targets as it can, the most recent first.
 func (s *Service) planRoot(cluster *directory.Directory, current directory.Membership) (voters, learners []directory.NodeID) {
+	for avoided := s.failedTargets.ListFailed(); ; avoided = avoided[1:] {
+		if voters, learners = s.planRootWithout(cluster, current, avoided); len(voters) > 0 || len(avoided) == 0 {
+			return voters, learners
+		}
+	}
+}
+
+// planRootWithout keeps a member that is down until it is dead. The exception is a learner that would succeed a dead or
+// decommissioned voter: it cannot be promoted, so it would block that replacement. A node without cluster time counts
+// as down.
+func (s *Service) planRootWithout(
+	cluster *directory.Directory, current directory.Membership, avoided []directory.NodeID,
+) (voters, learners []directory.NodeID) {
 	isDown := func(node directory.NodeID) bool {
 		_, hasOutage := s.outages[node]
-		return hasOutage
+		return hasOutage || s.lacksClusterTime[node] || slices.Contains(avoided, node)
 	}
 	planWithMembers := func(retained []directory.NodeID) (voters, learners []directory.NodeID) {
 		return placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {

@@ -81,7 +81,7 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			s.isCheckingSpace = false
 			freeDiskBytes := make(map[directory.NodeID]int64)
 			for candidate, received := range candidateReports {
-				if !received.State.IsSlow {
+				if !received.State.IsSlow && !received.State.LacksClusterTime {
 					freeDiskBytes[candidate] = received.State.FreeDiskBytes
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -62,6 +63,8 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 			remaining := slices.DeleteFunc(slices.Clone(led.Membership.ListVoters()), func(voter directory.ReplicaID) bool { return !remains(voter) })
 			if isAffected(led.Membership) && !led.Membership.HasQuorum(remains) {
 				problems[group] = fmt.Sprintf("would have %d of %d voters up and caught up", len(remaining), len(led.Membership.ListVoters()))
+			} else if full := reports.findNeededFullNode(led, stopped); isAffected(led.Membership) && full != 0 {
+				problems[group] = fmt.Sprintf("would refuse puts, because the disk or the memory of node %s is full", strings.Join(s.listNames([]directory.NodeID{full}), ""))
 			} else if isAffected(led.Membership) && len(led.FormerVoters) > 0 {
 				problems[group] = "is ending a change of its voters"
 			} else if slices.Contains(stopped, led.leader) && !reports.hasConnectedQuorum(led.Membership, nil, remaining) {
@@ -70,6 +73,26 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 		}
 		done(buildStopResponse(problems), nil)
 	})
+}
+
+// findNeededFullNode returns a full node that the cell of led would need for a majority without stopped, or 0. It also
+// returns 0 if that cell has no majority with space now, because a stop then takes no put from it.
+func (t reportTable) findNeededFullNode(led leaderReport, stopped []directory.NodeID) directory.NodeID {
+	hasSpace := func(voter directory.ReplicaID) bool {
+		return t[voter.GetNode()] != nil && !t[voter.GetNode()].State.IsFull
+	}
+	remainsWithSpace := func(voter directory.ReplicaID) bool {
+		return hasSpace(voter) && !slices.Contains(stopped, voter.GetNode())
+	}
+	if led.Group == directory.RootGroupID || !led.Membership.HasQuorum(hasSpace) || led.Membership.HasQuorum(remainsWithSpace) {
+		return 0
+	}
+	for _, node := range directory.ListNodes(led.Membership.ListVoters()) {
+		if t[node] != nil && t[node].State.IsFull && !slices.Contains(stopped, node) {
+			return node
+		}
+	}
+	return 0
 }
 
 // listAffectedGroups returns the groups of cluster that may have a replica on one of stopped. A region moves replicas

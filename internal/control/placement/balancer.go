@@ -27,6 +27,8 @@ const (
 	maxBalanceCount = 2
 	// newPeerPenalty divides the gain of a move once for each peer that its target does not have yet.
 	newPeerPenalty = 4
+	// failedTargetPenalty does so if the last move of the cell to that target has failed.
+	failedTargetPenalty = 1000
 )
 
 // DefaultReplacementDelay is how long a node must be down until its replicas are replaced. It
@@ -46,6 +48,8 @@ type NodeState struct {
 	// IsSlow is set while the peers of the node have demoted it. Such a node hands over its
 	// leaderships and clients by itself, and takes them back once it is healthy.
 	IsSlow bool
+	// LacksClusterTime is set while a new voter on the node could not lead, and so would never count as caught up.
+	LacksClusterTime bool `json:",omitempty"`
 	// ClientRate is the number of operations per second that the node gets from clients.
 	ClientRate float64
 }
@@ -127,6 +131,8 @@ type Balancer struct {
 	history             usageHistory
 	// cooldownEnds holds values of roundCount.
 	cooldownEnds map[directory.GroupID]int
+	// failedTargets has no empty element.
+	failedTargets map[directory.GroupID]FailedTargets
 	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
 	boundaries      [][]byte
 	boundaryVersion uint64
@@ -150,6 +156,7 @@ func (b *Balancer) PlanRepairs(view *View) (repairs []Move, planRest func() Plan
 		b.boundaries, b.boundaryVersion = policy.ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
 	}
 	r := &round{Balancer: b, regionModel: buildModel(view, b.history.estimateCell), view: view}
+	b.observeTargets(r.cells)
 	recordedGenerations := make(map[directory.GroupID]uint32)
 	for index := range view.Directory.Cells {
 		recordedGenerations[view.Directory.Cells[index].ID] = view.Directory.Cells[index].Membership.Generation
@@ -241,7 +248,7 @@ func (r *round) isLost(node *modelNode) bool {
 // selectNode returns the best node of region for the element of voters at index, or nil. voters are those that cell
 // will have, and may be more than it has.
 func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) *modelNode {
-	var healthy, slow []*modelNode
+	var candidates []*modelNode
 	var isForSpace, isRepair bool
 	if index < len(cell.voters) {
 		source := cell.voters[index]
@@ -249,22 +256,20 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 		isRepair = r.isLost(source)
 	}
 	for _, node := range r.nodes {
-		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
+		if node.Region != region || !node.isAvailable() || node.LacksClusterTime || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
 			continue
 		}
 		if isForSpace && (!node.hasPeakRoom(cell, 1) || !node.canRelieve(cell.voters[index])) {
 			continue
 		}
-		if node.IsSlow {
-			slow = append(slow, node)
-		} else {
-			healthy = append(healthy, node)
+		// Without this exception, the cell would lack a replica for as long as the node is slow.
+		if !node.IsSlow || isRepair {
+			candidates = append(candidates, node)
 		}
 	}
-	candidates := healthy
-	// Without this exception, the cell would lack a replica for as long as the node is slow.
-	if len(healthy) == 0 && isRepair {
-		candidates = slow
+	candidates = cell.failedTargets.selectUntried(candidates)
+	if slices.ContainsFunc(candidates, (*modelNode).isHealthy) {
+		candidates = slices.DeleteFunc(candidates, func(node *modelNode) bool { return node.IsSlow })
 	}
 	var selected *modelNode
 	added := cell.getUsage(index)

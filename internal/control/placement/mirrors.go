@@ -136,6 +136,7 @@ func (r *round) selectMirrorNode(cell *modelCell, region string) *modelNode {
 			candidates = append(candidates, node)
 		}
 	}
+	candidates = cell.failedTargets.selectUntried(candidates)
 	if len(candidates) == 0 {
 		return nil
 	}

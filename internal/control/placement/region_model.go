@@ -85,6 +85,7 @@ type modelCell struct {
 	canFreeSpace bool
 	// peakTransientBytes is the recent maximum of TransientBytes.
 	peakTransientBytes int64
+	failedTargets      FailedTargets
 }
 
 // regionModel predicts the usage of nodes from that of cells. A move does not change the

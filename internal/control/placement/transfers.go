@@ -122,11 +122,14 @@ func (r *round) findTransfer(cell *modelCell, tolerance float64, moveLimit int) 
 			if gain <= best.gain || !isEligible(target) {
 				continue
 			}
-			if !target.fitsAmong(cell.voters, index) || !target.hasPeakRoom(cell, 2) {
+			if !target.fitsAmong(cell.voters, index) || !target.hasPeakRoom(cell, 2) || target.LacksClusterTime {
 				continue
 			}
 			for range target.countNewPeers(cell.voters, index) {
 				gain /= newPeerPenalty
+			}
+			if cell.failedTargets.hasFailed(target.ID) {
+				gain /= failedTargetPenalty
 			}
 			if gain > best.gain {
 				best = transfer{cell: cell, index: index, target: target, gain: gain}

@@ -3,7 +3,8 @@
 // The cells of a prefix have leaders on many nodes. In each round, every node with a replica of such a cell reports
 // the sizes of those that it leads to the accountants of the prefix, which are the voters of its first cell. They answer
 // with the total. Nothing is stored or replicated, and the root takes no part (I8). An accountant that has just started
-// knows too little, so the highest answer counts. journal/prefix-quotas.md has the alternatives.
+// knows too little, so the highest of the most complete answers counts.
+// journal/prefix-quotas.md has the alternatives.
 package quota
 
 import (
@@ -16,7 +17,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
-	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -48,9 +48,9 @@ type Service struct {
 
 // Start precedes the start of the endpoint.
 func Start(config Config) *Service {
-	s := &Service{config: config, ledger: ledger{sizes: make(map[string]map[directory.GroupID]reportedSize)}}
+	s := &Service{config: config, ledger: ledger{accounts: make(map[string]*account)}}
 	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
-		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetElapsed())) })
+		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetDirectory(), config.GetElapsed())) })
 	})
 	config.Loop.Post(s.UpdateLimits)
 	return s
@@ -105,7 +105,7 @@ func (s *Service) UpdateLimits() {
 }
 
 func (s *Service) runRound() {
-	s.ledger.expireSizes(s.config.GetElapsed())
+	s.ledger.removeAbandonedAccounts(s.config.GetElapsed())
 	s.ledger.removeMergedCells(s.config.GetDirectory().ListRecentMergedCells())
 	s.isMeasuring = len(s.limits.bytesByPrefix) > 0
 	if !s.isMeasuring {
@@ -117,16 +117,23 @@ func (s *Service) runRound() {
 		for _, prefix := range s.limits.listPrefixes(cell.Range) {
 			// A follower asks for the total too, so that it knows a full prefix before it is elected.
 			cells := ledCells[prefix]
-			if cell.IsLeader {
+			// One report moves the rows of a merge from the frozen cell to the other, so none counts twice.
+			if cell.IsLeader && !cell.IsFrozen {
 				cells = append(cells, cell)
+				if cell.LastAbsorbedID != 0 {
+					cells = append(cells, replica.CellSize{ID: cell.LastAbsorbedID})
+				}
 			}
 			ledCells[prefix] = cells
 		}
 	}
-	s.reportSizes(ledCells, func(usedBytes map[string]int64) {
+	s.reportSizes(ledCells, func(totals map[string]total) {
+		usedBytes := make(map[string]int64, len(ledCells))
 		for prefix := range ledCells {
-			if _, isAnswered := usedBytes[prefix]; !isAnswered {
-				usedBytes[prefix] = s.usedBytes[prefix]
+			answered, isAnswered := totals[prefix]
+			usedBytes[prefix] = answered.sizeBytes
+			if !isAnswered || answered.coverage == coveragePartial {
+				usedBytes[prefix] = max(answered.sizeBytes, s.usedBytes[prefix])
 			}
 		}
 		s.usedBytes = usedBytes
@@ -146,7 +153,8 @@ func (s *Service) checkQuotas(keys keyspace.Range) *cutlinev1.Error {
 	return nil
 }
 
-// AddUsage sets UsedBytes in those of rules that have a quota and a reachable accountant. done runs on Config.Loop.
+// AddUsage sets UsedBytes in those of rules that have a quota, and a reachable accountant that knows all their cells.
+// done runs on Config.Loop.
 func (s *Service) AddUsage(rules []*cutlinev1.Rule, done func()) {
 	queries := make(map[string][]replica.CellSize)
 	for _, rule := range rules {
@@ -155,10 +163,10 @@ func (s *Service) AddUsage(rules []*cutlinev1.Rule, done func()) {
 		}
 	}
 	s.config.Loop.Post(func() {
-		s.reportSizes(queries, func(usedBytes map[string]int64) {
+		s.reportSizes(queries, func(totals map[string]total) {
 			for _, rule := range rules {
-				if byteCount, isAnswered := usedBytes[string(rule.Prefix)]; isAnswered {
-					rule.UsedBytes = &byteCount
+				if answered, isAnswered := totals[string(rule.Prefix)]; isAnswered && answered.coverage != coveragePartial {
+					rule.UsedBytes = &answered.sizeBytes
 				}
 			}
 			done()
@@ -167,7 +175,7 @@ func (s *Service) AddUsage(rules []*cutlinev1.Rule, done func()) {
 }
 
 // reportSizes makes one call to each accountant of the prefixes of ledCells. done gets the totals that any has answered.
-func (s *Service) reportSizes(ledCells map[string][]replica.CellSize, done func(usedBytes map[string]int64)) {
+func (s *Service) reportSizes(ledCells map[string][]replica.CellSize, done func(totals map[string]total)) {
 	current := s.config.GetDirectory()
 	reports := make(map[directory.NodeID][]report)
 	for _, prefix := range slices.Sorted(maps.Keys(ledCells)) {
@@ -175,9 +183,9 @@ func (s *Service) reportSizes(ledCells map[string][]replica.CellSize, done func(
 			reports[voter.GetNode()] = append(reports[voter.GetNode()], report{prefix: prefix, cells: ledCells[prefix]})
 		}
 	}
-	usedBytes, pendingCount := make(map[string]int64), len(reports)
+	totals, pendingCount := make(map[string]total), len(reports)
 	if pendingCount == 0 {
-		done(usedBytes)
+		done(totals)
 	}
 	for _, accountant := range slices.Sorted(maps.Keys(reports)) {
 		var request []byte
@@ -187,15 +195,15 @@ func (s *Service) reportSizes(ledCells map[string][]replica.CellSize, done func(
 		s.config.Endpoint.Call(accountant, peer.MethodReportSizes, request, callTimeout, func(response []byte, _ error) {
 			s.config.Loop.Post(func() {
 				// A failed call has no response.
-				reader := codec.NewReader(response)
-				for _, sent := range reports[accountant] {
-					if reader.HasMore() {
-						usedBytes[sent.prefix] = max(usedBytes[sent.prefix], reader.ReadInt())
+				for index, answered := range decodeTotals(response, len(reports[accountant])) {
+					prefix := reports[accountant][index].prefix
+					if best, isKnown := totals[prefix]; !isKnown || answered.isBetterThan(best) {
+						totals[prefix] = answered
 					}
 				}
 				pendingCount--
 				if pendingCount == 0 {
-					done(usedBytes)
+					done(totals)
 				}
 			})
 		})

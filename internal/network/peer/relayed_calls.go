@@ -10,7 +10,7 @@ import (
 )
 
 // relayedMethods concern a leader.
-var relayedMethods = []Method{MethodRoot, MethodSplit, MethodAuthoredSplit, MethodSurveyClock}
+var relayedMethods = []Method{MethodRoot, MethodSplit, MethodAuthoredSplit, MethodSurveyClock, MethodPlacementReport, MethodMove}
 
 // EncodeRelayRequest returns the request of a MethodRelay call, whose receiver calls method on destination and returns
 // the result. method is one of relayedMethods.
