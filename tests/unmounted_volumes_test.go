@@ -86,5 +86,5 @@ func TestClusterSurvivesStartOnOlderCopies(t *testing.T) {
 
 func confirmCopy(t *testing.T, dataDirectory string) {
 	t.Helper()
-	requireNoError(t, os.WriteFile(filepath.Join(dataDirectory, node.ConfirmationFileName), nil, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(dataDirectory, node.CurrentCopyFileName), nil, 0o600))
 }

@@ -12,55 +12,73 @@ import (
 	"github.com/muralto/cutline/internal/platform/durable"
 )
 
-// ConfirmationFileName is the file that an operator creates in a copied data directory, to state that the copy is
-// current or that the writes since it may be lost.
-const ConfirmationFileName = "CONFIRM_COPY"
+// An operator creates one of these files in a copied data directory.
+const (
+	// ConfirmationFileName states that the writes since the copy may be lost. A group with a majority of such copies is
+	// recovered, so that no cut or revision gets a second meaning.
+	ConfirmationFileName = "CONFIRM_COPY"
+	// CurrentCopyFileName states that the node has not run since the copy, so its groups continue their epochs.
+	CurrentCopyFileName = "CONFIRM_CURRENT_COPY"
+)
 
-// A confirmation holds for one copy. The node renames the file to confirmationPrefix and its own file identity,
-// which differs in a later copy. saveIdentity deletes it together with the outdated markers.
-const confirmationPrefix = markerPrefix + "confirmed-"
-
-// getConfirmationName returns the name under which the file with name confirms this copy.
-func (d *Disk) getConfirmationName(name string) (string, error) {
-	fileIdentity, err := d.config.GetFileIdentity(d.getPath(name))
-	return confirmationPrefix + hex.EncodeToString([]byte(fileIdentity)), err
+// confirmation is the state of one of those files. It holds for one copy. The node renames the file to markerPrefix
+// and its own file identity, which differs in a later copy. saveIdentity deletes it together with the outdated markers.
+type confirmation struct {
+	fileName, markerPrefix string
+	isConsumed             *bool
 }
 
-// loadConfirmation sets isConfirmed if an earlier start on this copy has consumed a confirmation, and loads d.sources.
+func (d *Disk) listConfirmations() []confirmation {
+	return []confirmation{
+		{CurrentCopyFileName, markerPrefix + "confirmed-", &d.isConfirmed},
+		{ConfirmationFileName, markerPrefix + "loss-accepted-", &d.isLossAccepted},
+	}
+}
+
+// getConfirmationName returns the name under which the file with name confirms this copy.
+func (d *Disk) getConfirmationName(kind confirmation, name string) (string, error) {
+	fileIdentity, err := d.config.GetFileIdentity(d.getPath(name))
+	return kind.markerPrefix + hex.EncodeToString([]byte(fileIdentity)), err
+}
+
+// loadConfirmation loads the confirmations that an earlier start on this copy has consumed, and d.sources.
 func (d *Disk) loadConfirmation() error {
 	names, err := d.config.FS.List(d.config.Path)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, confirmationPrefix) {
-			expectedName, err := d.getConfirmationName(name)
-			if err != nil {
-				return err
+		for _, kind := range d.listConfirmations() {
+			if strings.HasPrefix(name, kind.markerPrefix) {
+				expectedName, err := d.getConfirmationName(kind, name)
+				if err != nil {
+					return err
+				}
+				*kind.isConsumed = *kind.isConsumed || name == expectedName
 			}
-			d.isConfirmed = d.isConfirmed || name == expectedName
-		} else if err := d.loadSource(name); err != nil {
+		}
+		if err := d.loadSource(name); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// consumeConfirmation handles ConfirmationFileName, if that exists. A directory that is no copy deletes the file,
-// which would otherwise confirm its future copies.
-func (d *Disk) consumeConfirmation() error {
-	name, err := d.getConfirmationName(ConfirmationFileName)
+// consumeConfirmation handles the file of kind, if that exists. A directory that is no copy deletes the file, which
+// would otherwise confirm its future copies.
+func (d *Disk) consumeConfirmation(kind confirmation) error {
+	name, err := d.getConfirmationName(kind, kind.fileName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
 	case !d.isRestored:
-		err = d.config.FS.RemoveAll(d.getPath(ConfirmationFileName))
+		err = d.config.FS.RemoveAll(d.getPath(kind.fileName))
 	default:
-		d.config.Logger.Info("an operator has confirmed the copy of the data directory")
-		d.isConfirmed = true
-		err = d.config.FS.Rename(d.getPath(ConfirmationFileName), d.getPath(name))
+		d.config.Logger.Info("an operator has confirmed the copy of the data directory", "file", kind.fileName)
+		*kind.isConsumed = true
+		err = d.config.FS.Rename(d.getPath(kind.fileName), d.getPath(name))
 	}
 	return errors.Join(err, durable.SyncDirectory(d.config.FS, d.config.Path))
 }
@@ -68,13 +86,17 @@ func (d *Disk) consumeConfirmation() error {
 // checkConfirmation passes a confirmation to the replicas, and logs once that they need one. It runs on diskLoop.
 func (n *Node) checkConfirmation() {
 	disk := n.config.Disk
-	if err := disk.consumeConfirmation(); err != nil {
-		n.config.Logger.Warn("could not consume the confirmation file", "file", ConfirmationFileName, "error", err)
+	for _, kind := range disk.listConfirmations() {
+		if err := disk.consumeConfirmation(kind); err != nil {
+			n.config.Logger.Warn("could not consume the confirmation file", "file", kind.fileName, "error", err)
+		}
 	}
-	if disk.isConfirmed {
+	switch {
+	case disk.isConfirmed:
 		n.Host.ConfirmCopy()
-	}
-	if disk.isRestored && !n.hasRequestedConfirmation {
+	case disk.isLossAccepted:
+		n.Recovery.RecoverAcceptedCopies(n.config.Logger)
+	case disk.isRestored && !n.hasRequestedConfirmation:
 		if message := n.describeUnconfirmedCopy(); message != "" {
 			n.hasRequestedConfirmation = true
 			n.config.Logger.Error("this node " + message)
@@ -96,7 +118,11 @@ func (n *Node) describeUnconfirmedCopy() string {
 	default:
 		return ""
 	}
-	return fmt.Sprintf("runs on an unconfirmed copy of its data directory, %s, "+
-		"or, if the copy is current or the later writes may be lost, create the file %s in its data directory",
-		problem, ConfirmationFileName)
+	if n.Recovery.IsLossAccepted() {
+		return "runs on a confirmed copy of its data directory, and waits for the recovery of its groups, " +
+			"which starts once all their nodes run and most copies are confirmed"
+	}
+	return fmt.Sprintf("runs on an unconfirmed copy of its data directory, %s, or create a file in its data directory: "+
+		"%s if the later writes may be lost, or %s if the node has not run since the copy",
+		problem, ConfirmationFileName, CurrentCopyFileName)
 }

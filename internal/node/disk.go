@@ -44,8 +44,8 @@ type Disk struct {
 	// isRestored is set if the directory is a copy, or the identity file is older
 	// than the marker file.
 	isRestored bool
-	// isConfirmed is set once an operator has confirmed that copy.
-	isConfirmed bool
+	// isConfirmed is set once an operator has stated that the copy is current, and isLossAccepted that it may be older.
+	isConfirmed, isLossAccepted bool
 	sources     copySources
 	// isUpgraded selects upgradedIdentityVersion.
 	isUpgraded bool

@@ -62,7 +62,7 @@ func (s *survey) planRecovery(request *cutlinev1.RecoverRequest) (*plan, error) 
 		err = s.planCells(planned, keyspace.NewPrefixRange(request.GetPrefix()), request.AllowEmpty)
 		s.listDecidedTransactions(planned.response)
 	}
-	if err == nil && len(planned.response.Groups) == 0 {
+	if err == nil && len(planned.response.Groups) == 0 && !s.isLimitedToCopies {
 		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 			"a majority of %s answers, so there is nothing to recover", subject)
 	}
@@ -168,6 +168,9 @@ func (s *survey) getNewestMembership(group directory.GroupID, recorded directory
 
 // hasMajority reports whether group, whose newest membership is given, can elect a leader without a recovery.
 func (s *survey) hasMajority(group directory.GroupID, membership directory.Membership) bool {
+	if isCopied := s.hasAcceptedCopies(group, membership); isCopied || s.isLimitedToCopies {
+		return !isCopied
+	}
 	hasLeftEpoch := func(voter directory.ReplicaID) bool {
 		// No directory records an epoch of the root before its start, so nothing but another command completes it.
 		found := s.findReplica(group, voter.GetNode())

@@ -60,6 +60,7 @@ type Config struct {
 type Service struct {
 	config            Config
 	isReportingLosses atomic.Bool
+	copies            copyRecovery
 	// The remaining fields belong to Config.Loop. rootCallCount counts the calls that reserve or start an epoch.
 	rootCallCount uint64
 	// reservedEpoch is the only epoch of the root that this process may start, and attemptedEpoch the last one that it
@@ -97,6 +98,13 @@ func (s *Service) Recover(
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the request must set prefix or root"))
 		return
 	}
+	s.newCommand(authorID, request, timeout, done).start()
+}
+
+func (s *Service) newCommand(
+	authorID uint32, request *cutlinev1.RecoverRequest, timeout time.Duration,
+	done func(*cutlinev1.RecoverResponse, error),
+) *command {
 	c := &command{Service: s, request: request, deadline: s.config.Clock.GetElapsed() + timeout}
 	c.authorID = authorID
 	c.done = func(response *cutlinev1.RecoverResponse, err error) {
@@ -107,12 +115,18 @@ func (s *Service) Recover(
 		s.config.Loop.Post(func() { c.addSurvivingParts(response, func() { done(response, nil) }) })
 	}
 	c.survey = survey{cluster: s.config.GetDirectory(), reports: make(map[directory.NodeID]*nodeReport)}
-	s.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) })
+	return c
 }
+
+func (c *command) start() { c.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) }) }
 
 // surveyAndPlan passes a plan that needs to be carried out to next, and otherwise ends the command.
 func (c *command) surveyAndPlan(next func(*plan)) {
 	c.surveyNodes(func() {
+		if c.survey.isLimitedToCopies && !c.survey.isFirstWaitingCopy(c.config.Endpoint.GetNodeID()) {
+			c.done(new(cutlinev1.RecoverResponse), nil)
+			return
+		}
 		planned, err := c.survey.planRecovery(c.request)
 		isAccepted := err == nil && c.request.AcceptDataLoss && planned.hasWork()
 		if isAccepted {
@@ -126,7 +140,7 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 			c.done(nil, err)
 		case isAccepted:
 			next(planned)
-		case c.request.GetRoot() && planned.response.Groups[0].State == stateRecovered:
+		case c.request.GetRoot() && !c.survey.isLimitedToCopies && planned.response.Groups[0].State == stateRecovered:
 			c.describePastPinLoss(planned.response)
 		default:
 			c.done(planned.response, nil)

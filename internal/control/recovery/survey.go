@@ -29,6 +29,7 @@ type nodeReport struct {
 	IsRootAdmitted bool            `json:"is_root_admitted,omitempty"`
 	HeldPins       []state.HeldPin `json:"held_pins,omitempty"`
 	Pins           pinReport       `json:"pins,omitzero"`
+	Copy           copyReport      `json:"copy,omitzero"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -81,7 +82,7 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 		s.config.Loop.Post(func() {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
-				FeatureLevel: s.config.FeatureLevel,
+				FeatureLevel: s.config.FeatureLevel, Copy: s.buildCopyReport(),
 			}
 			if reading := s.config.Clock.GetReading(); reading.Trust == clock.TrustValid {
 				report.ClusterTime = reading.ClusterTime
@@ -123,6 +124,8 @@ type survey struct {
 	// tombstones holds the newest one of each group in reports.
 	tombstones      map[directory.GroupID]directory.Membership
 	undecidedMerges []directory.Merge
+	// isLimitedToCopies treats every group as intact unless hasAcceptedCopies holds for it.
+	isLimitedToCopies bool
 }
 
 func (s *survey) indexReplicas() {

@@ -12,8 +12,10 @@ import (
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
-// confirmCopies creates the confirmation file on nodes.
-func confirmCopies(nodes ...*Node) {
+// confirmCopies states that the copies of nodes are current.
+func confirmCopies(nodes ...*Node) { createConfirmationFiles(node.CurrentCopyFileName, nodes...) }
+
+func createConfirmationFiles(name string, nodes ...*Node) {
 	for _, confirmed := range nodes {
 		var fileSystem *environment.FileSystem
 		if process := confirmed.GetProcess(); process != nil {
@@ -21,7 +23,7 @@ func confirmCopies(nodes ...*Node) {
 		} else {
 			fileSystem = confirmed.Machine.GetDisk().Mount()
 		}
-		if err := durable.WriteFile(fileSystem, dataPath+"/"+node.ConfirmationFileName, 1, nil); err != nil {
+		if err := durable.WriteFile(fileSystem, dataPath+"/"+name, 1, nil); err != nil {
 			confirmed.cluster.Failf("confirm the copy of %s: %v", confirmed.Identity.Name, err)
 		}
 	}

@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+func TestConfirmedOlderCopiesGiveNoCutSecondMeaning(t *testing.T) {
+	for _, regionCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("regions=", regionCount), func(t *testing.T) {
+			options := scenarioOptions{Config: Config{RegionCount: regionCount, HasRecoveries: true}, seedCount: 2}
+			runSeeds(t, options, func(s *scenario) {
+				s.StopLoad()
+				kept := s.waitForPut(failoverTimeout, formatKey(s.cell, "kept"), s.Nodes...)
+				s.requireSuccess(s.createPin("kept", Target{Cut: s.waitForContainingCut(kept, s.Nodes...).Number}, s.Nodes...))
+				s.Scheduler.RunFor(2 * time.Second)
+				olderImages := s.takeOlderImages(s.Nodes...)
+				lost := s.waitForPut(failoverTimeout, formatKey(s.cell, "lost"), s.Nodes...)
+				lostCut := s.waitForContainingCut(lost, s.Nodes...).Number
+				stopNodes(s.Nodes...)
+				startOnWrongDirectories((*environment.Disk).RestoreFiles, olderImages, s.Nodes...)
+				createConfirmationFiles(node.ConfirmationFileName, s.Nodes...)
+				s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
+				later := s.waitForContainingCut(s.waitForPut(failoverTimeout, formatKey(s.cell, "later"), s.Nodes...), s.Nodes...)
+				s.require(later.Number > 1e12, "the cuts continue at %d, although the copies lack cut %d", later.Number, lostCut)
+
+				reader, _ := s.getRoles(s.cell.ID)
+				s.requireValue(kept, s.Nodes...)
+				s.requireRowAt(reader, Target{Pin: "kept"}, kept)
+				s.requireLostInterval(reader, Target{AsOf: lost.Revision}, s.cell.Range)
+				read := s.scanThrough(reader, Target{Cut: lostCut}, s.cell.Range)
+				s.require(read.Outcome == checker.OutcomeExpired, "a scan at lost cut %d ended as %s", lostCut, read.Outcome)
+				for _, member := range s.Nodes {
+					s.require(!member.GetRunning().Host.IsUnconfirmedCopy(), "node %s has not accepted its copy", member.Identity.Name)
+				}
+			})
+		})
+	}
+}
+
+func TestConfirmedCopiesWaitForEveryVoterAndForConsentOfMajority(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 1, HasRecoveries: true}}, func(s *scenario) {
+		s.StopLoad()
+		key := formatKey(s.cell, "kept")
+		write := s.waitForPut(failoverTimeout, key, s.Nodes...)
+		requireNoRecovery := func() {
+			s.Scheduler.RunFor(20 * time.Second)
+			result := s.getKey(key, s.Nodes[0])
+			s.require(result.Outcome == checker.OutcomeRefused && s.countLogLines("starting a new epoch") == 0, "a get ended as %s", result.Outcome)
+		}
+		restartOnCopies(s.Nodes...)
+		createConfirmationFiles(node.ConfirmationFileName, s.Nodes[0])
+		requireNoRecovery()
+		s.Nodes[2].Kill()
+		createConfirmationFiles(node.ConfirmationFileName, s.Nodes[1])
+		requireNoRecovery()
+		s.Nodes[2].Start()
+		s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
+		s.requireValue(write, s.Nodes...)
+	})
+}
