@@ -29,6 +29,8 @@ type PinSchedule struct {
 	TimeZone string
 	// NextTime is the time of the next pin, in Unix microseconds. CreatePinSchedule ignores it.
 	NextTime int64
+	// ChangeID is only for CreatePinSchedule, and may be nil; see NewChangeID.
+	ChangeID *cutlinev1.ChangeId
 }
 
 func convertSchedule(message *cutlinev1.PinSchedule) PinSchedule {
@@ -41,6 +43,7 @@ func convertSchedule(message *cutlinev1.PinSchedule) PinSchedule {
 // CreatePinSchedule creates schedule, or returns ErrConditionFailed if its name is in use.
 func (c *Client) CreatePinSchedule(ctx context.Context, schedule PinSchedule) (_ PinSchedule, err error) {
 	request := &cutlinev1.PinSchedule{Name: schedule.Name, Period: schedule.Period, Range: schedule.Keys.buildMessage(), TimeZone: schedule.TimeZone}
+	request.ChangeId = schedule.ChangeID
 	if request.TtlMs, err = convertTTL(schedule.TTL); err != nil {
 		return PinSchedule{}, err
 	}

@@ -47,6 +47,8 @@ type RuleSettings struct {
 	CrossCell bool
 	// QuotaBytes is 0 for no quota. A change needs the admin grant on all keys.
 	QuotaBytes *int64
+	// ChangeID may be nil; see NewChangeID. It excludes CrossCell.
+	ChangeID *cutlinev1.ChangeId
 }
 
 func convertRule(message *cutlinev1.Rule) Rule {
@@ -64,6 +66,7 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: settings.Region, GroupDepth: settings.GroupDepth}
 	request.CrossCell = settings.CrossCell
 	request.QuotaBytes = settings.QuotaBytes
+	request.ChangeId = settings.ChangeID
 	if retention := settings.Retention; retention != nil {
 		if *retention != 0 && *retention < time.Millisecond {
 			return Rule{}, newInvalidError("retention is %v; it must be at least 1ms, or 0 to inherit", *retention)

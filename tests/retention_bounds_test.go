@@ -35,7 +35,7 @@ func TestPrefixAdministratorCannotEraseAuditTrail(t *testing.T) {
 		tenant.runCommand(arguments...).requireMessage(t, 1, "wider")
 	}
 	tenant.runCommand("delete", prefix+"role").requireExitCode(t, 0)
-	tenant.runCommand("restore", backupDirectory).requireMessage(t, 1, "rules lack their retention")
+	requireOmission(t, tenant.runCommand("restore", backupDirectory), `restored/" keeps its retention`)
 	c.requireValues(map[string]string{prefix + "role": "owner"})
 	for suffix, expectedHours := range map[string]time.Duration{"role": 720, "old/key": 720, "restored/key": 720, "legal/key": 1000} {
 		requireEqual(t, "the retention of "+suffix, c.getEffectiveRule(prefix+suffix).Retention, expectedHours*time.Hour)

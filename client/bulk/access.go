@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -97,13 +98,19 @@ func (r *settingsRestorer) restoreAccess(ctx context.Context, settings *Settings
 		mapping.ownerIDs, _ = mapPrincipalIDs(settings, existing) // The cluster hides most names from this caller.
 		return mapping, nil
 	}
-	for _, request := range listAccessRequests(r.removeSharedLimits(*settings, existing), existing) {
-		err := r.applyChange(ctx, func() error {
+	missing := r.removeSharedLimits(*settings, existing)
+	missing.Grants = r.removeCoveredGrants(missing.Grants, existing.Grants)
+	for _, request := range listAccessRequests(missing, existing) {
+		err := r.applyChange(ctx, func(id *cutlinev1.ChangeId) error {
+			request.ChangeId = id
 			_, err := r.store.UpdateAccess(ctx, request)
 			return err
 		})
 		if err != nil {
 			return mapping, fmt.Errorf("restore the grants, rate limits and principals: %w", err)
+		}
+		if r.isLive {
+			r.result.AddedGrants = append(r.result.AddedGrants, request.Grants...)
 		}
 	}
 	var updated *cutlinev1.ListAccessResponse
@@ -134,6 +141,22 @@ func (r *settingsRestorer) removeSharedLimits(settings Settings, existing *cutli
 		return isShared[limit.Principal]
 	})
 	return &settings
+}
+
+// removeCoveredGrants returns grants without those whose principal has at least their level on a prefix around r.keys in
+// existing. Such a grant would outlast the revocation of the wider one.
+func (r *settingsRestorer) removeCoveredGrants(grants, existing []*cutlinev1.Grant) []*cutlinev1.Grant {
+	widerGrants := map[string][]*cutlinev1.Grant{}
+	for _, grant := range existing {
+		if !containsPrefix(r.keys, grant.Prefix) {
+			widerGrants[grant.Principal] = append(widerGrants[grant.Principal], grant)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(grants), func(grant *cutlinev1.Grant) bool {
+		return slices.ContainsFunc(widerGrants[grant.Principal], func(wider *cutlinev1.Grant) bool {
+			return wider.Level >= grant.Level && bytes.HasPrefix(grant.Prefix, wider.Prefix)
+		})
+	})
 }
 
 // listAccessRequests returns the changes that add what settings has, and existing lacks.

@@ -195,3 +195,10 @@ func (r *chainReader) readRow() bool {
 	}
 	return false
 }
+
+// hasRows reports whether the snapshot of c has a row in keys.
+func (c chain) hasRows(keys client.Range) (bool, error) {
+	reader := c.newReader(keys)
+	hasRow := reader.readRow()
+	return hasRow, reader.err
+}

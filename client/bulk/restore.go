@@ -44,6 +44,8 @@ type RestoreResult struct {
 	MissingRegions []string
 	// Omissions describe the settings that the backup lacks, or for which the cluster has kept its own.
 	Omissions []string
+	// AddedGrants holds the grants that a cluster which serves clients has received.
+	AddedGrants []*cutlinev1.Grant
 }
 
 // Restore verifies the backup in directory and those on which it is based, and then writes its settings and rows.
@@ -157,6 +159,8 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 	options := r.options
 	manifest, keys := r.check.backups[0], r.check.keys
 	settings := settingsRestorer{store: store, keys: keys, result: &r.result, deviations: &r.deviations}
+	settings.isLive = !r.restoresCluster
+	settings.hasRows = r.check.backups.hasRows
 	defer func() { r.hasEffect = r.hasEffect || settings.hasEffect }()
 	// Rules precede the rows, so that no split separates a key group and rows arrive in their region.
 	if err := settings.restoreSelectedRules(ctx, &manifest.Settings, options); err != nil {
@@ -183,7 +187,10 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 	r.hasEffect = r.hasEffect || err == nil
 	r.result.ExpiredCount = rows.expiredCount.Load()
 	r.result.OmittedCount = rows.omittedCount.Load()
-	return err
+	if err != nil {
+		return err
+	}
+	return settings.restoreQuotas(ctx)
 }
 
 // selectRange returns the keys that a restore of manifest with options writes.

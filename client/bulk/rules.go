@@ -13,6 +13,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // Rule holds the settings that a placement rule sets by itself. The others are zero.
@@ -21,13 +22,17 @@ type Rule struct {
 	Region string `json:"region,omitempty"`
 	// VoterRegions is empty, or starts with Region.
 	VoterRegions []string `json:"voter_regions,omitempty"`
-	// ReplicaCount is 0 if it equals that of the empty prefix, which a cluster selects for itself.
+	// ReplicaCount is 0 if it equals both that of the enclosing rule and that of the empty prefix, which a cluster
+	// selects for itself.
 	ReplicaCount uint32   `json:"replica_count,omitempty"`
 	RetentionMs  int64    `json:"retention_ms,omitempty"`
 	GroupDepth   uint32   `json:"group_depth,omitempty"`
 	Mirrors      []string `json:"mirrors,omitempty"`
 	CrossCell    bool     `json:"cross_cell,omitempty"`
 	QuotaBytes   int64    `json:"quota_bytes,omitempty"`
+
+	// clearsVoters makes the rule of the cluster inherit its region, and its replica count unless ReplicaCount is set.
+	clearsVoters bool
 }
 
 // selectRules returns the rules of listed that apply to a part of keys, shorter prefixes first.
@@ -46,7 +51,8 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 			own.VoterRegions = rule.VoterRegions
 		}
 		hasOtherCount := defaultReplicaCount != 0 && rule.ReplicaCount != defaultReplicaCount
-		if hasOtherCount && !slices.Contains(rule.Inherited, "replica_count") {
+		hasOtherCount = hasOtherCount && !slices.Contains(rule.Inherited, "replica_count")
+		if hasOtherCount || rule.Prefix != "" && hasOtherCountThanParent(listed, rule) {
 			own.ReplicaCount = uint32(rule.ReplicaCount)
 		}
 		if !slices.Contains(rule.Inherited, "retention_ms") {
@@ -63,6 +69,21 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 	}
 	slices.SortFunc(rules, func(left, right Rule) int { return slices.Compare(left.Prefix, right.Prefix) })
 	return rules
+}
+
+// findEffectiveRule returns the element of listed with the longest prefix of key, or a rule without settings.
+func findEffectiveRule(listed []client.Rule, key string) (effective client.Rule) {
+	for _, rule := range listed {
+		if len(rule.Prefix) >= len(effective.Prefix) && strings.HasPrefix(key, rule.Prefix) {
+			effective = rule
+		}
+	}
+	return effective
+}
+
+func hasOtherCountThanParent(listed []client.Rule, rule client.Rule) bool {
+	parent := findEffectiveRule(listed, rule.Prefix[:len(rule.Prefix)-1])
+	return parent.ReplicaCount != 0 && parent.ReplicaCount != rule.ReplicaCount
 }
 
 // findDefaultRetention returns the window, in milliseconds, of the keys for which listed sets none, or 0 if there is no such key.
@@ -142,13 +163,13 @@ func (r *Rule) addInnerRule(inner Rule) {
 }
 
 func (r *Rule) buildSettings() (settings client.RuleSettings) {
-	if r.Region != "" {
+	if r.Region != "" || r.clearsVoters {
 		settings.Region = &r.Region
 	}
 	if len(r.VoterRegions) > 0 {
 		settings.VoterRegions = &r.VoterRegions
 	}
-	if r.ReplicaCount != 0 {
+	if r.ReplicaCount != 0 || r.clearsVoters {
 		settings.ReplicaCount = &r.ReplicaCount
 	}
 	if r.RetentionMs != 0 {
@@ -222,6 +243,10 @@ func (r *settingsRestorer) restoreRules(ctx context.Context, settings *Settings)
 // setMissingRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
 func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, listed []client.Rule) error {
 	existingRules := selectRules(listed, r.keys)
+	rules, err := r.clearRegionalRules(existingRules, rules)
+	if err != nil {
+		return err
+	}
 	unsetRegionalRules(existingRules, rules)
 	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
 	listRegions := sync.OnceValues(func() (regions []string, _ error) {
@@ -239,6 +264,10 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 		r.addOmission("the cluster's rule of prefix %q has other settings than the backup, and keeps them", prefix)
 	}
 	for _, rule := range planned {
+		if r.isLive {
+			r.keepLongerRetention(&rule, listed)
+			r.deferQuota(&rule)
+		}
 		if err := r.removeMissingRegions(&rule, listRegions); err != nil {
 			return err
 		}
@@ -247,6 +276,33 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 		}
 	}
 	return r.confirmKeyGroups(ctx, rules, existingRules)
+}
+
+// keepLongerRetention removes the retention of rule if that would expire history which the cluster, with listed, has.
+func (r *settingsRestorer) keepLongerRetention(rule *Rule, listed []client.Rule) {
+	current := findEffectiveRule(listed, string(rule.Prefix)).Retention
+	if backedUp := time.Duration(rule.RetentionMs) * time.Millisecond; backedUp != 0 && backedUp < current {
+		r.addOmission("prefix %q keeps its retention of %v, because the %v of the backup would expire its history",
+			rule.Prefix, current, backedUp)
+		rule.RetentionMs = 0
+	}
+}
+
+// deferQuota moves the quota of rule behind the rows, because a backup can hold more than its quota.
+func (r *settingsRestorer) deferQuota(rule *Rule) {
+	if rule.QuotaBytes != 0 {
+		r.deferredQuotas = append(r.deferredQuotas, Rule{Prefix: rule.Prefix, QuotaBytes: rule.QuotaBytes})
+		rule.QuotaBytes = 0
+	}
+}
+
+func (r *settingsRestorer) restoreQuotas(ctx context.Context) error {
+	for _, rule := range r.deferredQuotas {
+		if err := r.setRule(ctx, rule); err != nil {
+			return fmt.Errorf("set the quota of prefix %q: %w", rule.Prefix, err)
+		}
+	}
+	return nil
 }
 
 // confirmKeyGroups repeats the declarations of backedUp that existing already has, which waits until all cells have adopted
@@ -268,13 +324,46 @@ func (r *settingsRestorer) confirmKeyGroups(ctx context.Context, backedUp, exist
 	return nil
 }
 
-// unsetRegionalRules lets the regions of backedUp replace those of the rules in existing that init creates, which place
-// the prefix REGION/ in REGION.
+// isRegionalRule reports whether r is like the rules that init creates, which place the prefix REGION/ in REGION.
+func (r *Rule) isRegionalRule() bool {
+	return string(r.Prefix) == r.Region+"/" && len(r.VoterRegions) == 0
+}
+
+// clearRegionalRules returns backedUp with the changes that let a new cluster inherit the voters of each prefix REGION/
+// as the source did, and unsets those in existing. A region that is unknown to the source keeps its rule.
+func (r *settingsRestorer) clearRegionalRules(existing, backedUp []Rule) ([]Rule, error) {
+	backedUp = slices.Clone(backedUp)
+	for index, rule := range existing {
+		source := findRule(backedUp, string(rule.Prefix))
+		if r.isLive || len(backedUp) == 0 || !rule.isRegionalRule() || source.Region != "" {
+			continue
+		}
+		hasPrefix := func(other Rule) bool { return bytes.Equal(other.Prefix, rule.Prefix) }
+		isKnown := slices.ContainsFunc(backedUp, func(other Rule) bool {
+			regions := slices.Concat([]string{other.Region}, other.VoterRegions, other.Mirrors)
+			return bytes.HasPrefix(other.Prefix, rule.Prefix) || slices.Contains(regions, rule.Region)
+		})
+		hasRows, err := r.hasRows(client.Prefix(string(rule.Prefix)).Intersect(r.keys))
+		if err != nil {
+			return nil, err
+		}
+		if !isKnown && !hasRows {
+			r.addOmission("the cluster keeps its rule of prefix %q, which the backup lacks", rule.Prefix)
+			continue
+		}
+		existing[index].Region = ""
+		existing[index].ReplicaCount = 0
+		source.clearsVoters = true
+		backedUp = append(slices.DeleteFunc(backedUp, hasPrefix), source)
+	}
+	return backedUp, nil
+}
+
+// unsetRegionalRules lets the regions of backedUp replace those of the regional rules in existing.
 func unsetRegionalRules(existing, backedUp []Rule) {
 	for index, rule := range existing {
 		source := findRule(backedUp, string(rule.Prefix))
-		isInitial := string(rule.Prefix) == rule.Region+"/" && len(rule.VoterRegions) == 0
-		if isInitial && source.Region != "" && !source.hasRegionsOf(rule) {
+		if rule.isRegionalRule() && source.Region != "" && !source.hasRegionsOf(rule) {
 			existing[index].Region = ""
 		}
 	}
@@ -336,6 +425,15 @@ func (r *settingsRestorer) setRuleWithFallback(ctx context.Context, rule Rule, l
 		rule.ReplicaCount = 0
 		err = r.setRule(ctx, rule)
 	}
+	if errors.Is(err, client.ErrInvalid) && rule.Region != "" {
+		// The region may have too few zones for the inherited count. Backups of v0.4 omit a count of 3 below one of 5.
+		smallest := rule
+		smallest.ReplicaCount = directory.MinVoterCount
+		if r.setRule(ctx, smallest) == nil {
+			r.deviations.addDeviation("rules have 3 replicas, because the cluster rejects the inherited count", string(rule.Prefix))
+			return nil
+		}
+	}
 	if !errors.Is(err, client.ErrInvalid) || rule.Region == "" && len(rule.Mirrors) == 0 {
 		return err
 	}
@@ -356,8 +454,18 @@ func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 	case !containsPrefix(r.keys, rule.Prefix):
 		r.deviations.addDeviation("rules were omitted, because they also apply to keys outside the backup", prefix)
 		return nil
+	case rule.CrossCell && settings != client.RuleSettings{CrossCell: true}:
+		// The declaration can have no change ID, and needs none, because it cannot be withdrawn.
+		if err := r.setRule(ctx, Rule{Prefix: rule.Prefix, CrossCell: true}); err != nil {
+			return err
+		}
+		rule.CrossCell = false
+		return r.setRule(ctx, rule)
 	}
-	err := r.applyChange(ctx, func() error {
+	err := r.applyChange(ctx, func(id *cutlinev1.ChangeId) error {
+		if !settings.CrossCell {
+			settings.ChangeID = id
+		}
 		_, err := r.store.SetRule(ctx, prefix, settings)
 		return err
 	})

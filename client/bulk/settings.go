@@ -81,6 +81,12 @@ type settingsRestorer struct {
 	keys       client.Range
 	result     *RestoreResult
 	deviations *deviationList
+	// isLive is set if the cluster serves clients, and so has a history and enforces quotas.
+	isLive bool
+	// hasRows reports whether the backup has a row in a range.
+	hasRows func(client.Range) (bool, error)
+	// deferredQuotas holds the rules that restoreQuotas sets.
+	deferredQuotas []Rule
 	// hasEffect is set once a setting may have changed.
 	hasEffect bool
 }
@@ -114,10 +120,14 @@ func (r *settingsRestorer) addOmission(format string, arguments ...any) {
 	r.result.Omissions = append(r.result.Omissions, fmt.Sprintf(format, arguments...))
 }
 
-// applyChange is retryRequest for a change of a setting.
-func (r *settingsRestorer) applyChange(ctx context.Context, sendChange func() error) error {
+// applyChange is retryRequest for a change of a setting. With id, no attempt takes effect after another one has.
+func (r *settingsRestorer) applyChange(ctx context.Context, sendChange func(id *cutlinev1.ChangeId) error) error {
+	id, err := r.store.NewChangeID(ctx)
+	if err != nil {
+		return err
+	}
 	return retryRequest(ctx, r.store.GetTimeout(), func() error {
-		err := sendChange()
+		err := sendChange(id)
 		r.hasEffect = r.hasEffect || err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 		return err
 	})
@@ -152,7 +162,8 @@ func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinS
 		Name: backedUp.Name, Period: backedUp.Period, TTL: time.Duration(backedUp.TTLMs) * time.Millisecond,
 		Keys: client.Between(string(backedUp.Start), string(backedUp.End)), TimeZone: cutlinev1.TrimTimeZonePrefix(backedUp.TimeZone),
 	}
-	err := r.applyChange(ctx, func() error {
+	err := r.applyChange(ctx, func(id *cutlinev1.ChangeId) error {
+		schedule.ChangeID = id
 		_, err := r.store.CreatePinSchedule(ctx, schedule)
 		return err
 	})

@@ -1,9 +1,12 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,10 +23,12 @@ type scriptedNode struct {
 	cutlinev1.UnimplementedBulkServer
 	cutlinev1.UnimplementedAccessServer
 	cutlinev1.UnimplementedPlacementServer
+	cutlinev1.UnimplementedClusterServer
 
 	settings          *cutlinev1.GetSettingsResponse
 	principals        []string
 	setRuleError      error
+	handleRule        func(*cutlinev1.SetRuleRequest) error
 	writeError        *cutlinev1.Error
 	settingsCallCount *atomic.Int64
 }
@@ -56,7 +61,10 @@ func (n *scriptedNode) ListAccess(context.Context, *cutlinev1.ListAccessRequest)
 	return &cutlinev1.ListAccessResponse{IsAdmin: true, Principals: n.principals}, nil
 }
 
-func (n *scriptedNode) SetRule(context.Context, *cutlinev1.SetRuleRequest) (*cutlinev1.Rule, error) {
+func (n *scriptedNode) SetRule(_ context.Context, request *cutlinev1.SetRuleRequest) (*cutlinev1.Rule, error) {
+	if n.handleRule != nil {
+		return &cutlinev1.Rule{CrossCell: true, QuotaBytes: 1, ReplicaCount: request.GetReplicaCount()}, n.handleRule(request)
+	}
 	return new(cutlinev1.Rule), n.setRuleError
 }
 
@@ -70,6 +78,7 @@ func connectScriptedNodes(t *testing.T, nodes ...*scriptedNode) *client.Client {
 		cutlinev1.RegisterBulkServer(server, node)
 		cutlinev1.RegisterAccessServer(server, node)
 		cutlinev1.RegisterPlacementServer(server, node)
+		cutlinev1.RegisterClusterServer(server, node)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		config.Endpoints = append(config.Endpoints, listener.Addr().String())
@@ -101,11 +110,77 @@ func TestRepeatedRestoreConfirmsDeclaredKeyGroups(t *testing.T) {
 	for code, expected := range map[cutlinev1.ErrorCode]error{
 		cutlinev1.ErrorCode_ERROR_CODE_INVALID: client.ErrInvalid, cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED: nil,
 	} {
-		store := connectScriptedNodes(t, &scriptedNode{setRuleError: cutlinev1.Errorf(code, "the declaration has failed")})
+		store := connectScriptedNodes(t, &scriptedNode{
+			setRuleError: cutlinev1.Errorf(code, "the declaration has failed"), settingsCallCount: new(atomic.Int64),
+		})
 		restorer := settingsRestorer{store: store, result: new(RestoreResult), deviations: new(deviationList)}
 		err := restorer.setMissingRules(t.Context(), []Rule{{Prefix: []byte("t/"), GroupDepth: 2}}, []client.Rule{{Prefix: "t/", GroupDepth: 2}})
 		if !errors.Is(err, expected) {
 			t.Errorf("the error after a SetRule with %v is %v; expected %v", code, err, expected)
 		}
+	}
+}
+
+// GetStatus reports one node in the region r00.
+func (n *scriptedNode) GetStatus(context.Context, *cutlinev1.GetStatusRequest) (*cutlinev1.Status, error) {
+	return &cutlinev1.Status{Nodes: []*cutlinev1.NodeStatus{{Region: "r00"}}}, nil
+}
+
+// newRuleRestorer returns a restorer whose node answers with handleRule, and a function that lists the requests so far.
+func newRuleRestorer(
+	t *testing.T, handleRule func(index int, request *cutlinev1.SetRuleRequest) error,
+) (*settingsRestorer, func() []*cutlinev1.SetRuleRequest) {
+	var mutex sync.Mutex
+	var requests []*cutlinev1.SetRuleRequest
+	node := &scriptedNode{settingsCallCount: new(atomic.Int64), handleRule: func(request *cutlinev1.SetRuleRequest) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		requests = append(requests, request)
+		return handleRule(len(requests)-1, request)
+	}}
+	restorer := &settingsRestorer{store: connectScriptedNodes(t, node), result: new(RestoreResult), deviations: new(deviationList)}
+	return restorer, func() []*cutlinev1.SetRuleRequest {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Clone(requests)
+	}
+}
+
+func TestAttemptsOfRestoredRuleShareChangeID(t *testing.T) {
+	restorer, listRequests := newRuleRestorer(t, func(index int, _ *cutlinev1.SetRuleRequest) error {
+		if index == 1 {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the root has not answered")
+		}
+		return nil
+	})
+	requireNoError(t, restorer.setRule(t.Context(), Rule{Prefix: []byte("t/"), RetentionMs: 5, CrossCell: true}))
+	requests := listRequests()
+	if len(requests) != 3 || requests[0].RetentionMs != nil || requests[1].ChangeId == nil ||
+		!bytes.Equal(requests[1].ChangeId.Random, requests[2].ChangeId.GetRandom()) {
+		t.Errorf("the requests are %v; expected the declaration, and two with the retention and one ID", requests)
+	}
+}
+
+func TestLiveClusterGetsQuotaAfterRows(t *testing.T) {
+	restorer, listRequests := newRuleRestorer(t, func(int, *cutlinev1.SetRuleRequest) error { return nil })
+	restorer.isLive = true
+	requireNoError(t, restorer.setMissingRules(t.Context(), []Rule{{Prefix: []byte("t/"), QuotaBytes: 7}}, nil))
+	earlyCount := len(listRequests())
+	requireNoError(t, restorer.restoreQuotas(t.Context()))
+	if requests := listRequests(); earlyCount != 0 || len(requests) != 1 || requests[0].GetQuotaBytes() != 7 {
+		t.Errorf("the requests are %v, of which %d precede the rows; expected one, after them", requests, earlyCount)
+	}
+}
+
+func TestRuleOfEarlierBackupFallsBackToThreeReplicas(t *testing.T) {
+	restorer, _ := newRuleRestorer(t, func(_ int, request *cutlinev1.SetRuleRequest) error {
+		if request.GetReplicaCount() != 3 {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the region has too few zones")
+		}
+		return nil
+	})
+	requireNoError(t, restorer.setMissingRules(t.Context(), []Rule{{Prefix: []byte("t/"), Region: "r00"}}, nil))
+	if err := restorer.deviations.buildError(); !errors.Is(err, ErrInexactRestore) {
+		t.Errorf("the report is %v; expected ErrInexactRestore", err)
 	}
 }

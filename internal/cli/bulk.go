@@ -92,6 +92,10 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		settings.RowsPerSecond = int64(*rate)
 		result, err := bulk.Restore(ctx, store, arguments[0], settings)
 		options.printOmissions(result.Omissions)
+		for _, grant := range result.AddedGrants {
+			level := strings.ToLower(strings.TrimPrefix(grant.Level.String(), "ACCESS_LEVEL_"))
+			fmt.Fprintf(options.stderr, "added the %s grant of %s on %q\n", level, grant.Principal, grant.Prefix)
+		}
 		if len(result.MissingRegions) > 0 {
 			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
 		}

@@ -19,6 +19,12 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 // SetRuleAs is SetRule under the grants and the quotas of the principal with authorID, unless that is 0.
 func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
+	update.ChangeID = request.ChangeId
+	if request.CrossCell && request.ChangeId != nil {
+		// commitCrossCellUpdate repeats a rejected change, which would get the stored result again.
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "change_id excludes cross_cell"))
+		return
+	}
 	if request.CrossCell {
 		if err := n.requireFeatureLevel(directory.FeatureLevelCrossCellTransactions, "transactions across cells"); err != nil {
 			done(nil, err)

@@ -40,6 +40,8 @@ type RuleUpdate struct {
 	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs
 	// directory.FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
+	// ChangeID is that of the request, or nil. It is not sent to the root.
+	ChangeID *cutlinev1.ChangeId `json:"-"`
 }
 
 // HasSettingsBesideKeyGroups reports whether u changes a setting other than the group depth.

@@ -10,7 +10,14 @@ import (
 
 // ChangeAccess applies change at most once, and returns the version of a directory that shows it.
 func (c *Client) ChangeAccess(change state.AccessChange, timeout time.Duration, done func(version uint64, err error)) {
-	c.changeDirectory(state.Change{Access: &change}, timeout, done)
+	id := change.Request.GetChangeId()
+	if id != nil {
+		// The request becomes a part of the log.
+		change.Request = change.Request.CloneVT()
+		change.Request.ChangeId = nil
+	}
+	start := newIdentifiedChange(state.Change{Access: &change}, change.AuthorID, id)
+	startCall(c, validateChangeID(id), timeout, start, decodeVersion, done)
 }
 
 // ChangeRestore applies change, and returns the version of a directory that shows it.

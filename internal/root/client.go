@@ -125,7 +125,10 @@ func newRead(header byte, argument []byte) func(*call) {
 
 // newChange returns the start function of a call that prepares change, then commits
 // it. A failure to prepare is a refusal, since nothing has reached a leader.
-func newChange(change state.Change) func(*call) {
+func newChange(change state.Change) func(*call) { return newIdentifiedChange(change, 0, nil) }
+
+// newIdentifiedChange is newChange for one attempt of the request with id, which may be nil.
+func newIdentifiedChange(change state.Change, authorID uint32, id *cutlinev1.ChangeId) func(*call) {
 	return func(commit *call) {
 		config := &commit.client.config
 		if level := config.GetDirectory().FeatureLevel; level < config.MinFeatureLevel && change.FeatureLevel == nil && !change.IsRecoveryBarrier() {
@@ -135,7 +138,13 @@ func newChange(change state.Change) func(*call) {
 		}
 		random := config.Random
 		change.ID = state.RequestID{random.Uint64(), random.Uint64()}
+		if id != nil {
+			change.ID = deriveRequestID(&change, authorID, id)
+		}
 		prepare := &call{client: commit.client, deadline: commit.deadline, done: func(prepared *response, err *cutlinev1.Error) {
+			if err == nil && id != nil && id.ChangeCount != nil {
+				prepared.body, err = lowerChangeCount(prepared.body, *id.ChangeCount)
+			}
 			if err != nil {
 				commit.done(nil, err)
 				return

@@ -173,7 +173,9 @@ func (c *Client) CreatePinScheduleAs(
 		invalid = newInvalid("%.300v", err)
 	}
 	change := state.Change{Retention: &state.RetentionChange{CreateSchedule: &state.ScheduleRequest{Schedule: schedule}}}
-	startCall(c, invalid, timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], func(first *cutlinev1.Pin, err error) {
+	invalid = cmp.Or(invalid, validateChangeID(request.GetChangeId()))
+	start := newIdentifiedChange(change, principal, request.GetChangeId())
+	startCall(c, invalid, timeout, start, unmarshalMessage[cutlinev1.Pin], func(first *cutlinev1.Pin, err error) {
 		if err != nil {
 			done(nil, err)
 			return

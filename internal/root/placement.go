@@ -27,7 +27,12 @@ const ruleMarker = 0xff
 // ChangePlacement applies change at most once.
 func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(PlacementResult, error)) {
 	keepBody := func(body []byte) ([]byte, error) { return body, nil }
-	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), keepBody, func(body []byte, err error) {
+	var id *cutlinev1.ChangeId
+	if change.UpdateRule != nil {
+		id = change.UpdateRule.ChangeID
+	}
+	start := newIdentifiedChange(state.Change{Placement: &change}, change.AuthorID, id)
+	startCall(c, validateChangeID(id), timeout, start, keepBody, func(body []byte, err error) {
 		if err != nil {
 			done(PlacementResult{}, err)
 			return
@@ -94,6 +99,7 @@ func (c *Client) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSett
 func (m *machine) serveGetSettings(incoming *request, isConfirmed bool) {
 	cluster := m.state.Directory
 	message := &cutlinev1.GetSettingsResponse{Schedules: m.listPinSchedules(), Confirmed: isConfirmed}
+	message.ChangeCount = new(m.state.PinChangeCount)
 	incoming.response.isProvisional = !isConfirmed
 	m.service.config.ReadWorkers.Post(func() {
 		message.Rules = apimodel.ListRules(cluster)

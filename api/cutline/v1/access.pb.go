@@ -267,6 +267,7 @@ type UpdateAccessRequest struct {
 	Principals []string `protobuf:"bytes,3,rep,name=principals,proto3" json:"principals,omitempty"`
 	// Each replaces the default namespace of its principal.
 	DefaultNamespaces []*DefaultNamespace `protobuf:"bytes,10,rep,name=default_namespaces,json=defaultNamespaces,proto3" json:"default_namespaces,omitempty"`
+	ChangeId          *ChangeId           `protobuf:"bytes,11,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -325,6 +326,13 @@ func (x *UpdateAccessRequest) GetPrincipals() []string {
 func (x *UpdateAccessRequest) GetDefaultNamespaces() []*DefaultNamespace {
 	if x != nil {
 		return x.DefaultNamespaces
+	}
+	return nil
+}
+
+func (x *UpdateAccessRequest) GetChangeId() *ChangeId {
+	if x != nil {
+		return x.ChangeId
 	}
 	return nil
 }
@@ -523,7 +531,7 @@ var File_cutline_v1_access_proto protoreflect.FileDescriptor
 const file_cutline_v1_access_proto_rawDesc = "" +
 	"\n" +
 	"\x17cutline/v1/access.proto\x12\n" +
-	"cutline.v1\"\x98\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x98\x01\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12-\n" +
@@ -534,7 +542,7 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\x04rate\x18\x02 \x01(\rR\x04rate\"N\n" +
 	"\x10DefaultNamespace\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
-	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"\xdc\x01\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"\x8f\x02\n" +
 	"\x13UpdateAccessRequest\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
 	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1e\n" +
@@ -542,7 +550,8 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"principals\x18\x03 \x03(\tR\n" +
 	"principals\x12K\n" +
 	"\x12default_namespaces\x18\n" +
-	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\";\n" +
+	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\x121\n" +
+	"\tchange_id\x18\v \x01(\v2\x14.cutline.v1.ChangeIdR\bchangeId\";\n" +
 	"\x14UpdateAccessResponse\x12#\n" +
 	"\rpending_nodes\x18\x01 \x03(\tR\fpendingNodes\"1\n" +
 	"\x11ListAccessRequest\x12\x1c\n" +
@@ -591,24 +600,26 @@ var file_cutline_v1_access_proto_goTypes = []any{
 	(*UpdateAccessResponse)(nil), // 5: cutline.v1.UpdateAccessResponse
 	(*ListAccessRequest)(nil),    // 6: cutline.v1.ListAccessRequest
 	(*ListAccessResponse)(nil),   // 7: cutline.v1.ListAccessResponse
+	(*ChangeId)(nil),             // 8: cutline.v1.ChangeId
 }
 var file_cutline_v1_access_proto_depIdxs = []int32{
-	0, // 0: cutline.v1.Grant.level:type_name -> cutline.v1.AccessLevel
-	1, // 1: cutline.v1.UpdateAccessRequest.grants:type_name -> cutline.v1.Grant
-	2, // 2: cutline.v1.UpdateAccessRequest.limits:type_name -> cutline.v1.RateLimit
-	3, // 3: cutline.v1.UpdateAccessRequest.default_namespaces:type_name -> cutline.v1.DefaultNamespace
-	1, // 4: cutline.v1.ListAccessResponse.grants:type_name -> cutline.v1.Grant
-	2, // 5: cutline.v1.ListAccessResponse.limits:type_name -> cutline.v1.RateLimit
-	3, // 6: cutline.v1.ListAccessResponse.default_namespaces:type_name -> cutline.v1.DefaultNamespace
-	4, // 7: cutline.v1.Access.UpdateAccess:input_type -> cutline.v1.UpdateAccessRequest
-	6, // 8: cutline.v1.Access.ListAccess:input_type -> cutline.v1.ListAccessRequest
-	5, // 9: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
-	7, // 10: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: cutline.v1.Grant.level:type_name -> cutline.v1.AccessLevel
+	1,  // 1: cutline.v1.UpdateAccessRequest.grants:type_name -> cutline.v1.Grant
+	2,  // 2: cutline.v1.UpdateAccessRequest.limits:type_name -> cutline.v1.RateLimit
+	3,  // 3: cutline.v1.UpdateAccessRequest.default_namespaces:type_name -> cutline.v1.DefaultNamespace
+	8,  // 4: cutline.v1.UpdateAccessRequest.change_id:type_name -> cutline.v1.ChangeId
+	1,  // 5: cutline.v1.ListAccessResponse.grants:type_name -> cutline.v1.Grant
+	2,  // 6: cutline.v1.ListAccessResponse.limits:type_name -> cutline.v1.RateLimit
+	3,  // 7: cutline.v1.ListAccessResponse.default_namespaces:type_name -> cutline.v1.DefaultNamespace
+	4,  // 8: cutline.v1.Access.UpdateAccess:input_type -> cutline.v1.UpdateAccessRequest
+	6,  // 9: cutline.v1.Access.ListAccess:input_type -> cutline.v1.ListAccessRequest
+	5,  // 10: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
+	7,  // 11: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_access_proto_init() }
@@ -616,6 +627,7 @@ func file_cutline_v1_access_proto_init() {
 	if File_cutline_v1_access_proto != nil {
 		return
 	}
+	file_cutline_v1_cutline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -743,7 +743,9 @@ type GetSettingsResponse struct {
 	// Absent if no root replica has answered.
 	Schedules *ListPinSchedulesResponse `protobuf:"bytes,2,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	// A majority of the root has confirmed the settings. Otherwise they may lack recent changes.
-	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The number of changes of settings and pins so far, for a ChangeId. Absent if no root replica has answered.
+	ChangeCount   *uint64 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3,oneof" json:"change_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +799,13 @@ func (x *GetSettingsResponse) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *GetSettingsResponse) GetChangeCount() uint64 {
+	if x != nil && x.ChangeCount != nil {
+		return *x.ChangeCount
+	}
+	return 0
 }
 
 // LeaseDefinition holds what a backup keeps of a lease.
@@ -1210,11 +1219,13 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\"\x14\n" +
-	"\x12GetSettingsRequest\"\xac\x01\n" +
+	"\x12GetSettingsRequest\"\xe5\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
 	"\tschedules\x18\x02 \x01(\v2$.cutline.v1.ListPinSchedulesResponseR\tschedules\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"q\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12&\n" +
+	"\fchange_count\x18\x04 \x01(\x04H\x00R\vchangeCount\x88\x01\x01B\x0f\n" +
+	"\r_change_count\"q\n" +
 	"\x0fLeaseDefinition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x14\n" +
@@ -1353,6 +1364,7 @@ func file_cutline_v1_bulk_proto_init() {
 	}
 	file_cutline_v1_cutline_proto_init()
 	file_cutline_v1_placement_proto_init()
+	file_cutline_v1_bulk_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -286,6 +286,10 @@ func (m *GetSettingsResponse) CloneVT() *GetSettingsResponse {
 	r.Rules = m.Rules.CloneVT()
 	r.Schedules = m.Schedules.CloneVT()
 	r.Confirmed = m.Confirmed
+	if rhs := m.ChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.ChangeCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1011,6 +1015,11 @@ func (m *GetSettingsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ChangeCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Confirmed {
 		i--
 		if m.Confirmed {
@@ -1583,6 +1592,9 @@ func (m *GetSettingsResponse) SizeVT() (n int) {
 	}
 	if m.Confirmed {
 		n += 2
+	}
+	if m.ChangeCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3074,6 +3086,26 @@ func (m *GetSettingsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5222,6 +5254,26 @@ func (m *GetSettingsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Confirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3215,7 +3215,9 @@ type PinSchedule struct {
 	// An IANA name such as Europe/Berlin; empty means UTC.
 	TimeZone string `protobuf:"bytes,5,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// In responses: the time of the next pin.
-	NextTime      int64 `protobuf:"varint,6,opt,name=next_time,json=nextTime,proto3" json:"next_time,omitempty"`
+	NextTime int64 `protobuf:"varint,6,opt,name=next_time,json=nextTime,proto3" json:"next_time,omitempty"`
+	// Only for CreatePinSchedule.
+	ChangeId      *ChangeId `protobuf:"bytes,7,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3292,6 +3294,70 @@ func (x *PinSchedule) GetNextTime() int64 {
 	return 0
 }
 
+func (x *PinSchedule) GetChangeId() *ChangeId {
+	if x != nil {
+		return x.ChangeId
+	}
+	return nil
+}
+
+// ChangeId makes a change of a setting take effect at most once, however late an attempt arrives. Send it unchanged on
+// every attempt of one request, to any node. A repeated attempt returns the first result, or fails as OUTCOME_UNKNOWN
+// once 1,024 further changes have followed change_count. Nodes before release 0.5 ignore it.
+type ChangeId struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes.
+	Random []byte `protobuf:"bytes,1,opt,name=random,proto3" json:"random,omitempty"`
+	// GetSettingsResponse.change_count, from before the first attempt.
+	ChangeCount   *uint64 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3,oneof" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeId) Reset() {
+	*x = ChangeId{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeId) ProtoMessage() {}
+
+func (x *ChangeId) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeId.ProtoReflect.Descriptor instead.
+func (*ChangeId) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ChangeId) GetRandom() []byte {
+	if x != nil {
+		return x.Random
+	}
+	return nil
+}
+
+func (x *ChangeId) GetChangeCount() uint64 {
+	if x != nil && x.ChangeCount != nil {
+		return *x.ChangeCount
+	}
+	return 0
+}
+
 type ListPinSchedulesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3300,7 +3366,7 @@ type ListPinSchedulesRequest struct {
 
 func (x *ListPinSchedulesRequest) Reset() {
 	*x = ListPinSchedulesRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3378,7 @@ func (x *ListPinSchedulesRequest) String() string {
 func (*ListPinSchedulesRequest) ProtoMessage() {}
 
 func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3391,7 @@ func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{36}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{37}
 }
 
 type ListPinSchedulesResponse struct {
@@ -3337,7 +3403,7 @@ type ListPinSchedulesResponse struct {
 
 func (x *ListPinSchedulesResponse) Reset() {
 	*x = ListPinSchedulesResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3415,7 @@ func (x *ListPinSchedulesResponse) String() string {
 func (*ListPinSchedulesResponse) ProtoMessage() {}
 
 func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3428,7 @@ func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{37}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPinSchedulesResponse) GetSchedules() []*PinSchedule {
@@ -3381,7 +3447,7 @@ type DeletePinRequest struct {
 
 func (x *DeletePinRequest) Reset() {
 	*x = DeletePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3459,7 @@ func (x *DeletePinRequest) String() string {
 func (*DeletePinRequest) ProtoMessage() {}
 
 func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3472,7 @@ func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinRequest.ProtoReflect.Descriptor instead.
 func (*DeletePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{38}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeletePinRequest) GetName() string {
@@ -3424,7 +3490,7 @@ type DeletePinResponse struct {
 
 func (x *DeletePinResponse) Reset() {
 	*x = DeletePinResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3502,7 @@ func (x *DeletePinResponse) String() string {
 func (*DeletePinResponse) ProtoMessage() {}
 
 func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3515,7 @@ func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinResponse.ProtoReflect.Descriptor instead.
 func (*DeletePinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{39}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{40}
 }
 
 var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
@@ -3695,14 +3761,19 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.cutline.v1.PinR\x04pins\x12+\n" +
 	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\"%\n" +
 	"\x0fRenewPinRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xcd\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x02\n" +
 	"\vPinSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06period\x18\x02 \x01(\x0e2\x15.cutline.v1.PinPeriodR\x06period\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12*\n" +
 	"\x05range\x18\x04 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1b\n" +
 	"\ttime_zone\x18\x05 \x01(\tR\btimeZone\x12\x1b\n" +
-	"\tnext_time\x18\x06 \x01(\x03R\bnextTime\"\x19\n" +
+	"\tnext_time\x18\x06 \x01(\x03R\bnextTime\x121\n" +
+	"\tchange_id\x18\a \x01(\v2\x14.cutline.v1.ChangeIdR\bchangeId\"[\n" +
+	"\bChangeId\x12\x16\n" +
+	"\x06random\x18\x01 \x01(\fR\x06random\x12&\n" +
+	"\fchange_count\x18\x02 \x01(\x04H\x00R\vchangeCount\x88\x01\x01B\x0f\n" +
+	"\r_change_count\"\x19\n" +
 	"\x17ListPinSchedulesRequest\"Q\n" +
 	"\x18ListPinSchedulesResponse\x125\n" +
 	"\tschedules\x18\x01 \x03(\v2\x17.cutline.v1.PinScheduleR\tschedules\"&\n" +
@@ -3790,7 +3861,7 @@ func file_cutline_v1_cutline_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_cutline_v1_cutline_proto_goTypes = []any{
 	(ErrorCode)(0),                   // 0: cutline.v1.ErrorCode
 	(ErrorReason)(0),                 // 1: cutline.v1.ErrorReason
@@ -3832,16 +3903,17 @@ var file_cutline_v1_cutline_proto_goTypes = []any{
 	(*ListPinsResponse)(nil),         // 37: cutline.v1.ListPinsResponse
 	(*RenewPinRequest)(nil),          // 38: cutline.v1.RenewPinRequest
 	(*PinSchedule)(nil),              // 39: cutline.v1.PinSchedule
-	(*ListPinSchedulesRequest)(nil),  // 40: cutline.v1.ListPinSchedulesRequest
-	(*ListPinSchedulesResponse)(nil), // 41: cutline.v1.ListPinSchedulesResponse
-	(*DeletePinRequest)(nil),         // 42: cutline.v1.DeletePinRequest
-	(*DeletePinResponse)(nil),        // 43: cutline.v1.DeletePinResponse
-	(*TxnCondition)(nil),             // 44: cutline.v1.TxnCondition
-	(*LeaseCheck)(nil),               // 45: cutline.v1.LeaseCheck
-	(*TxnRead)(nil),                  // 46: cutline.v1.TxnRead
-	(*TxnPut)(nil),                   // 47: cutline.v1.TxnPut
-	(*TxnDelete)(nil),                // 48: cutline.v1.TxnDelete
-	(*TxnIncrement)(nil),             // 49: cutline.v1.TxnIncrement
+	(*ChangeId)(nil),                 // 40: cutline.v1.ChangeId
+	(*ListPinSchedulesRequest)(nil),  // 41: cutline.v1.ListPinSchedulesRequest
+	(*ListPinSchedulesResponse)(nil), // 42: cutline.v1.ListPinSchedulesResponse
+	(*DeletePinRequest)(nil),         // 43: cutline.v1.DeletePinRequest
+	(*DeletePinResponse)(nil),        // 44: cutline.v1.DeletePinResponse
+	(*TxnCondition)(nil),             // 45: cutline.v1.TxnCondition
+	(*LeaseCheck)(nil),               // 46: cutline.v1.LeaseCheck
+	(*TxnRead)(nil),                  // 47: cutline.v1.TxnRead
+	(*TxnPut)(nil),                   // 48: cutline.v1.TxnPut
+	(*TxnDelete)(nil),                // 49: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil),             // 50: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
@@ -3851,15 +3923,15 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	8,  // 4: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
 	8,  // 5: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
 	8,  // 6: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
-	44, // 7: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
+	45, // 7: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
 	17, // 8: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
 	17, // 9: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
 	8,  // 10: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
-	45, // 11: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
-	46, // 12: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
-	47, // 13: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
-	48, // 14: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
-	49, // 15: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
+	46, // 11: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
+	47, // 12: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
+	48, // 13: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
+	49, // 14: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
+	50, // 15: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
 	16, // 16: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
 	19, // 17: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
 	5,  // 18: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
@@ -3890,50 +3962,51 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	35, // 43: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
 	3,  // 44: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
 	6,  // 45: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	39, // 46: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	9,  // 47: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	11, // 48: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	12, // 49: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	14, // 50: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	16, // 51: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
-	20, // 52: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	24, // 53: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	24, // 54: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	26, // 55: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	26, // 56: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	30, // 57: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	33, // 58: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	34, // 59: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	36, // 60: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	42, // 61: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	38, // 62: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	39, // 63: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	40, // 64: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	42, // 65: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	10, // 66: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	13, // 67: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	13, // 68: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	15, // 69: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	18, // 70: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
-	21, // 71: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	25, // 72: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	25, // 73: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	27, // 74: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	28, // 75: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	32, // 76: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	32, // 77: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	35, // 78: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	37, // 79: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	43, // 80: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	35, // 81: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	39, // 82: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	41, // 83: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	43, // 84: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	66, // [66:85] is the sub-list for method output_type
-	47, // [47:66] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	40, // 46: cutline.v1.PinSchedule.change_id:type_name -> cutline.v1.ChangeId
+	39, // 47: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	9,  // 48: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	11, // 49: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	12, // 50: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	14, // 51: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	16, // 52: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	20, // 53: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	24, // 54: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	24, // 55: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	26, // 56: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	26, // 57: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	30, // 58: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	33, // 59: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	34, // 60: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	36, // 61: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	43, // 62: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	38, // 63: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	39, // 64: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	41, // 65: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	43, // 66: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	10, // 67: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	13, // 68: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	13, // 69: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	15, // 70: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	18, // 71: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	21, // 72: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	25, // 73: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	25, // 74: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	27, // 75: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	28, // 76: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	32, // 77: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	32, // 78: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	35, // 79: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	37, // 80: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	44, // 81: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	35, // 82: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	39, // 83: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	42, // 84: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	44, // 85: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	67, // [67:86] is the sub-list for method output_type
+	48, // [48:67] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }
@@ -3964,13 +4037,14 @@ func file_cutline_v1_cutline_proto_init() {
 		(*GetCutRequest_Containing)(nil),
 		(*GetCutRequest_SealedBy)(nil),
 	}
+	file_cutline_v1_cutline_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cutline_proto_rawDesc), len(file_cutline_v1_cutline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

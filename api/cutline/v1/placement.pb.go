@@ -285,7 +285,9 @@ type SetRuleRequest struct {
 	// A request with region and without this field clears it.
 	VoterRegions *RegionList `protobuf:"bytes,8,opt,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
 	// The number of voters of each cell: 3 or 5.
-	ReplicaCount  *uint32 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3,oneof" json:"replica_count,omitempty"`
+	ReplicaCount *uint32 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3,oneof" json:"replica_count,omitempty"`
+	// It excludes cross_cell, which a late attempt cannot undo.
+	ChangeId      *ChangeId `protobuf:"bytes,10,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *SetRuleRequest) GetReplicaCount() uint32 {
 		return *x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *SetRuleRequest) GetChangeId() *ChangeId {
+	if x != nil {
+		return x.ChangeId
+	}
+	return nil
 }
 
 type ListRulesRequest struct {
@@ -1446,7 +1455,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\x9c\x03\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x9c\x03\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -1468,7 +1477,7 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\v_used_bytes\"&\n" +
 	"\n" +
 	"RegionList\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xbf\x03\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xf2\x03\n" +
 	"\x0eSetRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12&\n" +
@@ -1481,7 +1490,9 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\vquota_bytes\x18\a \x01(\x03H\x03R\n" +
 	"quotaBytes\x88\x01\x01\x12;\n" +
 	"\rvoter_regions\x18\b \x01(\v2\x16.cutline.v1.RegionListR\fvoterRegions\x12(\n" +
-	"\rreplica_count\x18\t \x01(\rH\x04R\freplicaCount\x88\x01\x01B\t\n" +
+	"\rreplica_count\x18\t \x01(\rH\x04R\freplicaCount\x88\x01\x01\x121\n" +
+	"\tchange_id\x18\n" +
+	" \x01(\v2\x14.cutline.v1.ChangeIdR\bchangeIdB\t\n" +
 	"\a_regionB\x0f\n" +
 	"\r_retention_msB\x0e\n" +
 	"\f_group_depthB\x0e\n" +
@@ -1607,37 +1618,39 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*RecoverResponse)(nil),          // 19: cutline.v1.RecoverResponse
 	(*TransactionInDoubt)(nil),       // 20: cutline.v1.TransactionInDoubt
 	(*PinLoss)(nil),                  // 21: cutline.v1.PinLoss
+	(*ChangeId)(nil),                 // 22: cutline.v1.ChangeId
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
 	2,  // 1: cutline.v1.SetRuleRequest.voter_regions:type_name -> cutline.v1.RegionList
-	1,  // 2: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
-	0,  // 3: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
-	18, // 4: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
-	17, // 5: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	21, // 6: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	20, // 7: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
-	3,  // 8: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 9: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 10: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 11: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 12: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
-	12, // 13: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	14, // 14: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	16, // 15: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 16: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 17: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 18: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 19: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 20: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
-	13, // 21: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	15, // 22: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	19, // 23: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	22, // 2: cutline.v1.SetRuleRequest.change_id:type_name -> cutline.v1.ChangeId
+	1,  // 3: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
+	0,  // 4: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
+	18, // 5: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
+	17, // 6: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	21, // 7: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	20, // 8: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 9: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 10: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 11: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 12: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 13: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
+	12, // 14: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	14, // 15: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	16, // 16: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 17: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 18: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 19: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 20: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 21: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
+	13, // 22: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	15, // 23: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	19, // 24: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -1645,6 +1658,7 @@ func file_cutline_v1_placement_proto_init() {
 	if File_cutline_v1_placement_proto != nil {
 		return
 	}
+	file_cutline_v1_cutline_proto_init()
 	file_cutline_v1_placement_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cutline_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
 	file_cutline_v1_placement_proto_msgTypes[15].OneofWrappers = []any{

@@ -96,6 +96,7 @@ func (m *SetRuleRequest) CloneVT() *SetRuleRequest {
 	r.Mirrors = m.Mirrors.CloneVT()
 	r.CrossCell = m.CrossCell
 	r.VoterRegions = m.VoterRegions.CloneVT()
+	r.ChangeId = m.ChangeId.CloneVT()
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -753,6 +754,16 @@ func (m *SetRuleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeId != nil {
+		size, err := m.ChangeId.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.ReplicaCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplicaCount))
@@ -1884,6 +1895,10 @@ func (m *SetRuleRequest) SizeVT() (n int) {
 	if m.ReplicaCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReplicaCount))
 	}
+	if m.ChangeId != nil {
+		l = m.ChangeId.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2955,6 +2970,42 @@ func (m *SetRuleRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReplicaCount = &v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangeId == nil {
+				m.ChangeId = &ChangeId{}
+			}
+			if err := m.ChangeId.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5751,6 +5802,42 @@ func (m *SetRuleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReplicaCount = &v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangeId == nil {
+				m.ChangeId = &ChangeId{}
+			}
+			if err := m.ChangeId.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,7 @@ func selectElements[Element any](elements []Element, isSelected func(Element) bo
 
 func hideSettings(rights *access.Rights, response *cutlinev1.GetSettingsResponse) *cutlinev1.GetSettingsResponse {
 	visible := &cutlinev1.GetSettingsResponse{Rules: hideRules(rights, response.Rules), Confirmed: response.Confirmed}
+	visible.ChangeCount = response.ChangeCount
 	if response.Schedules != nil {
 		visible.Schedules = hidePinSchedules(rights, response.Schedules)
 	}

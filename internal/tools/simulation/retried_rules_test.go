@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -87,5 +88,62 @@ func TestRetriedRuleChangeReturnsItsOwnResult(t *testing.T) {
 			"the first change returned {%v}, and the second {%v}", first.rule, second)
 		stored := s.invariants.root.Directory.ResolveRule(prefix).Retention
 		s.require(stored == secondMs*time.Millisecond, "the retry has changed the retention to %v", stored)
+	})
+}
+
+func TestDelayedAttemptWithChangeIDUndoesNoLaterChange(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		settings, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*cutlinev1.GetSettingsResponse, error)) {
+			running.GetSettings(attemptTimeout, respond)
+		})
+		s.requireSuccess(err)
+		id := &cutlinev1.ChangeId{Random: make([]byte, cutlinev1.RequestIDBytes), ChangeCount: settings.ChangeCount}
+		prefix := []byte(formatKey(s.cell, "tenant/"))
+		setRetention := func(entry *Node, retention time.Duration, id *cutlinev1.ChangeId) error {
+			request := &cutlinev1.SetRuleRequest{Prefix: prefix, RetentionMs: new(uint64(retention.Milliseconds())), ChangeId: id}
+			_, err := awaitRequest(s, entry, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+				running.SetRule(request, attemptTimeout, respond)
+			})
+			return err
+		}
+		sendAttempts := func(entry *Node) (errs [3]error) {
+			errs[0] = setRetention(entry, 2*time.Hour, id)
+			_, errs[1] = awaitRequest(s, entry, func(running *node.Node, respond func(*cutlinev1.UpdateAccessResponse, error)) {
+				grants := []*cutlinev1.Grant{{Principal: "dns", Level: cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE}}
+				request := &cutlinev1.UpdateAccessRequest{Grants: grants, ChangeId: id}
+				running.UpdateAccess(directory.AdminPrincipalID, request, attemptTimeout, respond)
+			})
+			_, errs[2] = awaitRequest(s, entry, func(running *node.Node, respond func(*cutlinev1.PinSchedule, error)) {
+				request := &cutlinev1.PinSchedule{Name: "late", Period: cutlinev1.PinPeriod_PIN_PERIOD_DAILY, TtlMs: 1000, ChangeId: id}
+				running.Root.CreatePinSchedule(request, attemptTimeout, respond)
+			})
+			return errs
+		}
+		requireLaterChanges := func() {
+			root := s.invariants.root
+			s.require(root.Directory.ResolveRule(prefix).Retention == 720*time.Hour, "an attempt has changed the retention")
+			grants := root.Directory.Access.GetPrincipal(root.Directory.Access.ListIDs("dns")[0]).Grants
+			s.require(len(grants) == 0, "an attempt has set the grants %v", grants)
+			s.require(len(root.Schedules) == 0, "an attempt has created the schedule")
+		}
+
+		s.require(sendAttempts(s.Nodes[0]) == [3]error{}, "a first attempt has failed")
+		s.requireSuccess(setRetention(s.Nodes[0], 720*time.Hour, nil))
+		s.requireGrantResult(s.Nodes[0], &cutlinev1.Grant{Principal: "dns"}, cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			s.Nodes[0].GetRunning().Root.DeletePinScheduleAs(0, "late", nil, attemptTimeout, done)
+		}))
+		s.require(sendAttempts(s.Nodes[1]) == [3]error{}, "a delayed attempt has not returned the first result")
+		requireLaterChanges()
+
+		// The root drops the first results.
+		for range 1024 {
+			s.requireSuccess(setRetention(s.Nodes[0], 720*time.Hour, nil))
+		}
+		for _, err := range sendAttempts(s.Nodes[1]) {
+			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the error is %v", err)
+		}
+		requireLaterChanges()
 	})
 }
