@@ -134,3 +134,17 @@ func TestConversionOfAllKeysKeepsDeadlinesAndRefusesOversizedKeys(t *testing.T) 
 	c.openAsAdministrator("oversized").requireRefusal(codes.FailedPrecondition, "")
 	c.runNamespaceCommand("delete", "oversized")
 }
+
+func TestConversionKeepsRetentionOfPrefix(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("rule", "set", "/source/", "--retention", "1000h").requireExitCode(t, 0)
+	prefix := getField[string](t, c.runNamespaceCommand("create", "converted", "--from-prefix", "/source/"), "prefix")
+	rules, err := c.client.ListRules(t.Context())
+	requireNoError(t, err)
+	retentions := map[string]time.Duration{}
+	for _, rule := range rules {
+		retentions[rule.Prefix] = rule.Retention
+	}
+	requireEqual(t, "the retention of the namespace", retentions[prefix], 1000*time.Hour)
+}

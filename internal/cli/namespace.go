@@ -71,7 +71,11 @@ must be stopped; $ETCDCTL_USER may hold NAME:PASSWORD. Repeat the command to com
 		default:
 			created, err = store.CreateNamespace(ctx, arguments[0], settings)
 		}
-		if err == nil && created.IsMoving {
+		hasRule := false
+		if err == nil && flags.Changed("from-prefix") {
+			hasRule, err = options.printConversionNotes(ctx, store, created)
+		}
+		if err == nil && (created.IsMoving || hasRule) {
 			err = options.waitForNamespaceRegion(ctx, store, created)
 		}
 		if err != nil {
@@ -80,6 +84,21 @@ must be stopped; $ETCDCTL_USER may hold NAME:PASSWORD. Repeat the command to com
 		return options.printNamespaces(created)
 	})
 	return command
+}
+
+// printConversionNotes names what follows the keys into the prefix of created, and reports whether that has a rule.
+func (o *globalOptions) printConversionNotes(ctx context.Context, store *client.Client, created *client.Namespace) (hasRule bool, _ error) {
+	fmt.Fprintf(o.stderr, "etcd writes now go to the prefix %q; pin schedules and backups must include it\n", created.Prefix)
+	rules, err := store.ListRules(ctx)
+	if err != nil {
+		// This is not a refusal of the conversion, so it must not set the exit code.
+		return false, fmt.Errorf("namespace %q is usable, but its placement is unknown: %s", created.Name, err.Error())
+	}
+	hasRule = slices.ContainsFunc(rules, func(rule client.Rule) bool { return rule.Prefix == string(created.Prefix) })
+	if hasRule {
+		fmt.Fprintf(o.stderr, "that prefix has a rule with the settings of the converted keys; see cutline rule list\n")
+	}
+	return hasRule, nil
 }
 
 // requireNamespaceRows keeps a mistyped prefix from becoming an empty store.
@@ -102,7 +121,7 @@ func (o *globalOptions) waitForNamespaceRegion(ctx context.Context, store *clien
 		return movingCount, movingCount == 0 && slices.ContainsFunc(status.Cells, isInRegion)
 	})
 	if err != nil {
-		return fmt.Errorf("namespace %q is usable, but not yet in region %q: %w", created.Name, created.Region, err)
+		return fmt.Errorf("namespace %q is usable, but not yet in region %q with all its replicas: %w", created.Name, created.Region, err)
 	}
 	return nil
 }
@@ -114,6 +133,12 @@ func newNamespaceListCommand(options *globalOptions) *cobra.Command {
 			listed, err := store.ListNamespaces(ctx)
 			if err != nil {
 				return err
+			}
+			for _, namespace := range listed {
+				if namespace.IsMoving {
+					fmt.Fprintf(options.stderr, "the cell of namespace %q is not in %q, the region of its rule; see cutline status\n",
+						namespace.Name, namespace.Region)
+				}
 			}
 			return options.printNamespaces(listed...)
 		}),

@@ -46,10 +46,14 @@ type call struct {
 
 // startCall is startStream for a call that the guard has not charged to the rate limit.
 func (s *Service) startCall(ctx context.Context, level cutlinev1.AccessLevel) (*call, error) {
-	if findSessionCall(ctx) != nil {
+	switch {
+	case isCleanup(ctx):
+	case findSessionCall(ctx) != nil:
 		s.backend.WaitForLimit(ctx)
-	} else if err := s.backend.AdmitCall(ctx); err != nil {
-		return nil, convertError(err)
+	default:
+		if err := s.backend.AdmitCall(ctx); err != nil {
+			return nil, convertError(err)
+		}
 	}
 	return s.startStream(ctx, level)
 }
@@ -97,6 +101,9 @@ func (c *call) detachCall(ctx context.Context) *call {
 }
 
 func (c *call) checkAccess(level cutlinev1.AccessLevel) error {
+	if isCleanup(c.ctx) {
+		return nil
+	}
 	return convertError(c.service.backend.CheckAccess(c.ctx, c.target.Prefix, level))
 }
 
@@ -126,6 +133,12 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 			return nil, 0, rpctypes.ErrGRPCNoLeader
 		}
 		return c.sendRequest(ctx, request)
+	}
+	if response.Status == namespace.StatusDestroyed {
+		// The directory of this node may lack a later namespace with the name.
+		if isClosed, err := c.service.backend.IsNameClosed(ctx, c.selected.Name); err != nil || !isClosed {
+			return nil, 0, errOutdatedNamespace
+		}
 	}
 	return response, len(operation.Value) + len(result.Row.GetValue()), convertStatus(response.Status)
 }

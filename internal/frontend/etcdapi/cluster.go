@@ -20,14 +20,16 @@ func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
 	if err != nil {
 		return nil, self, convertError(err)
 	}
-	regions := self.Directory.ResolveRule(c.selected.GetPrefix()).ListVoterRegions()
+	// The rule can name other regions, as after a recovery or before a move.
+	cell := &self.Directory.Cells[self.Directory.FindCellIndex(c.target.Prefix)]
+	regions := self.Directory.ListRegions(cell.Membership.ListVoters())
 	for index := range self.Directory.Nodes {
 		if node := &self.Directory.Nodes[index]; !node.Retired && slices.Contains(regions, node.Region) {
 			members = append(members, node)
 		}
 	}
 	if len(members) == 0 {
-		// The cell has been recovered elsewhere.
+		// All those nodes are being decommissioned.
 		members = append(members, self.Directory.GetNode(self.ID))
 	}
 	return members, self, nil

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -37,12 +38,23 @@ var statusErrors = map[namespace.Status]error{
 		"cutline: a recovery has lost the end of the conversion into the namespace; delete the namespace, and convert again"),
 }
 
+// errOutdatedNamespace makes a client select the namespace again.
+var errOutdatedNamespace = newResumableError(errors.New("the namespace has been deleted, and its name may select a new one"))
+
 // convertError returns the error of etcd that corresponds to err, or else err.
 func convertError(err error) error {
 	if converted := etcdErrors[cutlinev1.FindError(err).GetCode()]; converted != nil {
 		return converted
 	}
 	return err
+}
+
+// isRefusal reports whether err, the error of a call, states that the call had no effect.
+func isRefusal(err error) bool {
+	refusals := []error{
+		rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCPermissionDenied,
+	}
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // convertStatus returns nil for namespace.StatusOK.

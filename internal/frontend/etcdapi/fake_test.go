@@ -2,11 +2,13 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,6 +84,11 @@ type fakeBackend struct {
 	Backend
 	// intercept, unless nil, precedes each request, and can refuse it.
 	intercept func(namespace.Kind) error
+	// isRevoked denies every caller, and isNameReused reports another open namespace with the name.
+	isRevoked, isNameReused atomic.Bool
+	// quotaBytes is 1 GiB by default.
+	quotaBytes int64
+	cluster    *directory.Directory
 
 	mutex sync.Mutex
 	store fakeStore
@@ -94,12 +101,26 @@ func newFakeService(t *testing.T) (*Service, *fakeBackend) {
 	return &Service{backend: backend, stopping: t.Context(), tails: map[uint64]*tail{}}, backend
 }
 
-func (*fakeBackend) DescribeMember() (Member, error)                                  { return Member{ID: 1}, nil }
-func (*fakeBackend) MayReachLeader([]byte) bool                                       { return true }
-func (*fakeBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel) error { return nil }
-func (*fakeBackend) AdmitCall(context.Context) error                                  { return nil }
-func (*fakeBackend) ChargeBytes(context.Context, int)                                 {}
-func (*fakeBackend) WaitForLimit(context.Context)                                     {}
+func (b *fakeBackend) DescribeMember() (Member, error) {
+	return Member{ID: 1, Directory: b.cluster}, nil
+}
+
+func (b *fakeBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel) error {
+	if b.isRevoked.Load() {
+		return &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED}
+	}
+	return nil
+}
+
+func (b *fakeBackend) IsNameClosed(context.Context, string) (bool, error) {
+	return !b.isNameReused.Load(), nil
+}
+
+func (*fakeBackend) FindNamespaceAuthority(context.Context) string { return "" }
+func (*fakeBackend) MayReachLeader([]byte) bool                    { return true }
+func (*fakeBackend) AdmitCall(context.Context) error               { return nil }
+func (*fakeBackend) ChargeBytes(context.Context, int)              {}
+func (*fakeBackend) WaitForLimit(context.Context)                  {}
 
 func (b *fakeBackend) WatchNamespace(_ context.Context, _ []byte, listener Listener) {
 	b.mutex.Lock()
@@ -119,8 +140,8 @@ func (b *fakeBackend) ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Res
 	return &cutlinev1.Result{Row: &cutlinev1.Row{Value: response}}
 }
 
-func (*fakeBackend) SelectNamespace(context.Context) (*directory.Namespace, error) {
-	return &directory.Namespace{Region: "r00", ID: 1, QuotaBytes: 1 << 30, CreatedAt: 1, State: directory.NamespaceOpen}, nil
+func (b *fakeBackend) SelectNamespace(context.Context) (*directory.Namespace, error) {
+	return &directory.Namespace{Region: "r00", ID: 1, QuotaBytes: cmp.Or(b.quotaBytes, 1<<30), CreatedAt: 1, State: directory.NamespaceOpen}, nil
 }
 
 func (b *fakeBackend) Execute(_ context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {

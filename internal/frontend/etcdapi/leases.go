@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -57,7 +58,14 @@ func (s *Service) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLi
 		read.Scan.RowLimit = namespace.NoRowLimit
 	}
 	var keys [][]byte
-	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) { keys = append(keys, page.Keys...) })
+	var firstRevision int64
+	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) {
+		firstRevision = cmp.Or(firstRevision, page.Revision)
+		keys = append(keys, page.Keys...)
+	})
+	if err == nil && last.Revision != firstRevision {
+		keys, err = started.correctAttachedKeys(request.ID, keys, firstRevision, last.Revision)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +83,43 @@ func (s *Service) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLi
 	response.GrantedTTL = found.TTL
 	response.Keys = keys
 	return response, nil
+}
+
+// correctAttachedKeys returns the keys of the lease with id at lastRevision. keys are from pages of the revisions from
+// firstRevision through lastRevision, because attachments have no history.
+func (c *call) correctAttachedKeys(id int64, keys [][]byte, firstRevision, lastRevision int64) ([][]byte, error) {
+	defer c.releaseHeldBytes()
+	isAttached := map[string]bool{}
+	for start := (namespace.Position{Revision: firstRevision + 1}); start.Revision <= lastRevision; {
+		page, err := c.readEventPage(new(eventQuery), start)
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return nil, newResumableError(errors.New("a compaction has interrupted the read of the keys of the lease"))
+		} else if err != nil {
+			return nil, err
+		}
+		addedBytes := 0
+		for _, event := range page.DecodeEvents() {
+			if event.Kv.ModRevision <= lastRevision {
+				isAttached[string(event.Kv.Key)] = event.Kv.Lease == id
+				addedBytes += len(event.Kv.Key)
+			}
+		}
+		if err := c.setHeldBytes(c.heldBytes + int64(addedBytes)); err != nil {
+			return nil, err
+		}
+		start = page.NextEvent
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		_, isChanged := isAttached[string(key)]
+		return isChanged
+	})
+	for key, hasLease := range isAttached {
+		if hasLease {
+			keys = append(keys, []byte(key))
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys, c.checkAccess(readLevel)
 }
 
 // LeaseLeases lists the leases by their deadlines, as etcd does.

@@ -2,21 +2,20 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+
+	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
 // newLocalClient returns a client that calls s directly, with the caller and the namespace of the context of each
 // request. It supports what package concurrency uses. The caller must close it.
-//
-// The context of the client has ended. Package concurrency uses that context only to delete the key of a failed
-// acquisition, which is unsafe; see withdrawWaiter.
 func (s *Service) newLocalClient(ctx context.Context) *clientv3.Client {
-	ended, cancel := context.WithCancel(ctx)
-	cancel()
-	local := clientv3.NewCtxClient(ended)
+	local := clientv3.NewCtxClient(ctx)
 	local.KV = clientv3.NewKVFromKVClient(localKV{service: s}, local)
 	local.Watcher = clientv3.NewWatchFromWatchClient(localWatcher{service: s}, local)
 	local.Lease = unrenewedLeases{}
@@ -40,13 +39,27 @@ func (l localKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.Call
 	return l.service.Txn(ctx, request)
 }
 
-func (l localKV) DeleteRange(
-	ctx context.Context, request *pb.DeleteRangeRequest, _ ...grpc.CallOption,
-) (*pb.DeleteRangeResponse, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+var errUnsafeDeletion = errors.New("an acquisition deletes no key")
+
+// acquisitionKV refuses the deletes with which package concurrency ends a failed acquisition. Those would also remove the
+// key of an owner; see withdrawWaiter.
+type acquisitionKV struct {
+	localKV
+	// hasWritten is set once a transaction has put the key.
+	hasWritten bool
+}
+
+func (a *acquisitionKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	if slices.ContainsFunc(request.Success, func(operation *pb.RequestOp) bool { return operation.GetRequestDeleteRange() != nil }) {
+		return nil, errUnsafeDeletion
 	}
-	return l.service.DeleteRange(ctx, request)
+	response, err := a.localKV.Txn(ctx, request)
+	a.hasWritten = a.hasWritten || response.GetSucceeded()
+	return response, err
+}
+
+func (*acquisitionKV) DeleteRange(context.Context, *pb.DeleteRangeRequest, ...grpc.CallOption) (*pb.DeleteRangeResponse, error) {
+	return nil, errUnsafeDeletion
 }
 
 // unrenewedLeases leaves the renewal of the lease of a session to the remote client.
@@ -67,7 +80,13 @@ func (l localWatcher) Watch(ctx context.Context, _ ...grpc.CallOption) (pb.Watch
 	requests := make(chan *pb.WatchRequest, maxLocalRequests)
 	responses := make(chan *pb.WatchResponse)
 	server := &localStream[pb.WatchResponse, pb.WatchRequest]{ctx: ctx, output: responses, input: requests}
-	go func() { cancel(l.service.Watch(server)) }()
+	go func() {
+		err := l.service.Watch(server)
+		if errors.Is(err, errOutdatedNamespace) {
+			err = convertStatus(namespace.StatusDestroyed) // A resumed watch would stay in the namespace of its session.
+		}
+		cancel(err)
+	}()
 	return &localStream[pb.WatchRequest, pb.WatchResponse]{ctx: ctx, output: requests, input: responses}, nil
 }
 

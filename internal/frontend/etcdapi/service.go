@@ -35,6 +35,8 @@ type Backend interface {
 	// MayReachLeader returns false if the node is known to be disconnected from the cell that owns key.
 	MayReachLeader(key []byte) bool
 	SelectNamespace(ctx context.Context) (*directory.Namespace, error)
+	// IsNameClosed reports whether the root has no open namespace with name.
+	IsNameClosed(ctx context.Context, name string) (bool, error)
 	// FindNamespaceAuthority returns the host and the port that the caller has dialed if they select a namespace, or "".
 	FindNamespaceAuthority(ctx context.Context) string
 	// CheckAccess fails unless the caller has level on all keys with prefix.

@@ -23,6 +23,8 @@ const (
 	// defaultSessionSeconds is etcd's TTL for an acquisition without a lease.
 	defaultSessionSeconds = 60
 	withdrawalTimeout     = 2 * time.Second
+	// grantCheckInterval bounds the time for which a session waits without its grant.
+	grantCheckInterval = time.Second
 )
 
 // sessionKey is the context key of the *call of a session. The requests of the session use the namespace of that call,
@@ -34,6 +36,15 @@ func findSessionCall(ctx context.Context) *call {
 	return found
 }
 
+// cleanupKey marks the context of requests that undo a failed session. They need no grant, and wait for no rate limit.
+type cleanupKey struct{}
+
+func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), cleanupKey{}, true), withdrawalTimeout)
+}
+
+func isCleanup(ctx context.Context) bool { return ctx.Value(cleanupKey{}) != nil }
+
 type sessionFunc func(ctx context.Context, session *concurrency.Session) error
 
 // runSession calls run with a session of lease, for a caller with level. It grants a lease if lease is 0.
@@ -42,27 +53,65 @@ func (s *Service) runSession(ctx context.Context, level cutlinev1.AccessLevel, l
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, sessionKey{}, started))
-	defer cancel()
-	defer context.AfterFunc(s.stopping, cancel)()
-	if lease == 0 {
-		granted, err := s.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultSessionSeconds})
-		if err != nil {
-			return err
-		}
-		lease = granted.ID
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, sessionKey{}, started))
+	defer cancel(nil)
+	defer context.AfterFunc(s.stopping, func() { cancel(nil) })()
+	go func() { cancel(started.waitForDenial(ctx, level)) }()
+	if lease != 0 {
+		return s.runWithLease(ctx, lease, run)
 	}
+	granted, err := s.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultSessionSeconds})
+	if err != nil {
+		return err
+	}
+	if err = s.runWithLease(ctx, granted.ID, run); err == nil {
+		return nil
+	}
+	// The caller does not know this lease, so no retry uses it.
+	cleanup, cancelCleanup := newCleanupContext(ctx)
+	defer cancelCleanup()
+	if _, revokeErr := s.LeaseRevoke(cleanup, &pb.LeaseRevokeRequest{ID: granted.ID}); revokeErr != nil && isRefusal(err) {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
+}
+
+// waitForDenial returns once the caller of c lacks level, or nil once ctx ends.
+func (c *call) waitForDenial(ctx context.Context, level cutlinev1.AccessLevel) error {
+	ticker := time.NewTicker(grantCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if denial := c.checkAccess(level); denial != nil {
+				return denial
+			}
+		}
+	}
+}
+
+func (s *Service) runWithLease(ctx context.Context, lease int64, run sessionFunc) error {
 	local := s.newLocalClient(ctx)
 	defer local.Close() //nolint:errcheck // It returns the error of its context.
 	session, err := concurrency.NewSession(local, concurrency.WithLease(clientv3.LeaseID(lease)))
 	if err == nil {
 		err = run(ctx, session)
 	}
+	if err = convertSessionError(ctx, err); errors.Is(err, context.Canceled) && s.stopping.Err() != nil {
+		return errStopping
+	}
+	return err
+}
+
+// convertSessionError returns the status for err, an error of the local client, or the denial that has canceled ctx.
+func convertSessionError(ctx context.Context, err error) error {
 	if etcdErr, isEtcdError := errors.AsType[rpctypes.EtcdError](err); isEtcdError {
 		return status.Error(etcdErr.Code(), etcdErr.Error())
 	}
-	if err != nil && s.stopping.Err() != nil {
-		return errStopping
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	return err
 }
@@ -77,17 +126,22 @@ func acquireOwnership(
 ) (owner *clientv3.GetResponse, _ error) {
 	prefix := string(name) + "/"
 	key := fmt.Sprintf("%s%x", prefix, session.Lease())
+	local := session.Client()
+	store, acquisition := local.KV, &acquisitionKV{localKV: localKV{service: findSessionCall(ctx).service}}
+	local.KV = clientv3.NewKVFromKVClient(acquisition, local)
 	err := acquire()
 	if err == nil {
-		owner, err = checkOwner(ctx, session.Client(), prefix, key)
+		owner, err = checkOwner(ctx, store, prefix, key)
 	}
-	if err == nil {
+	if err = convertSessionError(ctx, err); err == nil {
 		return owner, nil
 	}
-	isWithdrawn := withdrawWaiter(ctx, session.Client(), prefix, key)
-	isRefusal := errors.Is(err, rpctypes.ErrNoLeader) || errors.Is(err, rpctypes.ErrTooManyRequests)
-	if isRefusal && !isWithdrawn {
-		return nil, rpctypes.ErrGRPCTimeout // A refusal would state that the call had no effect.
+	// A refusal states that the call had no effect, so it also leaves the key of an earlier attempt.
+	if isRefusal(err) && !acquisition.hasWritten {
+		return nil, err
+	}
+	if isWithdrawn := withdrawWaiter(ctx, store, prefix, key); isRefusal(err) && !isWithdrawn {
+		return nil, rpctypes.ErrGRPCTimeout
 	}
 	return nil, err
 }
@@ -107,7 +161,7 @@ func checkOwner(ctx context.Context, store clientv3.KV, prefix, key string) (*cl
 //  2. Its client repeats it on node B with the same lease, and so the same key, and gets the lock.
 //  3. A resumes, sees the cancellation and deletes the key. A second client gets the lock.
 func withdrawWaiter(ctx context.Context, store clientv3.KV, prefix, key string) (isAbsent bool) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+	ctx, cancel := newCleanupContext(ctx)
 	defer cancel()
 	waiter, err := store.Get(ctx, key)
 	if err != nil || len(waiter.Kvs) == 0 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
@@ -157,5 +158,51 @@ func TestCampaignReturnsRevisionOfRecreatedKey(t *testing.T) {
 	}
 	if _, err := elections.Proclaim(t.Context(), &v3electionpb.ProclaimRequest{Leader: leader}); err != nil {
 		t.Errorf("Proclaim with the leader key {%v} ended with %v", leader, err)
+	}
+}
+
+func TestDeniedWaiterLeavesNoKey(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		results := startWaiter(t.Context(), t, service, acquire, t.Context().Done())
+		backend := service.backend.(*fakeBackend)
+		backend.isRevoked.Store(true)
+		if err := <-results; !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			t.Errorf("the waiter without a grant ended with %v", err)
+		}
+		backend.isRevoked.Store(false)
+		requireOnlyKey(t, service, "n/1")
+	})
+}
+
+func TestDeniedOwnerHasUnknownOutcome(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		resume := make(chan struct{})
+		results := startWaiter(t.Context(), t, service, acquire, resume)
+		revokeLease(t, service, 1)
+		service.backend.(*fakeBackend).isRevoked.Store(true)
+		close(resume)
+		if err := <-results; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Errorf("the owner without a grant ended with %v", err)
+		}
+	})
+}
+
+func TestRefusedCampaignKeepsItsKey(t *testing.T) {
+	service, backend := newFakeService(t)
+	backend.quotaBytes = 4096
+	grantLease(t, service, 1)
+	request := &v3electionpb.CampaignRequest{Name: []byte("n"), Lease: 1}
+	if _, err := (electionService{service: service}).Campaign(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
+	request.Value = make([]byte, backend.quotaBytes)
+	for _, request.Lease = range []int64{1, 0} {
+		if _, err := (electionService{service: service}).Campaign(t.Context(), request); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			t.Errorf("the campaign of lease %d beyond the quota ended with %v", request.Lease, err)
+		}
+	}
+	requireOnlyKey(t, service, "n/1")
+	if listed, err := service.LeaseLeases(t.Context(), new(pb.LeaseLeasesRequest)); err != nil || len(listed.Leases) != 1 {
+		t.Errorf("the leases are %v, and the error is %v", listed.GetLeases(), err)
 	}
 }

@@ -56,6 +56,7 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 		return nil, err
 	}
 	defer started.releaseHeldBytes()
+	limitSnapshots(executed)
 	response, err := started.buildTxnResponse(request, executed)
 	switch {
 	case err == nil:
@@ -70,6 +71,16 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 		return s.Txn(ctx, request)
 	}
 	return nil, err
+}
+
+// limitSnapshots keeps the further pages of executed within its revision. The operations of a write read at their positions
+// in the next revision. If that write has changed no key, another one takes that revision.
+func limitSnapshots(executed *namespace.Response) {
+	for index := range executed.Results {
+		if remainder := executed.Results[index].Page.Remainder; remainder != nil && remainder.Snapshot.Revision > executed.Revision {
+			remainder.Snapshot.Index = 0
+		}
+	}
 }
 
 func isWrite(request *pb.TxnRequest) bool {

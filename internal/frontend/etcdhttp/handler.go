@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -95,11 +97,27 @@ func NewHandler() http.Handler {
 	return handler{routes}
 }
 
+// matchHeader forwards only the headers that the API uses, with or without the prefix Grpc-Metadata-.
 func matchHeader(name string) (metadataName string, isForwarded bool) {
-	if strings.EqualFold(name, cutlinev1.NamespaceHeader) || strings.EqualFold(name, cutlinev1.ClusterIDHeader) {
-		return name, true
+	metadataName = strings.ToLower(strings.TrimPrefix(name, runtime.MetadataHeaderPrefix))
+	used := []string{cutlinev1.NamespaceHeader, cutlinev1.ClusterIDHeader, rpctypes.MetadataRequireLeaderKey}
+	return metadataName, slices.Contains(used, metadataName)
+}
+
+// validateHeaders refuses a forwarded value that gRPC cannot carry. The routes would omit it, which selects a default.
+func validateHeaders(headers http.Header) error {
+	isUnprintable := func(character rune) bool { return character < ' ' || character > '~' }
+	for name, values := range headers {
+		if _, isForwarded := matchHeader(name); !isForwarded {
+			continue
+		}
+		for _, value := range values {
+			if strings.ContainsFunc(value, isUnprintable) {
+				return status.Errorf(codes.InvalidArgument, "cutline: header %s is %+.256q; expected printable ASCII", name, value)
+			}
+		}
 	}
-	return runtime.DefaultHeaderMatcher(name)
+	return nil
 }
 
 func writeError(
@@ -115,6 +133,10 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Origin") != "" {
 		// Any web page could otherwise write to a node without TLS that the browser reaches.
 		http.Error(writer, "cutline: the etcd gateway refuses requests with the header Origin", http.StatusForbidden)
+		return
+	}
+	if err := validateHeaders(request.Header); err != nil {
+		writeError(request.Context(), h.routes, newMarshaler(), writer, request, err)
 		return
 	}
 	if request.ContentLength == 0 && request.URL.Path == "/v3/watch" {

@@ -48,6 +48,18 @@ func (b etcdBackend) SelectNamespace(ctx context.Context) (*directory.Namespace,
 	return b.server.selectNamespace(ctx)
 }
 
+func (b etcdBackend) IsNameClosed(ctx context.Context, name string) (bool, error) {
+	backend, err := b.server.getBackend()
+	if err != nil {
+		return false, err
+	}
+	if err := refreshDirectory(ctx, backend.namespaces); err != nil {
+		return false, err
+	}
+	current := backend.namespaces.GetDirectory().FindNamespace(name)
+	return current == nil || current.State != directory.NamespaceOpen, nil
+}
+
 func (b etcdBackend) FindNamespaceAuthority(ctx context.Context) string {
 	for _, authority := range metadata.ValueFromIncomingContext(ctx, ":authority") {
 		if name, _ := parseNamespaceHost(authority); name != "" {

@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -95,20 +96,24 @@ func findRequestedNamespace(ctx context.Context) (name string, err error) {
 	return name, nil
 }
 
+var (
+	namespaceLabelPattern = regexp.MustCompile(`(^|[^\w-])` + cutlinev1.NamespaceHostLabel + `($|[^\w-])`)
+	namespaceHostPattern  = regexp.MustCompile(`^([\w-]{1,63})\.` + cutlinev1.NamespaceHostLabel + `(\.[\w.-]*)?(:\d*)?$`)
+)
+
 // parseNamespaceHost returns NAME if authority is NAME.cutline-ns.HOST, with an optional port, and "" if it lacks the
-// label cutline-ns. That label in any other position is an error, so that a mistake never selects a default.
+// label cutline-ns. That label in any other form is an error, so that a mistake never selects a default.
 func parseNamespaceHost(authority string) (name string, err error) {
-	host, _, _ := strings.Cut(strings.ToLower(authority), ":")
-	labelIndex := 0
-	for label := range strings.SplitSeq(host, ".") {
-		if label == cutlinev1.NamespaceHostLabel {
-			if name, _, _ = strings.Cut(host, "."); labelIndex == 1 && name != "" && len(name) < 64 {
-				return name, nil
-			}
-			return "", status.Errorf(codes.InvalidArgument, "cutline: host %.256q must have the form NAMESPACE.%s.HOST",
-				authority, cutlinev1.NamespaceHostLabel)
-		}
-		labelIndex++
+	host := strings.ToLower(authority)
+	if !strings.Contains(host, cutlinev1.NamespaceHostLabel) {
+		return "", nil
 	}
-	return "", nil
+	if match := namespaceHostPattern.FindStringSubmatch(host); match != nil {
+		return match[1], nil
+	}
+	if !namespaceLabelPattern.MatchString(host) {
+		return "", nil
+	}
+	return "", status.Errorf(codes.InvalidArgument, "cutline: host %.256q must have the form NAMESPACE.%s.HOST",
+		authority, cutlinev1.NamespaceHostLabel)
 }

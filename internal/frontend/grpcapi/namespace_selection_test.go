@@ -25,6 +25,10 @@ func TestHostOrHeaderNamesNamespace(t *testing.T) {
 		{"cutline-ns.example.com", "", invalid},
 		{".cutline-ns.example.com", "", invalid},
 		{"n1.acme.cutline-ns.example.com", "", invalid},
+		{"#initially=[http://acme.cutline-ns.example.com:7400]", "", invalid},
+		{"#initially=[acme.cutline-ns.example.com:7400]", "", invalid},
+		{"#initially=[http://n1.example.com:7400]", "", ""},
+		{"user:secret@acme.cutline-ns.example.com", "", invalid},
 		{"n1.example.com", "Not a name", invalid},
 	} {
 		headers := metadata.Pairs(":authority", test.authority)

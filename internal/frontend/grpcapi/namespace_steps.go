@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -51,11 +52,27 @@ func (n *namespaceService) LoadNamespace(
 	if err := rows.loadRows(ctx, request); err != nil || !request.IsLast {
 		return new(cutlinev1.LoadNamespaceResponse), err
 	}
+	if err := n.copySourceRule(ctx, backend, loading); err != nil {
+		return nil, err
+	}
 	loadedAt, err := rows.finishLoad(ctx)
 	if err == nil {
 		_, err = n.commitChange(ctx, state.NamespaceChange{Open: loading.ID, LoadedAt: loadedAt})
 	}
 	return new(cutlinev1.LoadNamespaceResponse), err
+}
+
+// copySourceRule precedes the opening of a converted namespace, so that its keys keep their mirrors and their retention.
+func (n *namespaceService) copySourceRule(ctx context.Context, backend *storeBackend, loading *directory.Namespace) error {
+	if loading.SourceRevision != 0 {
+		return nil // An import has no source prefix.
+	}
+	rule := policy.PlanConversionRule(backend.namespaces.GetDirectory(), loading)
+	if rule == nil {
+		return nil
+	}
+	_, err := (&placementService{server: n.server}).SetRule(ctx, rule)
+	return err
 }
 
 func (n *namespaceService) DeleteNamespace(

@@ -46,7 +46,8 @@ type Namespace struct {
 	// ID is random and never 0, so no later namespace has the same prefix.
 	ID         uint64 `json:"id"`
 	QuotaBytes int64  `json:"quota_bytes"`
-	// CreatedAt is the cluster time of the creation, or 0 if the rows existed before this record, as after a restore.
+	// CreatedAt is the cluster time of the creation, or 0 if clients may know earlier revisions, as after a restore or
+	// for a reused name. The namespace then starts at the revision of its cell.
 	CreatedAt int64          `json:"created_at,omitempty"`
 	State     NamespaceState `json:"state"`
 	// A loading namespace receives the native keys with SourcePrefix, in hexadecimal, as of SourceTime.
@@ -63,6 +64,8 @@ type Namespace struct {
 type NamespaceRemoval struct {
 	ID      uint64 `json:"id"`
 	Version uint64 `json:"version"`
+	// Name needs FeatureLevelCorrectedApply, and is empty in earlier removals.
+	Name string `json:"name,omitempty"`
 }
 
 // GetPrefix returns the prefix of all rows of n, as a new slice.
@@ -127,10 +130,20 @@ func mergeNamespaces(base, changed []Namespace) []Namespace {
 
 // RemoveNamespace removes the namespace with id from d, which must not be published, and must have its final Version.
 func (d *Directory) RemoveNamespace(id uint64) {
+	removal := NamespaceRemoval{ID: id, Version: d.Version}
+	if removed := d.FindNamespaceByID(id); removed != nil && d.FeatureLevel >= FeatureLevelCorrectedApply {
+		removal.Name = removed.Name
+	}
 	hasID := func(namespace Namespace) bool { return namespace.ID == id }
 	d.Namespaces = slices.DeleteFunc(slices.Clone(d.Namespaces), hasID)
 	kept := d.NamespaceRemovals[max(0, len(d.NamespaceRemovals)+1-maxNamespaceRemovalCount):]
-	d.NamespaceRemovals = slices.Concat(kept, []NamespaceRemoval{{ID: id, Version: d.Version}})
+	d.NamespaceRemovals = slices.Concat(kept, []NamespaceRemoval{removal})
+}
+
+// MayHaveUsedName reports whether a removed namespace may have had name.
+func (d *Directory) MayHaveUsedName(name string) bool {
+	mayHaveName := func(removal NamespaceRemoval) bool { return removal.Name == "" || removal.Name == name }
+	return len(d.NamespaceRemovals) == maxNamespaceRemovalCount || slices.ContainsFunc(d.NamespaceRemovals, mayHaveName)
 }
 
 // HasRemovedNamespace reports whether id is among the recent removals.

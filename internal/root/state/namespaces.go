@@ -93,6 +93,11 @@ func createNamespace(next *directory.Directory, created directory.Namespace, hom
 	if inside := next.ListCellsInside(keyspace.NewPrefixRange(created.GetPrefix())); len(inside) > 0 {
 		return newInvalid("cell %d starts inside the prefix %q", inside[0].ID, created.GetPrefix())
 	}
+	// A loading namespace opens at the revision of its cell in any case.
+	isEmpty := created.State == directory.NamespaceOpen
+	if next.FeatureLevel >= directory.FeatureLevelCorrectedApply && isEmpty && next.MayHaveUsedName(created.Name) {
+		created.CreatedAt = 0
+	}
 	next.SetNamespace(created)
 	return nil
 }

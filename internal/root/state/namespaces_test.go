@@ -73,3 +73,29 @@ func TestNewNamespaceKeepsVoterRegionsOfItsPrefix(t *testing.T) {
 		assertEqual(t, "the voter regions under "+prefix, fmt.Sprint(rule.VoterRegions), fmt.Sprint(regions))
 	}
 }
+
+func TestReusedNameStartsAboveEarlierRevisions(t *testing.T) {
+	const createdAt = 1000
+	// The earlier level is that of stored logs, which must replay unchanged.
+	for level, expected := range map[directory.FeatureLevel]int64{
+		directory.FeatureLevelAuditLog: createdAt, directory.FeatureLevelCorrectedApply: 0,
+	} {
+		initial := newDirectory(2)
+		initial.FeatureLevel = level
+		initial.Rules = []directory.Rule{{Region: "r00", ReplicaCount: 3}}
+		root := New(initial)
+		newCreation := func(name string, id uint64) *NamespaceChange {
+			created := &directory.Namespace{Name: name, ID: id, State: directory.NamespaceOpen, CreatedAt: createdAt}
+			return &NamespaceChange{Create: created, HomeRegion: "r00"}
+		}
+		changes := []*NamespaceChange{newCreation("a", 7), {StartDeletion: 7}, {Remove: 7}, newCreation("a", 8), newCreation("b", 9)}
+		for index, change := range changes {
+			code := applyChange(t, root, 1, Change{ID: RequestID{uint64(index + 1)}, Namespace: change})
+			assertEqual(t, fmt.Sprint("code of change ", index), code, cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED)
+			root = reloadState(t, root)
+		}
+		assertEqual(t, "CreatedAt of the reused name", root.Directory.FindNamespace("a").CreatedAt, expected)
+		assertEqual(t, "CreatedAt of the new name", root.Directory.FindNamespace("b").CreatedAt, int64(createdAt))
+		assertEqual(t, "whether the removal has a name", root.Directory.NamespaceRemovals[0].Name != "", expected == 0)
+	}
+}
