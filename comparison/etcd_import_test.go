@@ -130,6 +130,50 @@ func TestEtcdImportResumesUnlessItWouldLoseWrite(t *testing.T) {
 	f.requireSourceRows("revoke")
 }
 
+// hookedSource calls checkWatch before the watch that follows the copy of the leases.
+type hookedSource struct {
+	grpc.ClientConnInterface
+	checkWatch func() error
+}
+
+func (s hookedSource) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if err := s.checkWatch(); err != nil {
+		return nil, err
+	}
+	return s.ClientConnInterface.NewStream(ctx, description, method, options...)
+}
+
+func TestEtcdImportEndsLeasesThatEndAfterTheirCopy(t *testing.T) {
+	f := startImportFixture(t)
+	source := f.source.ActiveConnection()
+	var leases []clientv3.LeaseID
+	for index := range 4 {
+		leases = append(leases, requireValue(f.source.Grant(f.ctx, 3600)).ID)
+		if index > 0 {
+			requireValue(f.source.Put(f.ctx, fmt.Sprint("lock/", index), "", clientv3.WithLease(leases[index])))
+		}
+	}
+	if f.runImport("imported", interruptedSource{source}) == nil {
+		t.Fatal("the first attempt has succeeded")
+	}
+	// An import watches only a source that has changed.
+	requireValue(f.source.Revoke(f.ctx, leases[3]))
+	if f.runImport("imported", hookedSource{source, func() error { return rpctypes.ErrGRPCNoLeader }}) == nil {
+		t.Fatal("the second attempt has succeeded")
+	}
+	requireValue(f.source.Revoke(f.ctx, leases[0]))
+	requireValue(f.source.Revoke(f.ctx, leases[1]))
+	requireNoError(t, f.runImport("imported", source))
+	for index, id := range leases {
+		if remaining := requireValue(f.etcd.TimeToLive(f.selectNamespace("imported"), id)); (remaining.TTL > 0) != (index == 2) {
+			t.Errorf("lease %d has the TTL %d", index, remaining.TTL)
+		}
+	}
+	f.requireSourceRows("imported")
+}
+
 // A repetition keeps the first quota, so it can never succeed.
 func TestEtcdImportAboveQuotaAsksForDeletion(t *testing.T) {
 	f := startImportFixture(t)

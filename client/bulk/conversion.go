@@ -173,10 +173,34 @@ func (c *converter) addLease(row *cutlinev1.Row) (id int64) {
 	return id
 }
 
-// copyLeases omits the leases that have ended since the snapshot, so the namespace deletes their keys when it opens.
+// listLoadedLeases returns the IDs of the leases that earlier attempts have stored.
+func (c *converter) listLoadedLeases(ctx context.Context) (map[int64]bool, error) {
+	isLoaded := map[int64]bool{}
+	section := string(c.namespace.Prefix) + keyspace.NamespaceLeaseSection
+	for row, err := range c.store.List(ctx, client.Prefix(section), 0) {
+		if err != nil {
+			return nil, err
+		}
+		isLoaded[int64(binary.BigEndian.Uint64([]byte(row.Key[len(section):])))] = true
+	}
+	return isLoaded, nil
+}
+
+func hasLeaseEnded(loaded *cutlinev1.LoadedLease) bool {
+	return loaded.ExpiresAt == 0 && loaded.RemainingMs == 0
+}
+
+// copyLeases omits or removes the leases that have ended since the snapshot, so the namespace deletes their keys when it opens.
 func (c *converter) copyLeases(
 	ctx context.Context, readLease func(context.Context, *cutlinev1.LoadedLease) error,
 ) error {
+	isLoaded, err := c.listLoadedLeases(ctx)
+	if err != nil {
+		return err
+	}
+	for id := range isLoaded {
+		c.leases[id] = cmp.Or(c.leases[id], &cutlinev1.LoadedLease{Id: id})
+	}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.leases)), maxLoadRowCount) {
 		request := new(cutlinev1.LoadNamespaceRequest)
 		group, leaseContext := errgroup.WithContext(ctx)
@@ -191,8 +215,8 @@ func (c *converter) copyLeases(
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		hasEnded := func(loaded *cutlinev1.LoadedLease) bool { return loaded.ExpiresAt == 0 && loaded.RemainingMs == 0 }
-		request.Leases = slices.DeleteFunc(request.Leases, hasEnded)
+		isOmitted := func(loaded *cutlinev1.LoadedLease) bool { return hasLeaseEnded(loaded) && !isLoaded[loaded.Id] }
+		request.Leases = slices.DeleteFunc(request.Leases, isOmitted)
 		if err := c.sendLoad(ctx, request); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -185,6 +186,22 @@ func (i *etcdImporter) checkLaterChanges(ctx context.Context) error {
 			if err := i.requireLeaseEnd(ctx, event, endedLeases); err != nil {
 				return err
 			}
+		}
+	}
+	return i.removeLeases(ctx, endedLeases)
+}
+
+// removeLeases ends those of endedLeases that still existed when they were copied.
+func (i *etcdImporter) removeLeases(ctx context.Context, endedLeases map[int64]bool) error {
+	var removed []*cutlinev1.LoadedLease
+	for id := range endedLeases {
+		if copied := i.leases[id]; copied != nil && !hasLeaseEnded(copied) {
+			removed = append(removed, &cutlinev1.LoadedLease{Id: id})
+		}
+	}
+	for leases := range slices.Chunk(removed, maxLoadRowCount) {
+		if err := i.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{Leases: leases}); err != nil {
+			return err
 		}
 	}
 	return nil

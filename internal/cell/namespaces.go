@@ -50,6 +50,8 @@ func (s *namespaceStore) GetRevision() int64 { return s.cell.revision }
 
 func (s *namespaceStore) AdvanceRevision() { s.cell.revision++ }
 
+func (s *namespaceStore) HasCorrectedRules() bool { return s.cell.hasCorrectedRules }
+
 func (s *namespaceStore) GetAuthor() int64 { return s.author }
 
 func (s *namespaceStore) SetAuthor(author int64) { s.author = author }
@@ -129,6 +131,11 @@ func (c *Cell) expireNamespaceLease(key []byte, observer Observer) (deletedCount
 func (c *Cell) ReadNamespace(prefix, request []byte) (response []byte) {
 	response, _ = namespace.Read(namespaceRows{c}, prefix, request)
 	return response
+}
+
+// IsNamespaceStepDue is namespace.IsStepDue on the rows of c.
+func (c *Cell) IsNamespaceStepDue(target *namespace.Target) bool {
+	return namespace.IsStepDue(namespaceRows{c}, target, c.revision)
 }
 
 func (c *Cell) readNamespace(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {

@@ -33,6 +33,8 @@ type namespaceHarness struct {
 	lastRevisions map[string]int64
 	// principal is that of the next write, and lastPrincipal that of the last version of a key.
 	principal, lastPrincipal uint32
+	// hasCorrectedRules sets that flag in each command.
+	hasCorrectedRules bool
 }
 
 func newNamespaceHarness(t testing.TB, quotaBytes int64) *namespaceHarness {
@@ -69,7 +71,11 @@ func (h *namespaceHarness) requireStatus(expected namespace.Status, request *nam
 		h.operation.Principal = h.principal
 		h.operation.RequestId = fmt.Appendf(nil, "%016d", h.requestCount)
 		h.operation.Deadline = h.now + time.Minute.Microseconds()
-		h.applyEntry(encodeEntry(h.now, h.operation))
+		entry := encodeEntry(h.now, h.operation)
+		if h.hasCorrectedRules {
+			EnableCorrectedRules(entry[len(encodeEntry(h.now)):])
+		}
+		h.applyEntry(entry)
 	} else {
 		h.result = h.cell.Read(h.operation, cutlinev1.PageBytes, new(ResultBuffer)).Clone()
 	}

@@ -11,13 +11,15 @@ import (
 )
 
 // The quotas of the namespaces on a node can exceed its memory budget. Their history would then make the node refuse all
-// puts for good, because only writes compact it. A node that lacks memory therefore compacts the largest histories itself.
+// puts for good, because it is within those quotas. A node that lacks memory therefore compacts the largest histories itself.
 const (
 	historyTrimInterval = time.Second
 	// historyTrimPercent of the memory budget is below the use at which replicas move; see getSpace.
 	historyTrimPercent = 80
 	// All histories together keep 1/historyShareDivisor of the budget, so that other data does not end every watch.
 	historyShareDivisor = 16
+	// maxSteppingCount bounds the namespaces for which startDueSteps has a request in flight.
+	maxSteppingCount = 256
 )
 
 // namespaceHistory is the size of the history of one namespace.
@@ -28,6 +30,7 @@ type namespaceHistory struct {
 
 // trimNamespaceHistories runs on controlLoop, and schedules itself again once its requests have ended.
 func (n *Node) trimNamespaceHistories() {
+	n.startDueSteps()
 	budgetBytes := n.config.Budgets.MemoryBytes
 	scheduleNext := func() { n.controlLoop.PostAfter(historyTrimInterval, n.trimNamespaceHistories) }
 	excessBytes := n.GetUsage().MemoryBytes - budgetBytes/100*historyTrimPercent
@@ -39,6 +42,28 @@ func (n *Node) trimNamespaceHistories() {
 		targets := planHistoryTrim(histories, excessBytes, budgetBytes/historyShareDivisor)
 		n.purgeHistories(targets, scheduleNext)
 	})
+}
+
+// startDueSteps completes the pending writes and the compactions in the cells that this node leads, so that those depend
+// on no client. It runs on controlLoop.
+func (n *Node) startDueSteps() {
+	current := n.GetDirectory()
+	for index := range current.Namespaces {
+		record := &current.Namespaces[index]
+		if record.State != directory.NamespaceOpen || slices.Contains(n.namespaces.steppingIDs, record.ID) {
+			continue
+		}
+		if len(n.namespaces.steppingIDs) == maxSteppingCount {
+			return
+		}
+		target := namespace.NewTarget(record)
+		if n.Replicas.IsNamespaceStepDue(current.Cells[current.FindCellIndex(target.Prefix)].ID, &target) {
+			n.namespaces.steppingIDs = append(n.namespaces.steppingIDs, record.ID)
+			n.purgeHistories([]namespace.Target{target}, func() {
+				n.namespaces.steppingIDs = slices.DeleteFunc(n.namespaces.steppingIDs, func(id uint64) bool { return id == record.ID })
+			})
+		}
+	}
 }
 
 // measureHistories calls done with the namespaces that have a replica on this node, as far as their cells answer.

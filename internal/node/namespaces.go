@@ -26,6 +26,8 @@ type namespaceState struct {
 	// refreshWaiters wait for the next fetch of the directory. It and isRefreshing belong to controlLoop.
 	refreshWaiters []func(error)
 	isRefreshing   bool
+	// steppingIDs holds the namespaces whose steps this node is sending. It belongs to controlLoop.
+	steppingIDs []uint64
 }
 
 // NewNamespace returns the record of a namespace without rows, with a new ID. The caller completes it.

@@ -587,7 +587,8 @@ type LoadNamespaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Namespace.prefix.
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// A lease that is already loaded stays unchanged. The keys of one that is never loaded are deleted.
+	// A lease that is already loaded keeps the later deadline, and one with only an id has ended.
+	// The keys of a lease that has ended or is never loaded are deleted.
 	Leases []*LoadedLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// The key, value, revision, create_revision, version and lease of each are stored.
 	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`

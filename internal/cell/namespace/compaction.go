@@ -5,7 +5,7 @@ import (
 )
 
 // A compaction only raises the floor. Writes then purge the rows of earlier events in bounded steps, oldest first. They also
-// purge events that are too old or exceed the quota, and raise the floor accordingly.
+// purge events that are too old or exceed the quota, and raise the floor accordingly. The leader of the cell purges what they leave; see IsStepDue.
 const (
 	// minEventAge, in microseconds, protects recent events from any purge. A read that continues over several pages, and a
 	// watch that is merely behind by its delivery, therefore do not fail at a concurrent compaction.
@@ -45,7 +45,7 @@ func (e *editor) purgeEvents(budgetBytes int64) (hasMore bool) {
 	targetBytes := e.state.historyBytes - budgetBytes
 	var batch [purgeBatchSize]storedEvent
 	for purgedCount := 0; ; {
-		oldest := e.listOldestEvents(batch[:0])
+		oldest := e.listOldestEvents(batch[:0], e.store.GetRevision())
 		for _, event := range oldest {
 			if !e.isPurgeDue(event.position.Revision, event.age) {
 				return false
@@ -62,6 +62,27 @@ func (e *editor) purgeEvents(budgetBytes int64) (hasMore bool) {
 	}
 }
 
+// IsStepDue reports whether a KindPurge at the cell revision now would continue a pending write of the namespace of target,
+// or free events that are compacted or exceed its quota. An idle namespace keeps those that are merely old.
+func IsStepDue(rows Rows, target *Target, now int64) bool {
+	e := takeEditor(rows, target.Prefix)
+	defer e.releaseEditor()
+	e.quotaBytes = target.QuotaBytes
+	if e.loadState(target); e.state.phase != phaseOpen {
+		return false
+	}
+	if e.isPending() {
+		return true
+	}
+	// A batch of one event is cheaper, but can only rule a purge out.
+	var batch [purgeBatchSize]storedEvent
+	oldest := e.listOldestEvents(batch[:0:1], now)
+	if len(oldest) == 0 || !e.isPurgeDue(oldest[0].position.Revision, minEventAge) {
+		return false
+	}
+	return e.listOldestEvents(batch[:0], now)[0].age >= minEventAge
+}
+
 type storedEvent struct {
 	position Position
 	key      []byte
@@ -70,19 +91,38 @@ type storedEvent struct {
 }
 
 // listOldestEvents fills the capacity of events, whose keys are valid until e.value changes.
-func (e *editor) listOldestEvents(events []storedEvent) []storedEvent {
+func (e *editor) listOldestEvents(events []storedEvent, now int64) []storedEvent {
 	e.value = e.value[:0]
 	for row := range e.rows.ScanRows(e.buildRange(eventSection, keyspace.Range{})) {
 		e.value = append(e.value, row.Value...)
 		events = append(events, storedEvent{
 			position: parsePositionKey(e.getSuffix(eventSection, row)), key: e.value[len(e.value)-len(row.Value):],
-			age: e.store.GetRevision() - row.Revision,
+			age: now - row.Revision,
 		})
 		if len(events) == cap(events) {
 			break
 		}
 	}
+	if e.hasCorrectedRules && len(events) > 0 {
+		e.limitEventAges(events, now)
+	}
 	return events
+}
+
+// limitEventAges counts the age of each of events from the last step of its revision, at which that has taken effect.
+func (e *editor) limitEventAges(events []storedEvent, now int64) {
+	if last := &events[len(events)-1]; len(events) == cap(events) {
+		// Its revision may continue beyond events, and then has ended before the first event of the next one.
+		later := keyspace.Range{Start: Position{Revision: last.position.Revision + 1}.appendKey(nil)}
+		if e.findFirstRow(e.buildRange(eventSection, later), &e.found) {
+			last.age = min(last.age, now-e.found.Revision)
+		}
+	}
+	for index := len(events) - 2; index >= 0; index-- {
+		if events[index].position.Revision == events[index+1].position.Revision {
+			events[index].age = min(events[index].age, events[index+1].age)
+		}
+	}
 }
 
 // isPurgeDue keeps the events of the current revision, because the floor cannot exceed that revision.

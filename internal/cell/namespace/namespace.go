@@ -35,7 +35,7 @@ const (
 	metadataSection   = "m/"
 	historySection    = "h/"
 	eventSection      = "e/"
-	leaseSection      = "l/"
+	leaseSection      = keyspace.NamespaceLeaseSection
 	attachmentSection = "a/"
 
 	leaseIDBytes = 8
@@ -64,6 +64,8 @@ type Store interface {
 	// GetRevision returns the revision of the cell, in microseconds.
 	GetRevision() int64
 	AdvanceRevision()
+	// HasCorrectedRules reports whether the command has the rules of directory.FeatureLevelCorrectedApply.
+	HasCorrectedRules() bool
 	// GetAuthor returns the principal of the following changes, or ExpiryAuthor.
 	GetAuthor() int64
 	SetAuthor(author int64)

@@ -122,6 +122,8 @@ func readPage(reader *codec.Reader) Page {
 type budget struct {
 	visitedCount, maxVisitedCount int
 	usedBytes, maxBytes           int
+	// comparedCount counts against maxComparedKeyCount.
+	comparedCount int
 	// isRead admits a first row of any size, so that each read makes progress, and permits view.countKeys. The pages of
 	// a write are stored results, so they must stay the same in every release.
 	isRead bool
@@ -139,6 +141,8 @@ func (b *budget) takeBytes(byteCount int) bool {
 func (v *view) scanPage(scan Scan) (page Page) {
 	startIndex := len(v.encodedRows)
 	mayCount := v.isRead && !scan.Keys.IsSingleKey()
+	// Many ranges can share the budget, and their remainders must not each add a stored key to the response.
+	keepsStart := v.hasCorrectedRules
 	for key, current := range v.scanCurrentVersions(scan.Keys) {
 		if mayCount && scan.RowLimit == 0 {
 			mayCount = false
@@ -149,9 +153,12 @@ func (v *view) scanPage(scan Scan) (page Page) {
 		}
 		if v.visitedCount >= v.maxVisitedCount || !v.addToPage(&page, &scan, key, current) {
 			page.Remainder = new(scan)
-			page.Remainder.Keys.Start = bytes.Clone(key)
+			if !keepsStart {
+				page.Remainder.Keys.Start = bytes.Clone(key)
+			}
 			break
 		}
+		keepsStart = false
 	}
 	page.encodedRows = v.encodedRows[startIndex:]
 	return page

@@ -82,6 +82,8 @@ type view struct {
 	state state
 	// isStored is unset until the first write.
 	isStored bool
+	// hasCorrectedRules is unset only for a write of an earlier feature level, which must keep its result.
+	hasCorrectedRules bool
 	// encodedRows holds the rows of all pages, or the events, of the request.
 	encodedRows []byte
 	// found is scratch space.
@@ -157,6 +159,7 @@ func takeEditor(rows Rows, prefix []byte) *editor {
 	taken := editorPool.Get().(*editor)
 	taken.rows = rows
 	taken.prefix = prefix
+	taken.hasCorrectedRules = true
 	return taken
 }
 
@@ -171,6 +174,7 @@ func (e *editor) releaseEditor() {
 func newEditor(store Store, target *Target) *editor {
 	created := takeEditor(store, target.Prefix)
 	created.store = store
+	created.hasCorrectedRules = store.HasCorrectedRules()
 	created.quotaBytes = target.QuotaBytes
 	created.loadState(target)
 	created.savedState = created.state
@@ -237,7 +241,7 @@ func (e *editor) finishCellRevision() {
 	e.store.AdvanceRevision()
 }
 
-// loadRows stores the keys and the leases of a KindLoad. A key or a lease that exists is kept.
+// loadRows stores the keys and the leases of a KindLoad. A key that exists is kept.
 func (e *editor) loadRows(request *Request) Status {
 	for _, row := range request.Rows {
 		isOrdered := 0 < row.CreateRevision && row.CreateRevision <= row.ModRevision && row.ModRevision < e.store.GetRevision()
@@ -252,11 +256,12 @@ func (e *editor) loadRows(request *Request) Status {
 		return StatusNoSpace
 	}
 	e.state.phase = phaseLoading
+	isLoaded := map[int64]bool{}
 	for _, lease := range request.Leases {
-		if !e.hasLease(lease.ID) {
-			e.writeLease(lease.ID, lease.TTL, max(lease.Deadline-e.store.GetRevision(), 1))
-			e.state.leaseCount++
+		if !isLoaded[lease.ID] {
+			e.loadLease(lease)
 		}
+		isLoaded[lease.ID] = true
 	}
 	for _, row := range request.Rows {
 		if current := e.findCurrentVersion(row.Key); !current.exists() {
@@ -267,6 +272,23 @@ func (e *editor) loadRows(request *Request) Status {
 		}
 	}
 	return StatusOK
+}
+
+// loadLease also passes on a renewal or an end of loaded that has followed an earlier attempt. An ended lease has no Deadline.
+func (e *editor) loadLease(loaded Lease) {
+	stored := e.findLease(loaded.ID)
+	isStored, hasEnded := stored.TTL != 0, e.hasCorrectedRules && loaded.Deadline == 0
+	switch {
+	case hasEnded && isStored:
+		e.store.DeleteRow(e.buildLeaseKey(leaseSection, loaded.ID, nil))
+		e.state.leaseCount--
+	case hasEnded:
+	case !isStored:
+		e.state.leaseCount++
+		fallthrough
+	case e.hasCorrectedRules && loaded.Deadline > stored.Deadline:
+		e.writeLease(loaded.ID, loaded.TTL, max(loaded.Deadline-e.store.GetRevision(), 1))
+	}
 }
 
 // measureLoad returns the size of the keys and the leases of a KindLoad that no earlier attempt has stored.

@@ -17,7 +17,8 @@ import (
 //     position of the next change, and either the lease that is ending or, in the pending row, the remaining operations.
 //  2. The revision has not risen, so reads select their versions from before the write. Other writes of keys get
 //     StatusPending, so the checks of step 1 stay true.
-//  3. Each KindPurge, and each expiry of a lease, executes a further step. The last one raises the revision, which is when
+//  3. Each KindPurge, which the caller and the leader send, and each expiry of a lease, executes a further step.
+//     The last one raises the revision, which is when
 //     the write takes effect for etcd clients. Native reads see the steps.
 //  4. The response of step 1 has no rows for the remaining operations, only their snapshots. The caller waits for the
 //     revision, and reads those.
@@ -68,10 +69,8 @@ func (e *editor) deleteKeys(keys [][]byte) (remaining [][]byte) {
 // deleteRange returns the number of keys that it has deleted, and the first one that is left for the next step, or nil.
 func (e *editor) deleteRange(keys keyspace.Range) (deletedCount int64, nextKey []byte) {
 	var found [][]byte
-	for key, current := range e.scanCurrentVersions(keys) {
-		if current.exists() {
-			found = append(found, bytes.Clone(key))
-		}
+	for key := range e.scanExistingVersions(keys) {
+		found = append(found, bytes.Clone(key))
 		if len(found) > e.step.maxDeletedCount-e.step.deletedCount {
 			break
 		}

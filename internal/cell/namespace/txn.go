@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -18,19 +19,28 @@ type OperationResult struct {
 	Page Page
 }
 
-// maxComparedKeyCount is the number of visited keys from which a transaction may start no further comparison of a range. One
-// such comparison always runs, but 128 of a million keys would stop every cell of the event loop for many seconds.
-const maxComparedKeyCount = 4_000_000
+const (
+	// maxComparedKeyCount bounds the keys that the comparisons of ranges in one transaction visit, to about 80 ms. They
+	// stop every cell of the event loop.
+	maxComparedKeyCount = 100_000
+	// comparedBytesPerKey is the size of a compared value that counts as a further key.
+	comparedBytesPerKey = 4 << 10
+	// legacyComparedKeyCount applies without hasCorrectedRules, and only to the start of a comparison.
+	legacyComparedKeyCount = 4_000_000
+)
 
 // planTxn evaluates all comparisons on the state before the transaction, as etcd does. It appends their outcomes to
 // response.Outcomes, and the operations that they select to operations.
 func (v *view) planTxn(request *pb.TxnRequest, response *Response, operations []*pb.RequestOp) ([]*pb.RequestOp, Status) {
 	isMet := true
 	for _, comparison := range request.GetCompare() {
-		if len(comparison.RangeEnd) > 0 && v.visitedCount >= maxComparedKeyCount {
+		if len(comparison.RangeEnd) > 0 && v.visitedCount >= legacyComparedKeyCount {
 			return nil, StatusTooLarge
 		}
-		if isMet = v.evaluateComparison(comparison); !isMet {
+		if isMet = v.evaluateComparison(comparison); v.exceedsComparisonLimit() {
+			return nil, StatusTooLarge
+		}
+		if !isMet {
 			break
 		}
 	}
@@ -57,11 +67,25 @@ func SelectBranch(request *pb.TxnRequest, isMet bool) []*pb.RequestOp {
 	return request.GetFailure()
 }
 
-// evaluateComparison reports whether comparison holds for every key of its range.
+func (v *view) exceedsComparisonLimit() bool {
+	return v.hasCorrectedRules && v.comparedCount > maxComparedKeyCount
+}
+
+// evaluateComparison reports whether comparison holds for every key of its range. It ends early at exceedsComparisonLimit.
 func (v *view) evaluateComparison(comparison *pb.Compare) bool {
 	hasKeys := false
-	for key, current := range v.scanCurrentVersions(ConvertRange(comparison.Key, comparison.RangeEnd)) {
+	scanVersions := v.scanCurrentVersions
+	// The snapshot has the keys that a pending write has deleted.
+	if len(comparison.RangeEnd) > 0 && v.hasCorrectedRules && !v.isPending() {
+		scanVersions = v.scanExistingVersions
+	}
+	for key, current := range scanVersions(ConvertRange(comparison.Key, comparison.RangeEnd)) {
 		v.visitedCount++
+		if len(comparison.RangeEnd) > 0 {
+			if v.comparedCount += 1 + len(comparison.GetValue())/comparedBytesPerKey; v.exceedsComparisonLimit() {
+				return false
+			}
+		}
 		if current = v.selectVersion(key, current, v.getCurrentSnapshot()); !current.exists() {
 			continue
 		}
@@ -149,19 +173,54 @@ func (e *editor) writeTxn(request *pb.TxnRequest, response *Response) Status {
 
 func (e *editor) checkOperations(operations []*pb.RequestOp) Status {
 	var addedBytes int64
+	// etcd's check for duplicate keys lets a put follow only a deletion without an end. All keys from deletedFrom on have one.
+	var deletedFrom []byte
 	for _, operation := range operations {
 		status := e.checkRevision(operation.GetRequestRange().GetRevision())
 		if put := operation.GetRequestPut(); put != nil {
 			status = e.checkPut(put, &addedBytes)
+			if (put.IgnoreValue || put.IgnoreLease) && deletedFrom != nil && bytes.Compare(deletedFrom, put.Key) <= 0 {
+				status = cmp.Or(status, StatusKeyNotFound)
+			}
+		} else if deletion := operation.GetRequestDeleteRange(); e.hasCorrectedRules && string(deletion.GetRangeEnd()) == "\x00" {
+			if deletedFrom == nil || bytes.Compare(deletion.Key, deletedFrom) < 0 {
+				deletedFrom = deletion.Key
+			}
 		}
 		if status != StatusOK {
 			return status
 		}
 	}
-	if e.exceedsQuota(addedBytes) {
+	if e.exceedsQuota(addedBytes) && (!e.hasCorrectedRules || e.exceedsQuota(addedBytes-e.measureDeletions(operations))) {
 		return StatusNoSpace
 	}
 	return StatusOK
+}
+
+// measureDeletions returns the size of the keys that operations delete and do not put, as far as one step would get.
+func (e *editor) measureDeletions(operations []*pb.RequestOp) (freedBytes int64) {
+	isCounted := map[string]bool{}
+	for _, key := range listPutKeys(operations) {
+		isCounted[string(key)] = true
+	}
+	visitedCount := 0
+	for _, operation := range operations {
+		deletion := operation.GetRequestDeleteRange()
+		if deletion == nil {
+			continue
+		}
+		for key, current := range e.scanExistingVersions(ConvertRange(deletion.Key, deletion.RangeEnd)) {
+			if visitedCount++; visitedCount > MaxAtomicKeyCount {
+				return freedBytes
+			}
+			if !isCounted[string(key)] {
+				isCounted[string(key)] = true
+				e.loadValue(key, &current)
+				freedBytes += e.measureVersion(key, &current)
+			}
+		}
+	}
+	return freedBytes
 }
 
 // checkPut adds the growth that put causes to addedBytes.
@@ -199,25 +258,31 @@ func resolvePut(put *pb.PutRequest, current *version) version {
 // mayChangeKeyTwice reports whether another operation writes the key of a put. etcd refuses most such transactions, but
 // accepts a put beside a delete without an end, or before the delete of a later nested transaction.
 func mayChangeKeyTwice(operations []*pb.RequestOp) bool {
-	for index, operation := range operations {
-		put := operation.GetRequestPut()
-		if put == nil {
-			continue
-		}
-		for otherIndex, other := range operations {
-			if otherIndex != index && writesKey(other, put.Key) {
-				return true
-			}
-		}
+	if len(operations) < 2 {
+		return false
 	}
-	return false
+	putKeys := listPutKeys(operations)
+	slices.SortFunc(putKeys, bytes.Compare)
+	if len(slices.CompactFunc(putKeys, bytes.Equal)) < len(putKeys) {
+		return true
+	}
+	return slices.ContainsFunc(operations, func(operation *pb.RequestOp) bool {
+		deletion := operation.GetRequestDeleteRange()
+		if deletion == nil {
+			return false
+		}
+		index, _ := slices.BinarySearchFunc(putKeys, deletion.Key, bytes.Compare)
+		return index < len(putKeys) && ConvertRange(deletion.Key, deletion.RangeEnd).Contains(putKeys[index])
+	})
 }
 
-func writesKey(operation *pb.RequestOp, key []byte) bool {
-	if deletion := operation.GetRequestDeleteRange(); deletion != nil {
-		return ConvertRange(deletion.Key, deletion.RangeEnd).Contains(key)
+func listPutKeys(operations []*pb.RequestOp) (keys [][]byte) {
+	for _, operation := range operations {
+		if put := operation.GetRequestPut(); put != nil {
+			keys = append(keys, put.Key)
+		}
 	}
-	return operation.GetRequestPut() != nil && bytes.Equal(operation.GetRequestPut().Key, key)
+	return keys
 }
 
 // newOperationScan returns the rows that operation returns from snapshot, the state before it, or nil if it returns none.

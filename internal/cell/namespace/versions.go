@@ -138,6 +138,28 @@ func (v *view) findFirstRow(keys keyspace.Range, found *record.Record) bool {
 	return false
 }
 
+// scanExistingVersions is scanCurrentVersions without the deletions, whose number no budget of a write bounds.
+func (v *view) scanExistingVersions(keys keyspace.Range) iter.Seq2[[]byte, version] {
+	return func(yield func([]byte, version) bool) {
+		yieldKey := func(key []byte) bool {
+			current := v.findCurrentVersion(key)
+			return !current.exists() || yield(key, current)
+		}
+		if keys.IsSingleKey() {
+			yieldKey(keys.Start)
+			return
+		}
+		if keys.IsEmpty() {
+			return
+		}
+		for row := range v.rows.ScanRows(v.buildRange(KeySection, keys)) {
+			if !yieldKey(v.getSuffix(KeySection, row)) {
+				return
+			}
+		}
+	}
+}
+
 // scanCurrentVersions yields the keys of a range with their current versions, deletions included. The keys alias
 // the cell or keys.
 func (v *view) scanCurrentVersions(keys keyspace.Range) iter.Seq2[[]byte, version] {

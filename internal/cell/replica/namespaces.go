@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -60,4 +61,15 @@ func (m *Manager) ReadAppliedNamespace(id directory.GroupID, prefix, request []b
 		return nil
 	}
 	return r.cell.ReadNamespace(prefix, request)
+}
+
+// IsNamespaceStepDue is that method of the cell with id, if this node leads it. It does not wait for a running apply, and
+// then returns false.
+func (m *Manager) IsNamespaceStepDue(id directory.GroupID, target *namespace.Target) bool {
+	r := m.registry.Load().byID[id]
+	if r == nil || !r.group.IsLeader() || !r.cellMutex.TryRLock() {
+		return false
+	}
+	defer r.cellMutex.RUnlock()
+	return !r.isClosed.Load() && r.cell.GetRange().Contains(target.Prefix) && r.cell.IsNamespaceStepDue(target)
 }

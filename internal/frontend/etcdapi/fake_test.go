@@ -71,6 +71,7 @@ func (s *fakeStore) DeleteRow(key []byte) {
 }
 
 func (*fakeStore) GetDeadline(*record.Record) int64 { return 0 }
+func (*fakeStore) HasCorrectedRules() bool          { return true }
 func (*fakeStore) GetLostThrough() int64            { return 0 }
 func (*fakeStore) IsBeforeLoss(int64) bool          { return false }
 func (s *fakeStore) GetRevision() int64             { return s.revision }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -188,5 +189,18 @@ func TestOverloadedCallSucceedsSoonAfterOverloadOrFailsAtTimeout(t *testing.T) {
 				t.Errorf("an overload of %v ended the put after %v with %v", overload, time.Since(startedAt), err)
 			}
 		})
+	}
+}
+
+func TestNestedOperationsHaveCommonLimit(t *testing.T) {
+	service, _ := newFakeService(t)
+	for width, expected := range map[int]error{21: nil, 22: rpctypes.ErrGRPCTooManyOps} {
+		request := &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{newGet("a")}, width)}
+		for range 2 {
+			request = &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}}}, width)}
+		}
+		if _, err := service.Txn(t.Context(), request); !errors.Is(err, expected) {
+			t.Errorf("a transaction of %d operations ended with %v", width*width*width, err)
+		}
 	}
 }

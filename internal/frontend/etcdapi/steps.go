@@ -10,7 +10,7 @@ import (
 const stepRetryDelay = 100 * time.Millisecond
 
 // executeSteps completes the pending write of the namespace, or frees the memory of its compacted events. It reports whether
-// nothing remains. After a failure, a later call starts the steps again.
+// nothing remains. After a failure, a later call or the leader of the cell starts the steps again.
 func (c *call) executeSteps() (isComplete bool) {
 	for {
 		response, _, err := c.sendRequest(c.ctx, &namespace.Request{Kind: namespace.KindPurge})

@@ -153,7 +153,9 @@ func (s *Service) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 		return nil, err
 	}
 	if response.HasMore && request.Physical {
-		started.executeSteps()
+		if !started.executeSteps() {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
 	} else if response.HasMore {
 		started.startSteps()
 	}

@@ -15,10 +15,30 @@ import (
 // maxTxnOperations is etcd's default limit of the comparisons, and of the operations of a branch.
 const maxTxnOperations = 128
 
+// maxNestedOperations bounds the operations of all branches and levels of a transaction, which one command applies.
+const maxNestedOperations = namespace.MaxAtomicKeyCount
+
+// countOperations does not count the nested transactions themselves.
+func countOperations(request *pb.TxnRequest) (operationCount int) {
+	for _, branch := range [...][]*pb.RequestOp{request.Success, request.Failure} {
+		for _, operation := range branch {
+			if nested := operation.GetRequestTxn(); nested != nil {
+				operationCount += countOperations(nested)
+			} else {
+				operationCount++
+			}
+		}
+	}
+	return operationCount
+}
+
 // validateTxn returns the error with which etcd refuses request before its log.
 func validateTxn(request *pb.TxnRequest) error {
 	if err := validateOperations(request, maxTxnOperations); err != nil {
 		return err
+	}
+	if countOperations(request) > maxNestedOperations {
+		return rpctypes.ErrGRPCTooManyOps
 	}
 	for _, branch := range [...][]*pb.RequestOp{request.Success, request.Failure} {
 		if len(branch) > 1 || len(branch) == 1 && branch[0].GetRequestTxn() != nil {

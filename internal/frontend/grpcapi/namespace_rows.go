@@ -100,7 +100,7 @@ func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNam
 		// etcd has whole seconds, and a renewal must not shorten the lease.
 		seconds := math.Ceil(float64(lease.TtlMs) / float64(time.Second.Milliseconds()))
 		loaded := namespace.Lease{ID: lease.Id, TTL: max(int64(seconds), 1), Deadline: lease.ExpiresAt}
-		if loaded.Deadline == 0 {
+		if hasEnded := lease.TtlMs == 0 && lease.RemainingMs == 0; loaded.Deadline == 0 && !hasEnded {
 			remaining := int64(min(lease.RemainingMs, lease.TtlMs)) * time.Millisecond.Microseconds()
 			loaded.Deadline = r.backend.keys.GetClusterTime() + remaining
 		}

@@ -63,3 +63,6 @@ func ExcludeNamespaces(keys Range) []Range {
 	parts := []Range{keys.Intersect(Range{End: reserved.Start}), keys.Intersect(Range{Start: reserved.End})}
 	return slices.DeleteFunc(parts, Range.IsEmpty)
 }
+
+// NamespaceLeaseSection follows the prefix of a namespace in the key of each of its leases, which ends with the big-endian ID.
+const NamespaceLeaseSection = "l/"

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// namespaceScenario sends single requests to one namespace, and none of the further steps that the etcd API would.
+type namespaceScenario struct {
+	*scenario
+	target namespace.Target
+}
+
+func newNamespaceScenario(s *scenario, quotaBytes int64) *namespaceScenario {
+	s.waitForHealth()
+	creator := s.Nodes[0]
+	created, err := creator.running.NewNamespace()
+	s.requireSuccess(err)
+	created.Name, created.State, created.QuotaBytes = "acme", directory.NamespaceOpen, quotaBytes
+	var current *directory.Directory
+	change := state.NamespaceChange{Create: &created, HomeRegion: creator.Identity.Region}
+	creator.running.ChangeNamespace(change, 10*time.Second, func(changed *directory.Directory, _ error) { current = changed })
+	s.WaitUntil(10*time.Second, "the namespace exists", func() bool { return current != nil })
+	return &namespaceScenario{scenario: s, target: namespace.NewTarget(current.FindNamespace(created.Name))}
+}
+
+func (s *namespaceScenario) executeRequest(request *namespace.Request) *namespace.Response {
+	var result *cutlinev1.Result
+	startUnrecorded(s.Nodes[0], request.BuildOperation(&s.target), 20*time.Second, func(finished *cutlinev1.Result) { result = finished.Clone() })
+	s.WaitUntil(time.Minute, "the request has ended", func() bool { return result != nil })
+	response, err := namespace.DecodeResponse(result)
+	s.requireSuccess(err)
+	s.require(response.Status == namespace.StatusOK, "request %+v has status %d", request, response.Status)
+	return response
+}
+
+func (s *namespaceScenario) executeWrite(operation *pb.RequestOp) *namespace.Response {
+	return s.executeRequest(&namespace.Request{Kind: namespace.KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{operation}}})
+}
+
+func (s *namespaceScenario) putValue(key string, valueBytes int, lease int64) (revision int64) {
+	put := &pb.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes), Lease: lease}
+	return s.executeWrite(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}).Revision
+}
+
+func (s *namespaceScenario) describeAfter(delay time.Duration) *namespace.Response {
+	s.Scheduler.RunFor(delay)
+	return s.executeRequest(&namespace.Request{Kind: namespace.KindDescribe})
+}
+
+// startDeletion returns after the first step of a deletion of keyCount keys.
+func (s *namespaceScenario) startDeletion(keyCount int) {
+	for index := range keyCount {
+		s.putValue(fmt.Sprint(index), 1, 0)
+	}
+	s.target.StepKeyCount = 1
+	deletion := &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
+	response := s.executeWrite(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}})
+	s.require(response.IsPending, "the deletion has taken one step")
+}
+
+func TestLeaderCompletesDeletionOfNamespaceKeys(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(base *scenario) {
+		s := newNamespaceScenario(base, 1<<20)
+		s.startDeletion(5)
+		leader, _ := s.getRoles(s.FindCell(s.target.Prefix).ID)
+		restartNodes(leader)
+		s.waitForHealth()
+		described := s.describeAfter(5 * time.Second)
+		s.require(!described.IsPending && described.LiveBytes == 0, "the namespace has the state %+v", described)
+	})
+}
+
+func TestLeaderFreesCompactedHistoryOfIdleNamespace(t *testing.T) {
+	const valueBytes = 10_000
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(base *scenario) {
+		s := newNamespaceScenario(base, 1<<20)
+		var revision int64
+		for range 10 {
+			revision = s.putValue("key", valueBytes, 0)
+		}
+		s.executeRequest(&namespace.Request{Kind: namespace.KindCompact, Revision: revision})
+		described := s.describeAfter(20 * time.Second)
+		s.require(described.HistoryBytes < 2*valueBytes, "the history has %d bytes", described.HistoryBytes)
+	})
+}
+
+func TestLeaderBoundsHistoryOfExpiredNamespaceKeys(t *testing.T) {
+	const quotaBytes = 50_000
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(base *scenario) {
+		s := newNamespaceScenario(base, quotaBytes)
+		for id := int64(1); id <= 8; id++ {
+			s.executeRequest(&namespace.Request{Kind: namespace.KindGrantLease, Leases: []namespace.Lease{{ID: id, TTL: 2}}})
+			s.putValue(fmt.Sprint(id), quotaBytes/4, id)
+			s.Scheduler.RunFor(2 * time.Second)
+		}
+		described := s.describeAfter(20 * time.Second)
+		s.require(described.HistoryBytes <= quotaBytes, "the history has %d bytes", described.HistoryBytes)
+	})
+}
