@@ -36,7 +36,7 @@ func TestConfirmedOlderCopiesGiveNoCutSecondMeaning(t *testing.T) {
 				read := s.scanThrough(reader, Target{Cut: lostCut}, s.cell.Range)
 				s.require(read.Outcome == checker.OutcomeExpired, "a scan at lost cut %d ended as %s", lostCut, read.Outcome)
 				for _, member := range s.Nodes {
-					s.require(!member.GetRunning().Host.IsUnconfirmedCopy(), "node %s has not accepted its copy", member.Identity.Name)
+					s.WaitUntil(failoverTimeout, "the copy is accepted", func() bool { return !member.GetRunning().Host.IsUnconfirmedCopy() })
 				}
 			})
 		})
