@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
@@ -10,12 +9,12 @@ import (
 )
 
 type readBounds struct {
-	hasMaxStaleness  bool
-	maxStaleness     time.Duration
-	minRevision      int64
-	reportedRevision *int64
-	// lowestRevision is that of the results so far, or 0.
-	lowestRevision int64
+	hasMaxStaleness                bool
+	maxStaleness                   time.Duration
+	minRevision                    int64
+	reportedRevision, pageRevision *int64
+	// highestRevision is that of the results so far, or 0.
+	highestRevision int64
 }
 
 // MaxStaleness lets a replica or a mirror in the region of the node answer a Get or a List without a quorum. The result
@@ -37,10 +36,17 @@ func MinRevision(revision int64) ReadOption {
 }
 
 // ReportRevision makes a Get or a List store in revision a revision through which its result includes every write. A
-// Get also does so for an absent key. A List stores the lowest revision of its pages so far, before it yields each.
+// Get also does so for an absent key. A List stores the highest revision of its pages so far, before it yields each.
+// That is the minimum for a later read that must not go back in time.
 // A List requires one of the two bounds with it.
 func ReportRevision(revision *int64) ReadOption {
 	return func(settings *readSettings) { settings.bounds.reportedRevision = revision }
+}
+
+// ReportPageRevision is ReportRevision for the revision of each page alone. A watch that must miss no write after a List
+// starts at the lowest of them.
+func ReportPageRevision(revision *int64) ReadOption {
+	return func(settings *readSettings) { settings.bounds.pageRevision = revision }
 }
 
 // applyBounds sets the bounds of operation, and fails if s has any other option.
@@ -57,7 +63,7 @@ func (s *readSettings) applyBounds(operation *cutlinev1.Operation) error {
 	operation.MaxStalenessMs = uint32(min(bounds.maxStaleness.Milliseconds(), math.MaxUint32))
 	operation.MinRevision = bounds.minRevision
 	isList := operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST
-	if isList && bounds.reportedRevision != nil && !operation.HasReadBounds() {
+	if isList && (bounds.reportedRevision != nil || bounds.pageRevision != nil) && !operation.HasReadBounds() {
 		return newInvalidError("ReportRevision requires MaxStaleness or a positive MinRevision in a List")
 	}
 	return nil
@@ -117,8 +123,11 @@ func (c *Client) awaitRead(
 
 // reportRevision takes the revision through which a result is complete.
 func (b *readBounds) reportRevision(revision int64) {
+	b.highestRevision = max(b.highestRevision, revision)
 	if b.reportedRevision != nil {
-		b.lowestRevision = min(revision, cmp.Or(b.lowestRevision, revision))
-		*b.reportedRevision = b.lowestRevision
+		*b.reportedRevision = b.highestRevision
+	}
+	if b.pageRevision != nil {
+		*b.pageRevision = revision
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -142,5 +143,51 @@ func TestLostOwnWriteIsReportedOnce(t *testing.T) {
 	for _, expected := range []error{ErrExpired, ErrNotFound} {
 		_, err = c.Get(t.Context(), "key", MaxStaleness(time.Second))
 		checkError(t, err, expected)
+	}
+}
+
+func TestListReportsHighestRevisionAndThatOfEachPage(t *testing.T) {
+	pageRevisions := map[string]int64{"": 20, "m": 10, "t": 30}
+	nextKeys := map[string]string{"": "m", "m": "t"}
+	c := connectClient(t, startNode(t, &fakeNode{handleOperation: func(list *cutlinev1.Operation) *cutlinev1.Result {
+		start := string(list.Key)
+		rows := []*cutlinev1.Row{{Key: []byte(start + "a"), Revision: 1}}
+		return &cutlinev1.Result{Revision: pageRevisions[start], Rows: rows, NextKey: []byte(nextKeys[start])}
+	}}))
+	var highest, page int64
+	var reported []int64
+	for _, err := range c.List(t.Context(), Prefix(""), 0, MinRevision(1), ReportRevision(&highest), ReportPageRevision(&page)) {
+		checkError(t, err, nil)
+		reported = append(reported, highest, page)
+	}
+	if actual, expected := fmt.Sprint(reported), "[20 20 20 10 30 30]"; actual != expected {
+		t.Errorf("the reported revisions are %s; expected %s", actual, expected)
+	}
+}
+
+func TestRevocationCoversLeasedWriteWithUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	c := connectClient(t, startNode(t, &fakeNode{handleTxn: func(call context.Context) (*cutlinev1.TxnResponse, error) {
+		cancel()
+		<-call.Done()
+		return nil, call.Err()
+	}}))
+	_, err := c.Put(ctx, "key", nil, WithLease(1))
+	checkError(t, err, ErrOutcomeUnknown)
+	c.ownWrites.recordRevocation(20)
+	if revision := findKeyRevision(c, "key"); revision != 20 {
+		t.Errorf("a read of the key requires revision %d; expected 20", revision)
+	}
+}
+
+func TestResumedRevertCoversKeyThatItOnlyReads(t *testing.T) {
+	c := new(Client)
+	c.trackOwnWrites()
+	run := revertRun{client: c, job: new(Revert), report: func(RevertEntry) error { return nil }}
+	run.reportEntries(&cutlinev1.RevertResponse{Entries: []*cutlinev1.RevertEntry{{
+		Difference: &cutlinev1.Difference{Key: []byte("key")}, Outcome: cutlinev1.RevertOutcome_REVERT_OUTCOME_UNCHANGED, ReadAt: 20,
+	}}})
+	if revision := findKeyRevision(c, "key"); revision != 20 {
+		t.Errorf("a read of the key requires revision %d; expected 20", revision)
 	}
 }

@@ -100,7 +100,7 @@ func (c *Cache) getStateAge(state *cacheState) time.Duration {
 }
 
 func (c *Client) getInstant() freshness.Instant {
-	return freshness.Instant{Elapsed: c.getElapsed(), WallTime: time.Now().UnixMicro()}
+	return freshness.Instant{Elapsed: c.getElapsed(), WallTime: c.getWallTime().UnixMicro()}
 }
 
 // Get returns the row of key, or ErrNotFound. key must have the prefix of c.

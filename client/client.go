@@ -77,7 +77,9 @@ type Client struct {
 	certificates *certificates.Store
 	// getElapsed reads the monotonic clock. All times in this package are its values.
 	getElapsed func() time.Duration
-	random     *rand.Rand
+	// getWallTime only shows that the monotonic clock has stopped.
+	getWallTime func() time.Time
+	random      *rand.Rand
 	// simulation is nil outside the simulation.
 	simulation *clientenv.Environment
 	// loop is set by NewOnLoop.
@@ -87,7 +89,7 @@ type Client struct {
 	// directoryVersion is the highest that SetRule or a change of a node has returned.
 	directoryVersion atomic.Int64
 	cluster          *clusterBinding
-	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
+	// pinReleases is read-locked for each pin of KeepSnapshot, and each lease of a failed call, that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
 	lockQueues   lockQueueSet
@@ -169,6 +171,7 @@ func New(config Config) (*Client, error) {
 		"the client has reached its limit of %d outstanding operations", config.MaxOutstanding)
 	startTime := time.Now()
 	c.getElapsed = func() time.Duration { return time.Since(startTime) }
+	c.getWallTime = time.Now
 	for _, address := range config.Endpoints {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
 			return nil, newInvalidError("endpoint %q does not have the form HOST:PORT", address)

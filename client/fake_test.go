@@ -43,6 +43,7 @@ type fakeNode struct {
 	handleRenewPin  func(*cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error)
 	handleCreatePin func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error)
 
+	handleTxn         func(context.Context) (*cutlinev1.TxnResponse, error)
 	handleLocateCells func() (*cutlinev1.LocateCellsResponse, error)
 
 	address                         string
@@ -174,6 +175,13 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 
 func (f *fakeNode) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
 	return f.handleScan(request, stream)
+}
+
+func (f *fakeNode) Txn(ctx context.Context, request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, error) {
+	if f.handleTxn == nil {
+		return f.UnimplementedStoreServer.Txn(ctx, request)
+	}
+	return f.handleTxn(ctx)
 }
 
 func (f *fakeNode) LocateCells(context.Context, *cutlinev1.LocateCellsRequest) (*cutlinev1.LocateCellsResponse, error) {

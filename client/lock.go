@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/freshness"
 )
 
 // abandonTimeout is short, because the lease of a failed acquisition also expires by itself.
@@ -30,6 +33,33 @@ type FencingToken struct {
 type Lock struct {
 	*Session
 	Token FencingToken
+
+	// ctx is nil in a Lock that a program has built itself.
+	ctx context.Context
+}
+
+// GetContext returns a context that ends with that of the Session, and once the key of the lock may have been deleted
+// or taken over. The key is read as often as the lease is renewed. The Session continues until Close.
+func (l *Lock) GetContext() context.Context {
+	return cmp.Or(l.ctx, l.Session.GetContext())
+}
+
+// newLock returns the lock of token, whose put was acknowledged at acquiredAt.
+func (s *Session) newLock(token FencingToken, ttl time.Duration, acquiredAt freshness.Instant) *Lock {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	go func() {
+		cancel(s.client.confirmUntilEnd(ctx, ttl, acquiredAt, func(ctx context.Context) error {
+			row, err := s.client.Get(ctx, token.Key)
+			if err != nil {
+				return fmt.Errorf("read the lock %q: %w", token.Key, err)
+			}
+			if row.Lease != token.Lease || row.CreateRevision > token.Revision {
+				return fmt.Errorf("the lock %q was taken over at revision %d", token.Key, row.Revision)
+			}
+			return nil
+		}))
+	}()
+	return &Lock{Session: s, Token: token, ctx: ctx}
 }
 
 // AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters queue,
@@ -68,12 +98,11 @@ func (c *Client) TryAcquireLock(ctx context.Context, key string, value []byte, t
 		var revision int64
 		revision, err = c.Put(ctx, key, value, IfAbsent(), WithLease(session.Lease))
 		if err == nil {
-			return &Lock{Session: session, Token: FencingToken{Lease: session.Lease, Revision: revision, Key: key}}, nil
+			return session.newLock(FencingToken{Lease: session.Lease, Revision: revision, Key: key}, ttl, c.getInstant()), nil
 		}
 		// This also deletes the key if the put has taken effect after all.
-		closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
-		defer cancel()
-		_ = session.Close(closeContext)
+		session.cancel(ErrSessionEnded)
+		c.abandonLease(ctx, session.Lease)
 	}
 	if cutlinev1.FindError(err).IsLeaseNotFound() {
 		return nil, ConvertError(newUnavailable("acquiring the lock %q took longer than its TTL of %v", key, ttl))

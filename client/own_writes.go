@@ -185,7 +185,7 @@ func (r *writtenRange) includeRange(other writtenRange) {
 
 // addRange joins added with the ranges that it overlaps. It does not retain the keys of added.
 func (w *ownWrites) addRange(added writtenRange) {
-	if added.revision == 0 || added.keys.IsEmpty() {
+	if added.revision == 0 && !added.hasLease || added.keys.IsEmpty() {
 		return
 	}
 	w.mutex.Lock()

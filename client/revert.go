@@ -147,9 +147,12 @@ func (r *revertRun) resolveSnapshots(response *cutlinev1.RevertResponse) (isProg
 func (r *revertRun) reportEntries(response *cutlinev1.RevertResponse) (isProgress, isLast bool) {
 	r.responseCount++
 	for _, entry := range response.Entries {
-		r.client.observeRevision(entry.Revision)
-		if entry.Revision != 0 && r.client.ownWrites.noteWrite() {
-			r.client.ownWrites.recordRange(keyspace.NewKeyRange(entry.Difference.GetKey()), entry.Revision)
+		// A stream whose response was lost may have written a key that this one only reads.
+		if revision := max(entry.Revision, entry.ReadAt); revision != 0 && !r.job.IsDryRun {
+			r.client.observeRevision(revision)
+			if r.client.ownWrites.noteWrite() {
+				r.client.ownWrites.recordRange(keyspace.NewKeyRange(entry.Difference.GetKey()), revision)
+			}
 		}
 		converted := RevertEntry{convertDifference(entry.Difference), entry.Outcome, entry.Revision}
 		r.job.Keys.Start = converted.Key

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/muralto/cutline/internal/model/freshness"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	minAlignedInterval = 5 * renewalAlignment
 	// leaseRetryDelay separates the calls of a session or a lock after a failure.
 	leaseRetryDelay = 50 * time.Millisecond
+	// suspendCheckInterval bounds the time in which a session notices that its machine was suspended.
+	suspendCheckInterval = 250 * time.Millisecond
 )
 
 // ErrSessionEnded is the cause of the end of the context of a Session.
@@ -31,45 +35,96 @@ type Session struct {
 	cancel context.CancelCauseFunc
 }
 
-// OpenSession grants a lease and renews it until Close. ctx limits only this call.
+// OpenSession grants a lease and renews it until Close. ctx limits only this call. It fails with ErrRefused if each call
+// for the lease takes over half of ttl until its timeout.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
-	requestedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout(ctx))
+	defer cancel()
+	requestedAt := c.getInstant()
 	granted, err := c.GrantLease(ctx, ttl)
+	if err != nil {
+		return nil, err
+	}
 	// A slow call, as through a failover, leaves too little of the TTL that is certain.
-	for err == nil && time.Since(requestedAt) > ttl/2 {
-		requestedAt = time.Now()
+	for err == nil && c.measureAge(requestedAt) > ttl/2 {
+		requestedAt = c.getInstant()
 		_, err = c.RenewLease(ctx, granted.ID)
 	}
 	if err != nil {
+		c.abandonLease(ctx, granted.ID)
+		if isTransient(err) {
+			refusal := newUnavailable("no renewal of the new lease has taken less than half of its TTL of %v: %v", ttl, err)
+			return nil, &Error{Detail: refusal, cause: ctx.Err()}
+		}
 		return nil, err
 	}
 	session := &Session{Lease: granted.ID, client: c}
 	session.ctx, session.cancel = context.WithCancelCause(context.Background())
-	go func() { session.cancel(session.renewUntilEnd(ttl, requestedAt)) }()
+	go func() {
+		session.cancel(c.confirmUntilEnd(session.ctx, ttl, requestedAt, func(ctx context.Context) error {
+			if _, err := c.RenewLease(ctx, session.Lease); err != nil {
+				return fmt.Errorf("renew lease %v: %w", session.Lease, err)
+			}
+			return nil
+		}))
+	}()
 	return session, nil
 }
 
+// abandonLease revokes the lease of a failed call. Once ctx has ended, only Close waits for that.
+func (c *Client) abandonLease(ctx context.Context, lease LeaseID) {
+	ended := make(chan struct{})
+	c.pinReleases.RLock()
+	go func() {
+		defer close(ended)
+		defer c.pinReleases.RUnlock()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+		defer cancel()
+		_, _ = c.RevokeLease(ctx, lease)
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+}
+
 // GetContext returns a context that ends once the lease may have ended: after Close, after a renewal
-// has found it revoked, or when no renewal was acknowledged for a whole TTL. A paused process learns of
-// that late, so only WithFence makes its writes safe.
+// has found it revoked, or when no renewal was acknowledged for a whole TTL, by the monotonic or the wall clock.
+// A paused process learns of that late, so only WithFence makes its writes safe.
 func (s *Session) GetContext() context.Context { return s.ctx }
 
-// renewUntilEnd returns the cause of the end. renewedAt is the start of the last successful call.
-func (s *Session) renewUntilEnd(ttl time.Duration, renewedAt time.Time) error {
-	for renewAt := getRenewalTime(renewedAt, ttl); sleepFor(s.ctx, time.Until(renewAt)); {
-		expiresAt := renewedAt.Add(ttl)
-		requestedAt := time.Now()
-		ctx, cancel := context.WithDeadline(s.ctx, expiresAt)
-		_, err := s.client.RenewLease(ctx, s.Lease)
+func (c *Client) measureAge(start freshness.Instant) time.Duration {
+	return start.MeasureAge(c.getInstant())
+}
+
+// confirmUntilEnd calls confirm renewalsPerTTL times in each ttl, until ctx ends, confirm fails for good, or no call
+// that started within ttl has succeeded. It returns the cause of the end. confirmedAt is the start of the last success.
+func (c *Client) confirmUntilEnd(
+	ctx context.Context, ttl time.Duration, confirmedAt freshness.Instant, confirm func(context.Context) error,
+) error {
+	getDelay := func() time.Duration {
+		return time.Until(getRenewalTime(time.Now().Add(-c.measureAge(confirmedAt)), ttl))
+	}
+	for dueAt := time.Now().Add(getDelay()); sleepFor(ctx, min(time.Until(dueAt), suspendCheckInterval)); {
+		remaining := ttl - c.measureAge(confirmedAt)
+		if remaining <= 0 {
+			return fmt.Errorf("%w: nothing was confirmed within the TTL of %v", ErrSessionEnded, ttl)
+		}
+		if time.Now().Before(dueAt) && remaining > ttl-ttl/renewalsPerTTL {
+			continue
+		}
+		requestedAt := c.getInstant()
+		callContext, cancel := context.WithTimeout(ctx, remaining)
+		err := confirm(callContext)
 		cancel()
 		switch {
 		case err == nil:
-			renewedAt = requestedAt
-			renewAt = getRenewalTime(renewedAt, ttl)
-		case isTransient(err) && time.Until(expiresAt) > leaseRetryDelay:
-			renewAt = time.Now().Add(leaseRetryDelay)
+			confirmedAt = requestedAt
+			dueAt = time.Now().Add(getDelay())
+		case isTransient(err) && ttl-c.measureAge(confirmedAt) > leaseRetryDelay:
+			dueAt = time.Now().Add(leaseRetryDelay)
 		default:
-			return fmt.Errorf("%w: renew lease %v: %w", ErrSessionEnded, s.Lease, err)
+			return fmt.Errorf("%w: %w", ErrSessionEnded, err)
 		}
 	}
 	return ErrSessionEnded

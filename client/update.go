@@ -65,26 +65,51 @@ func (c *Client) Update(ctx context.Context, update func(tx *Tx) error) error {
 	}
 }
 
-// commitUpdate commits tx, or only validates its reads if updateErr is not nil.
+// commitUpdate commits tx. An error of the function or an invalid call may stem from rows that never existed together,
+// so it is final only if the reads of tx are still current.
 func (c *Client) commitUpdate(ctx context.Context, tx *Tx, updateErr error) (hasConflict bool, _ error) {
-	if tx.err != nil {
-		return false, cmp.Or(updateErr, tx.err)
+	failure := cmp.Or(updateErr, tx.err)
+	if tx.err != nil && !errors.Is(tx.err, ErrInvalid) {
+		return false, failure
 	}
-	if updateErr != nil {
-		tx.txn.Then = nil
+	if failure == nil && len(tx.txn.Then) > 0 {
+		if hasConflict, failure = c.executeUpdate(ctx, tx.txn); !errors.Is(failure, ErrInvalid) {
+			return hasConflict, failure
+		}
 	}
-	if len(tx.txn.Then) == 0 && len(tx.txn.If) <= 1 {
-		return false, updateErr
+	if len(tx.txn.If) <= 1 {
+		return false, failure
 	}
-	request, err := tx.txn.buildRequest()
+	hasConflict, err := c.executeUpdate(ctx, Txn{If: tx.txn.If})
+	if errors.Is(err, ErrInvalid) {
+		// No transaction can have all these reads, as if they span key groups.
+		failure = cmp.Or(failure, err)
+		hasConflict, err = c.hasChangedRead(ctx, tx)
+	}
+	return hasConflict, cmp.Or(err, failure)
+}
+
+func (c *Client) executeUpdate(ctx context.Context, txn Txn) (hasConflict bool, _ error) {
+	request, err := txn.buildRequest()
 	if err != nil {
 		return false, err
 	}
 	response, err := c.ExecuteTxn(ctx, request)
-	if err != nil {
-		return false, err
+	return err == nil && !response.Succeeded, err
+}
+
+// hasChangedRead reads each key of tx again. If none has changed, all its rows existed together after its last read.
+func (c *Client) hasChangedRead(ctx context.Context, tx *Tx) (bool, error) {
+	for key, read := range tx.reads {
+		row, err := c.Get(ctx, key)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return false, err
+		}
+		if row.Revision != read.row.Revision {
+			return true, nil
+		}
 	}
-	return !response.Succeeded, updateErr
+	return false, nil
 }
 
 // Get returns the row of key, or ErrNotFound. It returns the same each time, unless t has put or deleted key. The row

@@ -52,7 +52,7 @@ func (f *boundFlags) listOptions() []client.ReadOption {
 	if len(f.options) == 0 {
 		return nil
 	}
-	return append(slices.Clip(f.options), client.ReportRevision(&f.completeRevision))
+	return append(slices.Clip(f.options), client.ReportPageRevision(&f.completeRevision))
 }
 
 // appendCompleteRevision adds that member to the open JSON object of a row, if the read has bounds.

@@ -74,7 +74,7 @@ func (a *Actor) readOwnWrite() {
 	bounds := ReadBounds{MaxStaleness: a.chooseMaxStaleness(), OwnWrite: KeyRevision{key, put.Revision}}
 	var revision int64
 	options := []client.ReadOption{
-		client.MaxStaleness(time.Duration(bounds.MaxStaleness) * time.Microsecond), client.ReportRevision(&revision),
+		client.MaxStaleness(time.Duration(bounds.MaxStaleness) * time.Microsecond), client.ReportPageRevision(&revision),
 	}
 	if a.random.IntN(2) == 0 {
 		a.runCall(&Call{Kind: "own-get", Bounds: bounds}, func(ctx context.Context, call *Call) error {
@@ -93,9 +93,8 @@ func (a *Actor) readOwnWrite() {
 			if err != nil {
 				return err
 			}
-			// Both revisions are at most that of the page, so row is the state of its key at the higher one.
 			call.Reads = append(call.Reads,
-				Read{Keys: getKeyRange(row.Key), Revision: max(revision, row.Revision), Rows: []Version{convertClientRow(row)}})
+				Read{Keys: getKeyRange(row.Key), Revision: revision, Rows: []Version{convertClientRow(row)}})
 		}
 		if !slices.ContainsFunc(call.Reads, func(read Read) bool { return read.Keys.Start == key }) {
 			call.Reads = append(call.Reads, Read{Keys: getKeyRange(key), Revision: revision})

@@ -770,7 +770,9 @@ type RevertEntry struct {
 	Difference *Difference   `protobuf:"bytes,1,opt,name=difference,proto3" json:"difference,omitempty"`
 	Outcome    RevertOutcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=cutline.v1.RevertOutcome" json:"outcome,omitempty"`
 	// The revision of the write, or 0.
-	Revision      int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The revision at which a key that was not written has been read, or 0. It covers the write of an earlier attempt.
+	ReadAt        int64 `protobuf:"varint,4,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +824,13 @@ func (x *RevertEntry) GetOutcome() RevertOutcome {
 func (x *RevertEntry) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *RevertEntry) GetReadAt() int64 {
+	if x != nil {
+		return x.ReadAt
 	}
 	return 0
 }
@@ -958,13 +967,14 @@ const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12%\n" +
-	"\x0eafter_revision\x18\a \x01(\x03R\rafterRevision\"\x96\x01\n" +
+	"\x0eafter_revision\x18\a \x01(\x03R\rafterRevision\"\xaf\x01\n" +
 	"\vRevertEntry\x126\n" +
 	"\n" +
 	"difference\x18\x01 \x01(\v2\x16.cutline.v1.DifferenceR\n" +
 	"difference\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.cutline.v1.RevertOutcomeR\aoutcome\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xae\x01\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x17\n" +
+	"\aread_at\x18\x04 \x01(\x03R\x06readAt\"\xae\x01\n" +
 	"\x0eRevertResponse\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.cutline.v1.RevertEntryR\aentries\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12(\n" +

@@ -248,8 +248,10 @@ func (t *task) handleResult(result *cutlinev1.Result, isDryRun bool) {
 		t.failure = t.unknownOutcome // The put can still take effect.
 	case t.hasExpired:
 		t.entry.Outcome = classifyExpiredRow(t.entry.Difference, result.Row)
+		t.entry.ReadAt = result.Revision
 	case t.needsRead:
 		t.entry.Outcome = classifyCurrentRow(t.entry.Difference, result.Row, isDryRun)
+		t.entry.ReadAt = result.Revision
 	default:
 		t.entry.Outcome = cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED
 		t.entry.Revision = result.Revision

@@ -22,11 +22,16 @@ type Instant struct {
 }
 
 // GetMaxAge returns an upper bound of the real time from i to now, if either clock has run at 90% of the real rate or
-// more. A time daemon can slow both by up to 10%. The monotonic clock stops while the machine is suspended, and the
-// wall clock can be set back, so the larger difference counts.
+// more. A time daemon can slow both by up to 10%.
 func (i Instant) GetMaxAge(now Instant) time.Duration {
-	measured := max(now.Elapsed-i.Elapsed, time.Duration(now.WallTime-i.WallTime)*time.Microsecond)
+	measured := i.MeasureAge(now)
 	return measured + measured/9
+}
+
+// MeasureAge returns the time from i to now. The monotonic clock stops while the machine is suspended, and the wall
+// clock can be set back, so the larger difference counts.
+func (i Instant) MeasureAge(now Instant) time.Duration {
+	return max(now.Elapsed-i.Elapsed, time.Duration(now.WallTime-i.WallTime)*time.Microsecond)
 }
 
 // Proof is the result of one probe.
