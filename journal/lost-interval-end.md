@@ -10,7 +10,7 @@ A region that moved ahead while it was cut off issued revisions above that end. 
 | How the lost nodes got ahead of the survivors | Bound |
 | --- | --- |
 | Before the root lost contact | The lead that the root has recorded, as before. |
-| Later, while a survivor still received the log | That replica continues its last revisions on its monotonic clock. It forgets this at a restart. |
+| Later, while a survivor still received the log | That replica continues its last revisions on its monotonic clock. After a restart, a log that is still ahead of the cluster time continues to the wall time of its node, if that shows a plausible downtime. |
 | By small steps after the last contact | The budget of those steps: 1 s, which the delay between the surveys covers, and 1/2000 of the silence. |
 | The survivors are behind, as after a suspend | Their wall clocks show it, and the command refuses until an operator has corrected or accepted them. In the simulation it otherwise recovered with an end a minute too early. |
 | By a large step to a wrong time after the last contact | None. |
@@ -82,4 +82,7 @@ These further options were rejected on paper.
 - Nodes that return could extend the interval to their last revision. The new epoch may have used those revisions by then, and published cuts would stop being readable (I5). Destroyed nodes never return.
 - A source that has restarted could add the whole silence of the cell to its last revision. With correct clocks, a region that was cut off for a day would then accept no write for a further day.
 
-`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` and `TestKnownBugLostIntervalOmitsStepThatOnlyRestartedSourceHasSeen` show the remaining cases.
+`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` and `TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource` show the remaining cases.
+
+The second lies outside the proof. A restarted source whose log is no longer ahead could still use its wall clock. One wrong clock would then stop the writes of the recovered cell for up to 7 days,
+so that needs a durable pair of a revision and a wall time, and the silence of the cell as a limit. It is not built. Nor is the residue option with tokens that start with their epoch, which would remove its last objection.

@@ -46,7 +46,7 @@ type Disk struct {
 	isRestored bool
 	// isConfirmed is set once an operator has stated that the copy is current, and isLossAccepted that it may be older.
 	isConfirmed, isLossAccepted bool
-	sources     copySources
+	sources                     copySources
 	// isUpgraded selects upgradedIdentityVersion.
 	isUpgraded bool
 }

@@ -25,15 +25,27 @@ func (s *survey) boundLostRevisions(lost lostCell) (bound int64) {
 	}
 	partnerReplicas := s.replicas[s.findMergePartner(lost.ID)]
 	for _, survivor := range slices.Concat(s.replicas[lost.ID], s.replicas[lost.source.Group], partnerReplicas) {
-		bound = max(bound, survivor.Position+1, survivor.LogTime)
+		bound = max(bound, survivor.Position+1, survivor.LogTime, s.continueLogAcrossDowntime(survivor))
 	}
 	return bound
 }
 
-// checkClusterTime returns an error if the survivors are behind most of their wall clocks, as after a suspend. The
-// lost nodes may have had the time of those clocks. The interval cannot just end at that time, because the clocks may
-// be wrong by years, and the recovered cells would accept no write until then.
-func (s *survey) checkClusterTime() error {
+// continueLogAcrossDowntime returns the wall time of the node of survivor if the lost voters may have followed it, or
+// else 0. LogTime omits the downtime of a replica that has restarted. A log that is ahead of the cluster time shows that
+// its region has stepped to wall clocks which are ahead, and those have kept running.
+func (s *survey) continueLogAcrossDowntime(survivor *replicaReport) int64 {
+	report := s.reports[survivor.ID.GetNode()]
+	logTime := max(survivor.Position, survivor.LogTime)
+	clusterTime, _ := s.findMedianTimes()
+	isLogAhead := clusterTime != 0 && logTime > clusterTime+clock.MaxRegionOffset
+	if isLogAhead && clock.IsPlausibleDowntime(report.WallTime-logTime) {
+		return report.WallTime
+	}
+	return 0
+}
+
+// findMedianTimes returns the lower medians of the nodes with a valid cluster time, or zeros.
+func (s *survey) findMedianTimes() (clusterTime, wallTime int64) {
 	var clusterTimes, wallTimes []int64
 	for _, report := range s.reports {
 		if report.ClusterTime != 0 {
@@ -42,12 +54,20 @@ func (s *survey) checkClusterTime() error {
 		}
 	}
 	if len(clusterTimes) == 0 {
-		return nil
+		return 0, 0
 	}
 	slices.Sort(clusterTimes)
 	slices.Sort(wallTimes)
 	median := (len(clusterTimes) - 1) / 2
-	lag := wallTimes[median] - clusterTimes[median]
+	return clusterTimes[median], wallTimes[median]
+}
+
+// checkClusterTime returns an error if the survivors are behind most of their wall clocks, as after a suspend. The
+// lost nodes may have had the time of those clocks. The interval cannot just end at that time, because the clocks may
+// be wrong by years, and the recovered cells would accept no write until then.
+func (s *survey) checkClusterTime() error {
+	clusterTime, wallTime := s.findMedianTimes()
+	lag := wallTime - clusterTime
 	if lag <= clock.MaxRegionOffset {
 		return nil
 	}

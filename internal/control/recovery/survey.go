@@ -19,7 +19,7 @@ type nodeReport struct {
 	Replicas         []*replicaReport `json:"replicas"`
 	// FeatureLevel is the level that the node supports, or 0 if its release does not report it.
 	FeatureLevel directory.FeatureLevel `json:"feature_level,omitempty"`
-	// ClusterTime and WallTime are 0 unless the cluster time of the node is valid.
+	// ClusterTime is 0 unless the cluster time of the node is valid.
 	ClusterTime int64 `json:"cluster_time,omitempty"`
 	WallTime    int64 `json:"wall_time,omitempty"`
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
@@ -84,9 +84,10 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
 				FeatureLevel: s.config.FeatureLevel, Copy: s.buildCopyReport(),
 			}
-			if reading := s.config.Clock.GetReading(); reading.Trust == clock.TrustValid {
+			reading := s.config.Clock.GetReading()
+			report.WallTime = reading.WallTime
+			if reading.Trust == clock.TrustValid {
 				report.ClusterTime = reading.ClusterTime
-				report.WallTime = reading.WallTime
 			}
 			report.PendingRoots = slices.DeleteFunc(s.config.ListPending(), func(pending Pending) bool { return !pending.IsRoot() })
 			if group := s.config.Host.GetGroup(directory.RootGroupID); group != nil {

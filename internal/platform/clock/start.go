@@ -25,7 +25,7 @@ func (c *Cluster) PermitStartAlone() { c.mayStartAlone.Store(true) }
 
 func isPlausibleStart(wallTime, lastTime int64) bool {
 	downtime := wallTime - lastTime
-	return lastTime == 0 || downtime >= -MaxWallClockLead && downtime <= maxPlausibleDowntime
+	return lastTime == 0 || IsPlausibleDowntime(downtime)
 }
 
 // joinTime returns the first time of a node in a region whose medians are lower and upper. It
@@ -141,4 +141,9 @@ func (r RemoteRegions) correctStartTime(proposed int64, isWallTime bool) int64 {
 		return median
 	}
 	return proposed
+}
+
+// IsPlausibleDowntime reports whether a starting node would believe wall clocks that show downtime, in microseconds.
+func IsPlausibleDowntime(downtime int64) bool {
+	return downtime >= -MaxWallClockLead && downtime <= maxPlausibleDowntime
 }

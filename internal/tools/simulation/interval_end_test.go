@@ -168,21 +168,34 @@ func TestDriftMarginDelaysWritesAndShortensNoTTL(t *testing.T) {
 	})
 }
 
-// The source has the lead in its log, but cannot tell for how long it was down.
-func TestKnownBugLostIntervalOmitsStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
+// recoverFromRestartedSource stops the only replica that will survive while its region is ahead, and starts it after
+// 13 s and extraDowntime. It returns the end of the interval, and the last revision of the lost voters.
+func (s *scenario) recoverFromRestartedSource(extraDowntime time.Duration) (lostThrough, revision int64) {
+	s.StopLoad()
+	region := s.ListRegionNodes(2)
+	source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
+	s.partitionNodes(region...)
+	s.restartAhead(region...)
+	s.Scheduler.RunFor(failoverTimeout)
+	source.Kill()
+	s.Scheduler.RunFor(3*time.Second + extraDowntime)
+	revision = s.destroyNodes(excludeNodes(region, source))
+	source.Start()
+	s.Scheduler.RunFor(2 * time.Second)
+	return s.recoverCell(s.ListRegionNodes(1)...).LostThrough, revision
+}
+
+func TestLostIntervalCoversStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
 	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
-		s.StopLoad()
-		region := s.ListRegionNodes(2)
-		source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
-		s.partitionNodes(region...)
-		s.restartAhead(region...)
-		s.Scheduler.RunFor(failoverTimeout)
-		source.Kill()
-		s.Scheduler.RunFor(3 * time.Second)
-		revision := s.destroyNodes(excludeNodes(region, source))
-		source.Start()
-		s.Scheduler.RunFor(2 * time.Second)
-		recovered := s.recoverCell(s.ListRegionNodes(1)...)
-		s.require(recovered.LostThrough < revision, "the interval {%v} has revision %d, so the known bug is fixed", recovered, revision)
+		lostThrough, revision := s.recoverFromRestartedSource(0)
+		s.require(lostThrough >= revision, "the interval ends at %d, and omits revision %d", lostThrough, revision)
+	})
+}
+
+// The cluster time has passed the log of the source, which therefore shows no lead.
+func TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		lostThrough, _ := s.recoverFromRestartedSource(lostRegionLead)
+		s.require(lostThrough <= s.GetTrueTime(), "the interval ends at %d, with a lead, so the known bug is fixed", lostThrough)
 	})
 }
