@@ -206,7 +206,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if write.operationType.IsCommitStep() {
 		return c.applyCommitStep(write, entryTime, observer)
 	}
-	if outcome, isRetry := c.results.findOutcome(&write.attempt); isRetry {
+	if outcome, isRetry, _ := c.findTxnOutcome(&write.attempt); isRetry {
 		if outcome.code == codeRequestIDReused && !c.keys.Contains(write.key) {
 			// The owner of the key may lack the other result, and may have executed write.
 			return Outcome{revision: c.revision, code: codeNotOwned}

@@ -90,6 +90,8 @@ type commitTiming struct {
 	applyTime int64
 	// ttlRevision is that of the last transaction that has started a TTL, whose deadline may equal the previous one.
 	ttlRevision int64
+	// ttlAge is the transaction.getTTLAge of that transaction.
+	ttlAge int64
 	// slowCommits covers the delays above minGracePeriod through slowRevision, until a report does.
 	slowCommits  gracePeriod
 	slowRevision int64
@@ -104,6 +106,13 @@ func (c *Cell) SetApplyTime(clusterTime int64) { c.timing.applyTime = clusterTim
 func (c *Cell) timeDeadline(deadline int64) (commitDelay int64) {
 	grace := &c.expiry.grace
 	commitDelay = c.timing.applyTime - c.revision
+	if age := c.timing.ttlAge; age > 0 && c.timing.ttlRevision == c.revision {
+		// The home has committed before this revision. No report would cover that part of the delay.
+		commitDelay += age
+		if age > minGracePeriod {
+			grace.reported.extendPeriod(gracePeriod{length: age, lastDeadline: deadline})
+		}
+	}
 	if grace.isEnabled {
 		if grace.unreported.lastRevision == 0 {
 			grace.unreported.firstTime = c.revision - c.expiry.skippedTime

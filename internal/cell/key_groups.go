@@ -61,18 +61,22 @@ func (c *Cell) checkKeyGroup(key []byte, accesses []cutlinev1.TxnAccess) *cutlin
 		case !group.Intersect(keys).Equal(keys):
 			return c.newKeyGroupError(key, access)
 		case !c.keys.Intersect(keys).Equal(keys):
-			return newInvalidError("the key group %v is not in effect, because a boundary between cells lies inside it", group)
+			return newInvalidError(dividedGroupMessage+"%v is not in effect, because a boundary between cells lies inside it", group)
 		}
 	}
 	return nil
 }
 
-// keyGroupMessage starts each result of newKeyGroupError. Released checkpoints store those, so they have no reason.
-const keyGroupMessage = "transaction spans key groups: "
+// One of these starts each error of checkKeyGroup. Released checkpoints store those, so they have no reason.
+const (
+	keyGroupMessage     = "transaction spans key groups: "
+	dividedGroupMessage = "the key group "
+)
 
 // IsKeyGroupError reports whether a cell has refused a transaction with failure because of its key groups.
 func IsKeyGroupError(failure *cutlinev1.Error) bool {
-	return failure.Code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && strings.HasPrefix(failure.Message, keyGroupMessage)
+	return failure.Code == cutlinev1.ErrorCode_ERROR_CODE_INVALID &&
+		(strings.HasPrefix(failure.Message, keyGroupMessage) || strings.HasPrefix(failure.Message, dividedGroupMessage))
 }
 
 func (c *Cell) newKeyGroupError(key []byte, outside cutlinev1.TxnAccess) *cutlinev1.Error {

@@ -38,6 +38,10 @@ type transaction struct {
 	showsMovedDeadlines bool
 	// startsTTL is set once a put has a TTL.
 	startsTTL bool
+	// votesTTLs gives each version with a new TTL that TTL, negated, as its ExpiresAt. Only a vote may have those.
+	votesTTLs bool
+	// resolveDelay is the distance from revision to that of a Resolve with hasCorrectedRules, and otherwise 0.
+	resolveDelay int64
 }
 
 // errLocked aborts the evaluation of a transaction whose blockingLock is set. It reaches no client.
@@ -205,6 +209,10 @@ func newResponseSizeError(size int) *cutlinev1.Error {
 	return newInvalidError(format, size, cutlinev1.MaxTxnBytes)
 }
 
+func newRowLimitError() *cutlinev1.Error {
+	return newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
+}
+
 // checkAccesses fails unless all accesses are in the group of key, and conflict with no lock.
 func (t *transaction) checkAccesses(key []byte, accesses []cutlinev1.TxnAccess) *cutlinev1.Error {
 	if failure := t.cell.checkKeyGroup(key, accesses); failure != nil {
@@ -222,6 +230,7 @@ func (t *transaction) commitWrites(observer Observer) {
 	c := t.cell
 	if t.startsTTL {
 		c.timing.ttlRevision = c.revision
+		c.timing.ttlAge = t.getTTLAge()
 	}
 	for _, version := range t.writes.sortVersions() {
 		c.version = version
@@ -331,7 +340,7 @@ func (t *transaction) visitStoredRows(key, end []byte, visit func(*record.Record
 	for row := range t.cell.scanRows(keyspace.Range{Start: key, End: end}, t.seesReservedRows) {
 		t.visitedRowCount++
 		if t.visitedRowCount > cutlinev1.MaxTxnRows {
-			return newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
+			return newRowLimitError()
 		}
 		if failure := t.addCost(rowCost); failure != nil {
 			return failure
@@ -388,7 +397,7 @@ func (t *transaction) convertRows(records []record.Record, hasValues bool) []*cu
 		if setRowFields(rows[index], source, source.Key, nil); hasValues {
 			rows[index].Value = source.Value
 		}
-		if t.showsMovedDeadlines {
+		if t.showsMovedDeadlines && (!t.votesTTLs || source.Expiry.ExpiresAt >= 0) {
 			rows[index].ExpiresAt = t.cell.getCurrentDeadline(&source.Expiry)
 		}
 	}

@@ -31,11 +31,31 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 		return current.Expiry, nil
 	case put.TtlMs != 0:
 		t.startsTTL = true
-		return t.cell.newDeadline(t.cell.revision + int64(put.TtlMs)*microsecondsPerMillisecond), nil
+		return t.startTTL(int64(put.TtlMs) * microsecondsPerMillisecond), nil
 	case put.ExpiresAt != 0:
 		return t.cell.newDeadline(put.ExpiresAt), nil
 	case put.Lease == 0:
 		return record.Expiry{}, nil
 	}
 	return t.leases.ComputeExpiry(put, current)
+}
+
+// startTTL returns the expiry of a version with ttl, in microseconds. It starts at the revision of the transaction.
+func (t *transaction) startTTL(ttl int64) record.Expiry {
+	if t.votesTTLs {
+		return record.Expiry{ExpiresAt: -ttl}
+	}
+	expiry := t.cell.newDeadline(t.cell.revision + ttl)
+	expiry.ExpiresAt -= t.resolveDelay
+	expiry.Basis -= t.getTTLAge()
+	return expiry
+}
+
+// getTTLAge returns how long before the revision of the cell the new TTLs start. It adds to their commit delay. A
+// Resolve that is later than maxEntryInterval moves their deadlines instead, as an outage does.
+func (t *transaction) getTTLAge() int64 {
+	if t.resolveDelay > maxEntryInterval {
+		return 0
+	}
+	return t.resolveDelay
 }

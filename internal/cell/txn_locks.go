@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -46,7 +47,9 @@ func NewLockedError(lock twophase.Lock) *cutlinev1.Error {
 	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"key %.200q is locked by an unresolved transaction", lock.Key)
 	refusal.Reason = cutlinev1.ErrorReason_ERROR_REASON_KEY_LOCKED
-	refusal.Key = lock.Holder.HomeKey
+	if lock.Holder != nil {
+		refusal.Key = lock.Holder.HomeKey
+	}
 	return refusal
 }
 
@@ -90,6 +93,30 @@ func (c *Cell) omitLockedKeys(keys iter.Seq[[]byte]) iter.Seq[[]byte] {
 			}
 		}
 	}
+}
+
+// ListLockedDueKeys returns up to maxCount keys whose expiry at clusterTime waits for a lock.
+func (c *Cell) ListLockedDueKeys(clusterTime int64, maxCount int) (keys [][]byte) {
+	if !c.HasIntents() {
+		return nil
+	}
+	examinedCount := 0
+	for entry := range c.scanKeyDeadlines(endedLeaseBasis + 1) {
+		if examinedCount++; entry.deadline > c.getLastDueDeadline(clusterTime) || examinedCount > maxExaminedCount || len(keys) == maxCount {
+			break
+		}
+		if _, isLocked := c.findWriteConflict(entry.key); isLocked {
+			keys = append(keys, bytes.Clone(entry.key))
+		}
+	}
+	return keys
+}
+
+// IsKeyDue reports whether key has a deadline that has passed at clusterTime.
+func (c *Cell) IsKeyDue(key []byte, clusterTime int64) bool {
+	var current record.Record
+	c.table.Find(key, &current)
+	return current.Expiry.ExpiresAt != 0 && current.Expiry.Basis <= c.getLastDueDeadline(clusterTime)
 }
 
 // getCoveredKeys returns the part of requested that precedes nextKey, which is empty if requested is exhausted.
@@ -139,8 +166,9 @@ func (c *Cell) checkReadLocks(
 		}
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		covered := getCoveredKeys(keyspace.Range{Start: operation.Key, End: operation.End}, result.NextKey)
-		lock, mustWait = c.commits.FindLock(covered, func(lock twophase.Lock) bool { return lock.IsExclusive })
-		mustWait = mustWait && !endPageAtLock(result, covered, lock, firstRevision)
+		var locked keyspace.Range
+		lock, locked, mustWait = c.commits.FindFirstLock(covered, keyspace.Ascending, func(lock twophase.Lock) bool { return lock.IsExclusive })
+		mustWait = mustWait && !endPageAtLock(result, covered, locked, lock, firstRevision)
 	default:
 	}
 	if mustWait {
@@ -149,20 +177,22 @@ func (c *Cell) checkReadLocks(
 	return result
 }
 
-// endPageAtLock shortens page, whose first lock in covered is lock. It returns false if the list must wait instead.
-func endPageAtLock(page *cutlinev1.Result, covered keyspace.Range, lock twophase.Lock, firstRevision int64) bool {
-	rowCount, hasLockedRow := slices.BinarySearchFunc(page.Rows, lock.Key, func(row *cutlinev1.Row, key []byte) int {
-		return bytes.Compare(row.Key, key)
-	})
-	isNewLock := lock.Holder.Revision > firstRevision
+// endPageAtLock shortens page, whose first lock in covered is lock, on the keys locked. It returns false if the list must
+// wait instead.
+func endPageAtLock(page *cutlinev1.Result, covered, locked keyspace.Range, lock twophase.Lock, firstRevision int64) bool {
+	countRowsBefore := func(end []byte) int {
+		count, _ := slices.BinarySearchFunc(page.Rows, end, func(row *cutlinev1.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		return count
+	}
+	rowCount, isNewLock := countRowsBefore(lock.Key), lock.Holder.Revision > firstRevision
 	switch {
 	case rowCount > 0 || isNewLock && !bytes.Equal(lock.Key, covered.Start):
 		page.NextKey = lock.Key
-	case isNewLock && hasLockedRow:
-		rowCount = 1
+	case isNewLock:
+		rowCount = countRowsBefore(locked.End)
 		page.Revision = lock.Holder.Revision
-		if successor := keyspace.GetSuccessor(lock.Key); covered.EndsAfter(successor) {
-			page.NextKey = successor
+		if covered.EndsAfter(locked.End) {
+			page.NextKey = locked.End
 		}
 	default:
 		return false

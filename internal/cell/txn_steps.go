@@ -68,6 +68,9 @@ func (c *Cell) applyPrepare(memory *txnMemory, write *command, entryTime int64) 
 		if err != nil {
 			return Outcome{}, err
 		}
+		if c.hasCorrectedRules && c.results.hasOutcome(new(newCommitMarker(intent))) {
+			return Outcome{revision: c.revision, detail: int64(twophase.AlreadyCommitted)}, nil
+		}
 		if !intent.IsWithin(c.keys) {
 			// The coordinator has divided the request by earlier key groups.
 			return c.reportAbort(write.key), nil
@@ -107,6 +110,7 @@ func (c *Cell) computeVote(
 ) ([]byte, Outcome) {
 	vote := twophase.Vote{Key: intent.Key, Revision: intent.Revision}
 	conditions := c.newPartTransaction(memory, intent.Principal, intent.Revision, costLimit)
+	conditions.votesTTLs = c.hasCorrectedRules
 	var conditionFailure *cutlinev1.Error
 	vote.AreConditionsMet, conditionFailure = conditions.evaluateConditions(part)
 	for branch := range twophase.BranchCount {
@@ -128,6 +132,9 @@ func (c *Cell) computeVote(
 		conditions.cost = pending.cost
 		voted := &vote.Branches[branch]
 		voted.HasWrites = len(pending.writes.versions) > 0
+		if c.hasCorrectedRules {
+			voted.VisitedRowCount = pending.visitedRowCount
+		}
 		voted.Response, _ = response.MarshalVT() // It has no failing path.
 		voted.Failure, _ = failure.MarshalVT()
 	}
@@ -143,7 +150,10 @@ func (c *Cell) applyDecide(memory *txnMemory, write *command, entryTime int64, o
 	// This is also the key of the request as a transaction of one group, in case the groups change between attempts.
 	request := RequestKey{ID: decide.RequestID, Deadline: write.request.Deadline}
 	request.fingerprint = fingerprint{uint8(cutlinev1.OperationType_OPERATION_TYPE_TXN), decide.RequestDigest}
-	if stored, isRetry := c.results.findOutcome(&request); isRetry && !decide.IsReadOnly {
+	stored, isRetry, isReplaceable := c.findTxnOutcome(&request)
+	if isReplaceable && c.hasCorrectedRules {
+		request = deriveRequestKey(request, replacedRefusalSeed)
+	} else if isRetry && !decide.IsReadOnly {
 		return c.limitStoredOutcome(write, stored, entryTime), nil
 	}
 	marker := newAbortMarker(write.request.ID, request.Deadline)
@@ -271,13 +281,18 @@ func (t *transaction) evaluateHomePart(home *homePart) (*cutlinev1.TxnResponse, 
 	if parts[0].failure == errCostLimit {
 		return nil, errCostLimit
 	}
+	votedRowCount := 0
 	for index := range home.votes {
 		parts = append(parts, decodePartResults(&home.votes[index], branch, t.revision))
+		votedRowCount += home.votes[index].Branches[branch].VisitedRowCount
 	}
 	response := &cutlinev1.TxnResponse{Succeeded: areConditionsMet}
 	response.Results, failure = t.mergePartResults(parts, home.PartIndexes[branch])
 	if failure != nil {
 		return nil, failure
+	}
+	if t.visitedRowCount+votedRowCount > cutlinev1.MaxTxnRows {
+		return nil, newRowLimitError()
 	}
 	if size := response.SizeVT(); size > cutlinev1.MaxTxnBytes {
 		return nil, newResponseSizeError(size)
@@ -291,7 +306,8 @@ type partResults struct {
 	failure *cutlinev1.Error
 }
 
-// decodePartResults gives the rows that the part has written the revision of the transaction.
+// decodePartResults gives the rows that the part has written the revision of the transaction, and starts their
+// TTLs there.
 func decodePartResults(vote *twophase.Vote, branch twophase.Branch, revision int64) (decoded partResults) {
 	var response cutlinev1.TxnResponse
 	err := response.UnmarshalVTUnsafe(vote.Branches[branch].Response)
@@ -309,6 +325,9 @@ func decodePartResults(vote *twophase.Vote, branch twophase.Branch, revision int
 			}
 			if row.CreateRevision == vote.Revision {
 				row.CreateRevision = revision
+			}
+			if row.ExpiresAt < 0 && row.Revision == revision {
+				row.ExpiresAt = min(revision-row.ExpiresAt, maxTime)
 			}
 		}
 	}
@@ -355,6 +374,10 @@ func (c *Cell) applyResolve(memory *txnMemory, write *command, observer Observer
 	c.resolvedCount++
 	if branch, isCommit := resolve.Verdict.GetBranch(); isCommit && intent.Revision < resolve.Revision {
 		pending := c.newPartTransaction(memory, intent.Principal, resolve.Revision, NoCostLimit)
+		if c.hasCorrectedRules {
+			c.addCommitMarker(intent)
+			pending.resolveDelay = c.revision - resolve.Revision
+		}
 		_, failure := pending.executeOperations(branch.ListOperations(intent.DecodePart(&memory.request)))
 		if failure == nil {
 			if len(pending.writes.versions) > 0 {

@@ -27,6 +27,8 @@
 //     3, and the branch would otherwise be applied twice.
 //   - Resolve raises the revision above that of the home's answer even without a decision. Otherwise a later write
 //     to a key that the transaction has only read could get a revision below R.
+//   - A part that has committed refuses each later Prepare of its request. Otherwise a retry would apply it again after a
+//     recovery of the home has lost the response.
 //
 // A command that holds locks waits only for a transaction of lower Priority, and otherwise aborts (wait-die). No
 // cycle of waiting transactions can therefore form.

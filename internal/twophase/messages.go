@@ -57,6 +57,9 @@ const (
 	CommitFailure
 	// Aborted is NoWrites for an attempt without a response. Result.next_key is the key that caused the abort.
 	Aborted
+	// AlreadyCommitted answers a Prepare without a vote or an intent, because the cell has applied an earlier attempt of
+	// the request. It needs directory.FeatureLevelCorrectedApply.
+	AlreadyCommitted
 )
 
 // NewCommitVerdict returns the verdict that applies branch.
@@ -131,10 +134,13 @@ type Vote struct {
 // BranchVote is what a part returns if a branch runs.
 type BranchVote struct {
 	HasWrites bool
-	// Response is an encoded TxnResponse, with the results of the operations that precede Failure.
+	// Response is an encoded TxnResponse, with the results of the operations that precede Failure. From
+	// directory.FeatureLevelCorrectedApply on, a row whose TTL the part starts has that TTL, negated, as its expires_at.
 	Response []byte
 	// Failure is an encoded Error, or empty.
 	Failure []byte
+	// VisitedRowCount counts towards cutlinev1.MaxTxnRows. It is 0 below directory.FeatureLevelCorrectedApply.
+	VisitedRowCount int
 }
 
 // Encode returns the input of DecodeVote.
@@ -151,6 +157,11 @@ func (v *Vote) Encode() []byte {
 		buffer = codec.AppendBytes(buffer, branch.Response)
 		buffer = codec.AppendBytes(buffer, branch.Failure)
 	}
+	if v.Branches[SuccessBranch].VisitedRowCount > 0 || v.Branches[FailureBranch].VisitedRowCount > 0 {
+		for _, branch := range v.Branches {
+			buffer = codec.AppendUint(buffer, uint64(branch.VisitedRowCount))
+		}
+	}
 	return buffer
 }
 
@@ -161,6 +172,11 @@ func DecodeVote(encoded []byte) (Vote, error) {
 	for branch := range vote.Branches {
 		vote.Branches[branch] = BranchVote{
 			HasWrites: reader.ReadBool(), Response: reader.ReadBytes(), Failure: reader.ReadBytes(),
+		}
+	}
+	if reader.HasMore() {
+		for branch := range vote.Branches {
+			vote.Branches[branch].VisitedRowCount = int(reader.ReadUint())
 		}
 	}
 	return vote, reader.Finish()
@@ -180,6 +196,14 @@ type Decide struct {
 	PartIndexes [BranchCount][]byte
 	// Votes holds the encoded Vote of each other part.
 	Votes [][]byte
+}
+
+// NewInquiry returns a Decide for the request of d that only asks the home for its stored response. Its one vote is
+// stale, so the home answers Aborted if it has none.
+func (d *Decide) NewInquiry(homeKey []byte) *Decide {
+	read := &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Read{Read: &cutlinev1.TxnRead{Key: homeKey}}}
+	part, _ := (&cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{read}}).MarshalVT() // It has no failing path.
+	return &Decide{RequestID: d.RequestID, RequestDigest: d.RequestDigest, Part: part, Votes: [][]byte{new(Vote).Encode()}}
 }
 
 // AppendEncoding appends the input of DecodeDecide to buffer.

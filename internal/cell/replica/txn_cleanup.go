@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -65,7 +66,8 @@ func startCleanups[Item any](
 
 // hasTxnWork reports whether the replica needs tickTxns.
 func (r *replica) hasTxnWork() bool {
-	return len(r.txns.locks.waiters) > 0 || !r.cell.GetCommitState().IsEmpty() && r.group.IsLeader()
+	hasTimers := len(r.txns.locks.waiters) > 0 || len(r.txns.locks.reservations) > 0 || len(r.txns.deferredCleanups) > 0
+	return hasTimers || !r.cell.GetCommitState().IsEmpty() && r.group.IsLeader()
 }
 
 // tickTxns ends the waits that have timed out, and continues the transactions whose coordinator may have failed.
@@ -73,16 +75,44 @@ func (r *replica) tickTxns() {
 	if !r.hasTxnWork() {
 		return
 	}
+	now := r.config.Clock.GetElapsed()
+	r.updateReservations(now)
 	r.wakeLockWaiters()
-	r.txns.locks.expireWaiters(r.config.Clock.GetElapsed())
+	r.txns.locks.expireWaiters(now)
+	maps.DeleteFunc(r.txns.deferredCleanups, func(_ twophase.AttemptID, dueAt time.Duration) bool { return dueAt <= now })
 	cleanup := r.config.TxnCleanup
 	clusterTime, isValid := r.config.Clock.GetClusterTime()
 	if !isValid || !r.group.IsLeader() || cleanup.SettleIntent == nil {
 		return
 	}
 	commits, lastRevision := r.cell.GetCommitState(), clusterTime-cleanupDelay.Microseconds()
-	startCleanups(r, &r.txns.intentCleanup, commits.ScanIntents, lastRevision, cleanup.SettleIntent)
+	startCleanups(r, &r.txns.intentCleanup, r.scanAbandonedIntents, lastRevision, cleanup.SettleIntent)
 	startCleanups(r, &r.txns.decisionCleanup, commits.ScanDecisions, lastRevision, cleanup.CompleteDecision)
+}
+
+// deferCleanup leaves the intent of prepare to its coordinator for the timeout of that step, if it has one. The
+// coordinator sets it once a cell of the transaction has been slower than cleanupDelay.
+func (r *replica) deferCleanup(prepare *cutlinev1.Operation) {
+	if prepare.TimeoutMs == 0 {
+		return
+	}
+	if r.txns.deferredCleanups == nil {
+		r.txns.deferredCleanups = make(map[twophase.AttemptID]time.Duration)
+	}
+	var attempt twophase.AttemptID
+	copy(attempt[:], prepare.RequestId)
+	r.txns.deferredCleanups[attempt] = r.config.Clock.GetElapsed() + cutlinev1.GetTimeout(prepare.TimeoutMs)
+}
+
+// scanAbandonedIntents is twophase.State.ScanIntents without the intents whose cleanup is deferred.
+func (r *replica) scanAbandonedIntents(firstRevision int64) iter.Seq2[int64, *twophase.Intent] {
+	return func(yield func(int64, *twophase.Intent) bool) {
+		for revision, intent := range r.cell.GetCommitState().ScanIntents(firstRevision) {
+			if _, isDeferred := r.txns.deferredCleanups[intent.Attempt]; !isDeferred && !yield(revision, intent) {
+				return
+			}
+		}
+	}
 }
 
 // checkCommitStep is checkWrite for the steps of a transaction across key groups. A Prepare pays for the later steps,

@@ -25,15 +25,21 @@ type lockQueue struct {
 	waiters []*lockWaiter
 	// resolvedCount is cell.Cell.CountResolvedIntents at the last wakeLockWaiters.
 	resolvedCount uint64
+	reservations  []reservation
+	// hasReleasedReservation is set if a reservation has ended since the last wakeLockWaiters.
+	hasReleasedReservation bool
 }
 
 type lockWaiter struct {
 	Attempt
+	// lock has no holder if the attempt is a Prepare that waits for a reservation of its key.
 	lock      twophase.Lock
 	timeoutAt time.Duration
 	isPrepare bool
 	// mayHoldLocks is set for a step whose transaction may wait only for a younger holder, which Apply must check.
 	mayHoldLocks bool
+	// accesses caches listAccesses.
+	accesses []cutlinev1.TxnAccess
 }
 
 // waitForLock takes over an attempt whose outcome, in the current HandleOutcome, is cell.Outcome.IsLocked.
@@ -42,7 +48,13 @@ func (r *replica) waitForLock(attempt Attempt) {
 		proposal.releaseCost()
 		attempt = proposal.attempt
 	}
-	waiter := &lockWaiter{Attempt: attempt, lock: r.cell.GetBlockingLock()}
+	lock := r.cell.GetBlockingLock()
+	r.reserveLockedKey(attempt.Operation, lock)
+	r.addLockWaiter(attempt, lock)
+}
+
+func (r *replica) addLockWaiter(attempt Attempt, lock twophase.Lock) {
+	waiter := &lockWaiter{Attempt: attempt, lock: lock}
 	if waiter.lockWaitCount == maxLockWaitCount {
 		waiter.finishWithError(cell.NewLockedError(waiter.lock))
 		return
@@ -62,7 +74,7 @@ func (r *replica) waitForLock(attempt Attempt) {
 
 // observeResolvedIntents follows the apply of an entry while an attempt waits for a lock.
 func (r *replica) observeResolvedIntents() {
-	if r.txns.locks.resolvedCount != r.cell.CountResolvedIntents() {
+	if r.txns.locks.resolvedCount != r.cell.CountResolvedIntents() || r.txns.locks.hasReleasedReservation {
 		r.wakeLockWaiters()
 	}
 }
@@ -75,7 +87,9 @@ func (r *replica) queueWaitersBehind(resolve *cutlinev1.Operation) {
 	}
 	decoded, _ := twophase.DecodeResolve(resolve.Value) // A malformed one has no intent.
 	if intent := r.cell.GetCommitState().FindIntent(decoded.Attempt, resolve.Key); intent != nil {
-		r.proposeWaiters(func(waiter *lockWaiter) bool { return intent.LocksKey(waiter.lock.Key) })
+		r.proposeWaiters(func(waiter *lockWaiter) bool {
+			return intent.LocksKey(waiter.lock.Key) && !r.txns.locks.isWaiterBlocked(waiter)
+		})
 	}
 }
 
@@ -83,7 +97,11 @@ func (r *replica) queueWaitersBehind(resolve *cutlinev1.Operation) {
 func (r *replica) wakeLockWaiters() {
 	commits := r.cell.GetCommitState()
 	r.txns.locks.resolvedCount = r.cell.CountResolvedIntents()
+	r.txns.locks.hasReleasedReservation = false
 	r.proposeWaiters(func(waiter *lockWaiter) bool {
+		if isBlocked := r.txns.locks.isWaiterBlocked(waiter); isBlocked || waiter.lock.Holder == nil {
+			return !isBlocked
+		}
 		if holder := waiter.lock.Holder; commits.FindIntent(holder.Attempt, holder.Key) != nil {
 			return false
 		}
@@ -104,7 +122,7 @@ func (r *replica) proposeWaiters(matches func(*lockWaiter) bool) {
 		if !matches(waiter) {
 			return false
 		}
-		if waiter.mayHoldLocks || !waiter.isPrepare {
+		if waiter.mayHoldLocks || !waiter.isPrepare || waiter.lock.Holder == nil {
 			return true
 		}
 		if claimedKeys[string(waiter.lock.Key)] {

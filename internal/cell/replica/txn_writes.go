@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // A leader proposes a transaction with a small cost limit, which it reserves in the account of its
@@ -95,6 +96,8 @@ type txnState struct {
 
 	locks                          lockQueue
 	intentCleanup, decisionCleanup cleanupSchedule
+	// deferredCleanups has the elapsed time until which the intents of an attempt are left to its coordinator.
+	deferredCleanups map[twophase.AttemptID]time.Duration
 }
 
 // txnProposal is one proposal of an attempt, and replaces its Done.
@@ -222,6 +225,7 @@ func (r *replica) settleTxn(request *cell.RequestKey, outcome cell.Outcome) bool
 // abandonTxns releases the reservations of entries that this replica may never apply, and ends all waits for locks.
 func (r *replica) abandonTxns() {
 	r.txns.locks.expireWaiters(math.MaxInt64)
+	r.txns.locks.reservations = nil
 	for _, proposal := range r.txns.proposed {
 		proposal.releaseCost()
 	}

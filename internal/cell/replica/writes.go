@@ -72,6 +72,12 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 		attempt.finishWithError(err)
 		return
 	}
+	if attempt.Operation.Type == cutlinev1.OperationPrepare {
+		if r.yieldToReservation(attempt) {
+			return
+		}
+		r.deferCleanup(attempt.Operation)
+	}
 	if attempt.Operation.Type.HasCostLimit() && !r.admitTxn(attempt) {
 		return
 	}
@@ -287,6 +293,9 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		if outcome.IsLocked() {
 			r.waitForLock(attempt)
 			return
+		}
+		if len(r.txns.locks.reservations) > 0 && !outcome.IsOverCostLimit() {
+			r.txns.locks.releaseReservations(attempt.Operation)
 		}
 		attempt.finishWithResult(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
 	}

@@ -160,7 +160,7 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		// Only another attempt can settle the outcome, so the call waits for a credit.
 		return c.scheduleRetry()
 	default:
-		return false
+		return c.coordinateRefusedTxn(result)
 	}
 }
 

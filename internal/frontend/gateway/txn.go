@@ -7,8 +7,11 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -46,18 +49,19 @@ func (f *FrontEnd) routeTxn(c *call, request *cutlinev1.TxnRequest, accesses []c
 		f.memory.copyOperation(c)
 		f.startCoordinator(c, plan, floor)
 	case err != nil && mayRefresh:
-		f.routeAfterRefresh(c)
+		c.operation = c.operation.CloneVT()
+		f.refreshRoutes(c, func(request *cutlinev1.TxnRequest) { f.routeTxn(c, request, request.ListAccesses(), false) })
 	default:
 		f.admitCall(c, c.operation)
 	}
 }
 
-func (f *FrontEnd) routeAfterRefresh(c *call) {
+// refreshRoutes passes the request of c, which owns its operation, to continueCall once the directory is refreshed.
+func (f *FrontEnd) refreshRoutes(c *call, continueCall func(*cutlinev1.TxnRequest)) {
 	if f.txns.sizeBytes > maxRepeatedBytes {
 		c.failCall(ErrNodeOverloaded)
 		return
 	}
-	c.operation = c.operation.CloneVT()
 	c.isThrottleSample = false
 	c.enterStage(tracing.StageQueue, f.now)
 	f.txns.sizeBytes += c.getSizeBytes()
@@ -67,9 +71,85 @@ func (f *FrontEnd) routeAfterRefresh(c *call) {
 			f.openTurn()
 			f.routes = f.gateway.routes.Load()
 			request, _ := c.operation.DecodeTxn() // startTxn has validated it.
-			f.routeTxn(c, request, request.ListAccesses(), false)
+			continueCall(request)
 		})
 	})
+}
+
+// coordinateRefusedTxn reports whether it has taken over c, because c is a transaction that this node has taken for
+// one of a single key group, and whose cell has other groups.
+func (c *call) coordinateRefusedTxn(refusal *cutlinev1.Result) bool {
+	if !cell.IsKeyGroupError(refusal.Error) || !c.operation.Type.IsTxn() || c.scope != scopeOrigin {
+		return false
+	}
+	f := c.front
+	refusal = refusal.CloneVT()
+	c.releaseCredits(true)
+	c.credit, c.reservedBytes = flow.Credit{}, 0
+	startCoordinator := func(request *cutlinev1.TxnRequest) (isStarted bool) {
+		plan, floor := f.routes.planRefusedTxn(request, c.operation.End)
+		if plan != nil {
+			f.startCoordinator(c, plan, floor)
+		}
+		return plan != nil
+	}
+	finishAfterRefresh := func(request *cutlinev1.TxnRequest) {
+		if !startCoordinator(request) {
+			c.finishCall(refusal, multiraft.LeaderClaim{})
+		}
+	}
+	f.deferTask(func() {
+		f.openTurn()
+		request, _ := c.operation.DecodeTxn() // startTxn has validated it.
+		switch {
+		case startCoordinator(request):
+		case twophase.SpansGroups(f.routes.keyGroups, request.ListAccesses()):
+			// routeTxn has refreshed the directory.
+			c.finishCall(refusal, multiraft.LeaderClaim{})
+		default:
+			f.refreshRoutes(c, finishAfterRefresh)
+		}
+	})
+	return true
+}
+
+// planRefusedTxn is planTxn for a request that a cell has refused because of its key groups. Neither a Prepare nor a
+// Decide checks those. It returns nil if the refusal holds.
+func (t *routingTable) planRefusedTxn(request *cutlinev1.TxnRequest, homeKey []byte) (plan *twophase.Plan, floor int64) {
+	accesses := request.ListAccesses()
+	if twophase.SpansGroups(t.keyGroups, accesses) {
+		plan, floor, _ = t.planTxn(new(twophase.Plan), request, accesses, homeKey)
+		return plan, floor
+	}
+	floor, err := t.findCrossCellFloor(accesses)
+	if err != nil {
+		return nil, 0
+	}
+	// With one part for each key, the boundaries between cells do not matter either.
+	plan, homeKey = new(twophase.Plan), request.SelectHomeKey(homeKey)
+	if plan.DivideRequest(keyspace.KeyGroups{}, request, homeKey) == nil {
+		return plan, floor
+	}
+	group := t.keyGroups.FindGroup(homeKey)
+	if !twophase.IncludesAccesses(group, accesses) {
+		return nil, 0
+	}
+	return twophase.NewUndividedPlan(request, homeKey), floor
+}
+
+// findCrossCellFloor returns a revision that a transaction across groups with accesses must exceed, or why there can be none.
+func (t *routingTable) findCrossCellFloor(accesses []cutlinev1.TxnAccess) (floor int64, _ error) {
+	if t.directory.FeatureLevel < directory.FeatureLevelCrossCellTransactions {
+		return 0, errCrossCellLevel
+	}
+	for _, access := range accesses {
+		declaredFloor, isDeclared := t.directory.FindCrossCellFloor(twophase.GetKeys(access))
+		if !isDeclared {
+			return 0, newUndeclaredKeyError(access.Key)
+		}
+		floor = max(floor, declaredFloor)
+	}
+	return floor, nil
 }
 
 // planTxn returns plan with the parts of request, and a revision that its own must exceed. It returns nil if request is
@@ -80,15 +160,9 @@ func (t *routingTable) planTxn(
 	if !twophase.SpansGroups(t.keyGroups, accesses) {
 		return nil, 0, nil
 	}
-	if t.directory.FeatureLevel < directory.FeatureLevelCrossCellTransactions {
-		return nil, 0, errCrossCellLevel
-	}
-	for _, access := range accesses {
-		declaredFloor, isDeclared := t.directory.FindCrossCellFloor(twophase.GetKeys(access))
-		if !isDeclared {
-			return nil, 0, newUndeclaredKeyError(access.Key)
-		}
-		floor = max(floor, declaredFloor)
+	floor, err := t.findCrossCellFloor(accesses)
+	if err != nil {
+		return nil, 0, err
 	}
 	if err := plan.DivideRequest(t.keyGroups, request, request.SelectHomeKey(homeKey)); err != nil {
 		return nil, 0, err

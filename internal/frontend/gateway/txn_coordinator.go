@@ -35,6 +35,8 @@ const (
 	phaseProbing coordinatorPhase = iota
 	phasePreparing
 	phaseDeciding
+	// phaseInquiring asks the home for the response of an earlier attempt, before a final failure.
+	phaseInquiring
 )
 
 // coordinator commits one transaction across key groups, on the loop of its call. Package twophase has the protocol.
@@ -51,6 +53,10 @@ type coordinator struct {
 	// continueTask is finishPhase.
 	continueTask func()
 	claim        keyClaim
+	// stepTimeout is the constant of that name, or slowStepTimeout after an attempt that was too slow for it.
+	stepTimeout time.Duration
+	// finalFailure is the result of the call unless the home has a response. It is set for phaseInquiring.
+	finalFailure *cutlinev1.Error
 
 	attempt coordinatedAttempt
 }
@@ -80,6 +86,8 @@ type coordinatedAttempt struct {
 	conflictKey []byte
 	// mayBeDecided is set once a Decide has had an unknown outcome. Only the home can then end the attempt.
 	mayBeDecided bool
+	// preparedAt is the elapsed time at which the Prepares were sent.
+	preparedAt time.Duration
 	// answer is the result of the last Decide.
 	answer *cutlinev1.Result
 }
@@ -115,6 +123,7 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 	}
 	f.txns.sizeBytes += c.getSizeBytes()
 	t := &coordinator{front: f, call: c, floor: max(floor, operation.AfterRevision), delayLimit: minAttemptDelay}
+	t.stepTimeout = stepTimeout
 	t.continueTask = t.finishPhase
 	t.claim = newKeyClaim(plan)
 	t.decide = twophase.Decide{
@@ -142,13 +151,19 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 	f.countPhase()
 }
 
-func (t *coordinator) startAttempt() {
+// resetAttempt starts an attempt with a new ID.
+func (t *coordinator) resetAttempt() {
 	f := t.front
 	f.openTurn()
 	f.callCount++
 	t.attempt = coordinatedAttempt{home: f.getHomeCell(t.parts[0].key)}
 	binary.LittleEndian.PutUint64(t.attempt.id[:], f.requestIDPrefix)
 	binary.LittleEndian.PutUint64(t.attempt.id[8:], f.callCount)
+}
+
+func (t *coordinator) startAttempt() {
+	f := t.front
+	t.resetAttempt()
 	if !t.attempt.home.mayBeUnreachable(f.now) {
 		f.txns.claims.acquireClaim(t)
 		return
@@ -169,11 +184,16 @@ func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int,
 		Type: stepType, Key: t.parts[partIndex].key, Value: value, AfterRevision: afterRevision,
 		RequestId: t.attempt.id[:], Deadline: request.Deadline, Principal: request.Principal,
 	}
+	if t.stepTimeout > stepTimeout {
+		// The leader of a Prepare leaves its intent to this coordinator for as long.
+		f.txns.step.TimeoutMs = uint32(t.stepTimeout.Milliseconds())
+	}
 	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
-	f.startStep(&f.txns.step, min(t.call.deadline-f.now, stepTimeout), caller)
+	f.startStep(&f.txns.step, min(t.call.deadline-f.now, t.stepTimeout), caller)
 }
 
 func (t *coordinator) prepareParts() {
+	t.attempt.preparedAt = t.front.now
 	if len(t.parts) == 1 {
 		t.sendDecide()
 		return
@@ -207,7 +227,7 @@ func newDecideSizeError(sizeBytes int) *cutlinev1.Error {
 func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	attempt := &t.attempt
 	switch {
-	case attempt.phase == phaseDeciding:
+	case attempt.phase == phaseDeciding || attempt.phase == phaseInquiring:
 		attempt.answer = result.CloneVT()
 	case attempt.phase == phasePreparing:
 		t.recordVote(int(tag), result)
@@ -228,6 +248,18 @@ func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 	if twophase.Verdict(result.Counter) == twophase.Aborted {
 		attempt.recordConflict(result.NextKey)
 		return
+	}
+	if twophase.Verdict(result.Counter) == twophase.AlreadyCommitted {
+		attempt.isFinal = true
+		attempt.failure = cutlinev1.Errorf(codeUnknown, "an earlier attempt of the transaction has committed, but its "+
+			"home does not return the response; a recovery of the home may have kept only a part of it")
+		return
+	}
+	if code := result.Error.GetCode(); code == codeUnknown {
+		t.stepTimeout = slowStepTimeout
+	} else if code == codeUnavailable && !result.Error.IsKeyLocked() {
+		// The other parts must not stay locked for longer than necessary while this one is unreachable.
+		t.stepTimeout = stepTimeout
 	}
 	if result.Error == nil || result.Error.Code == codeUnknown {
 		attempt.lockedKeys = append(attempt.lockedKeys, t.parts[partIndex].key)
@@ -304,6 +336,8 @@ func (t *coordinator) finishPhase() {
 	switch {
 	case attempt.phase == phaseDeciding:
 		t.handleAnswer(attempt.answer)
+	case attempt.phase == phaseInquiring:
+		t.handleInquiryAnswer(attempt.answer)
 	case attempt.failure != nil:
 		t.abortAttempt()
 	case attempt.phase == phaseProbing:
@@ -320,9 +354,16 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 	attempt.home.pendingCount--
 	attempt.home.recordResult(answer.Error, t.front.now)
 	isUnknown := answer.Error.GetCode() == codeUnknown
+	if isUnknown {
+		t.stepTimeout = slowStepTimeout
+	}
 	attempt.mayBeDecided = attempt.mayBeDecided || isUnknown
 	switch {
 	case twophase.Verdict(answer.Counter) == twophase.Aborted:
+		if t.front.now-attempt.preparedAt >= stepTimeout {
+			// The leader of an intent may have aborted the attempt.
+			t.stepTimeout = slowStepTimeout
+		}
 		attempt.recordConflict(answer.NextKey)
 		t.abortAttempt()
 	case answer.Revision != 0 && !isUnknown:
@@ -343,14 +384,43 @@ func (t *coordinator) abortAttempt() {
 	t.releaseVotes()
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
 	t.front.txns.claims.releaseClaim(t, t.attempt.conflictKey)
+	// A caller repeats an overloaded request anyway, and an inquiry would add to the load.
+	if t.attempt.isFinal && !t.decide.IsReadOnly && t.attempt.failure.Code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+		t.finalFailure = t.attempt.failure
+		t.sendInquiry()
+		return
+	}
 	if t.attempt.isFinal || t.front.txns.sizeBytes > maxRepeatedBytes || !t.scheduleRetry(t.startAttempt) {
 		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
 	}
 }
 
+// sendInquiry precedes a final failure. An earlier attempt may have committed, and only the home has its response.
+func (t *coordinator) sendInquiry() {
+	t.resetAttempt()
+	t.stepTimeout = slowStepTimeout
+	t.startPhase(phaseInquiring, 1)
+	t.startStep(cutlinev1.OperationDecide, 0, t.decide.NewInquiry(t.parts[0].key).AppendEncoding(nil), 0)
+}
+
+func (t *coordinator) handleInquiryAnswer(answer *cutlinev1.Result) {
+	code := answer.Error.GetCode()
+	switch {
+	case twophase.Verdict(answer.Counter) == twophase.Aborted:
+		t.finishCall(&cutlinev1.Result{Error: t.finalFailure})
+	case code != codeUnknown && !code.IsRefusal():
+		t.finishCall(answer)
+	case t.front.txns.sizeBytes <= maxRepeatedBytes && t.scheduleRetry(t.sendInquiry):
+	case t.finalFailure.Code == cutlinev1.ErrorCode_ERROR_CODE_INVALID:
+		t.finishCall(newFailure(codeUnavailable, "the home of the transaction did not answer: %s", answer.Error.Message))
+	default:
+		t.finishCall(&cutlinev1.Result{Error: t.finalFailure})
+	}
+}
+
 func (t *coordinator) resolveIntents(resolve twophase.Resolve) {
 	decision := &twophase.Decision{Resolve: resolve, HomeKey: t.parts[0].key, PartKeys: t.attempt.lockedKeys}
-	t.front.resolveParts(decision, nil)
+	t.front.resolveParts(decision, stepTimeout, nil)
 }
 
 // scheduleRetry runs task after a delay, or returns false if the call has no time for that.

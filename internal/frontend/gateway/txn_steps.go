@@ -11,6 +11,9 @@ import (
 const (
 	// stepTimeout is how long one call of a step is retried. A leader takes over the intents at about that age.
 	stepTimeout = time.Second
+	// slowStepTimeout replaces it for a cell that commits more slowly, and for the steps of a leader. It exceeds the age
+	// at which a home refuses a vote.
+	slowStepTimeout = 3 * time.Second
 	// A home gets one Forget for each forgetInterval, or for each maxForgetCount decisions.
 	forgetInterval = 50 * time.Millisecond
 	maxForgetCount = 4096
@@ -113,7 +116,7 @@ var ignoreResult = Caller{Receiver: resultCallback(func(*cutlinev1.Result) {})}
 
 // resolveParts resolves the intents at decision.PartKeys. If the attempt has committed and all of them confirm, it
 // then removes the decision. done may be nil.
-func (f *FrontEnd) resolveParts(decision *twophase.Decision, done func()) {
+func (f *FrontEnd) resolveParts(decision *twophase.Decision, timeout time.Duration, done func()) {
 	_, mayForget := decision.Verdict.GetBranch()
 	remainingCount := len(decision.PartKeys)
 	handleResult := resultCallback(func(result *cutlinev1.Result) {
@@ -127,7 +130,7 @@ func (f *FrontEnd) resolveParts(decision *twophase.Decision, done func()) {
 		}
 	})
 	for _, key := range decision.PartKeys {
-		f.startStep(decision.BuildOperation(key), stepTimeout, Caller{Receiver: handleResult})
+		f.startStep(decision.BuildOperation(key), timeout, Caller{Receiver: handleResult})
 	}
 }
 
@@ -170,11 +173,11 @@ func (g *Gateway) SettleIntent(intent *twophase.Intent, done func()) {
 			caller := Caller{Receiver: resultCallback(func(*cutlinev1.Result) { done() })}
 			f.deferTask(func() { f.startStep(resolve.BuildOperation(intent.Key), stepTimeout, caller) })
 		})
-		f.startStep(intent.BuildSettle(), stepTimeout, Caller{Receiver: handleVerdict})
+		f.startStep(intent.BuildSettle(), slowStepTimeout, Caller{Receiver: handleVerdict})
 	})
 }
 
 // CompleteDecision implements replica.TxnCleanup.
 func (g *Gateway) CompleteDecision(decision *twophase.Decision, done func()) {
-	g.runOnFrontEnd(func(f *FrontEnd) { f.resolveParts(decision, done) })
+	g.runOnFrontEnd(func(f *FrontEnd) { f.resolveParts(decision, slowStepTimeout, done) })
 }

@@ -1,0 +1,15 @@
+# With disk writes of 1 s, a transaction across cells never committed
+
+**Found by** independent testing of transactions at a6f3282a.
+
+**Symptom.** It failed after 25 s, while each of its writes succeeded alone in 1 to 2 s.
+
+**Cause.** Each step had a timeout of 1 s, and after 1 s a leader aborted the intent of a live coordinator.
+
+**Fix.** After an attempt that was too slow, the steps get 3 s, and the Prepare asks its leader to leave the intent alone for as long. The steps with which leaders clean up get 3 s too.
+
+**Still open.** A home refuses a vote that is older than 2.5 s, because the end of a lost interval relies on that bound. A part whose commit always takes longer cannot vote.
+
+**Cost.** The first attempt still fails on such disks. If a coordinator fails during a slow attempt, its keys stay locked for 3 s instead of 1 s.
+
+**Test.** `TestTwoPhaseCommitsOverSlowLinks`, `TestTwoPhaseCommitsOnSlowDisks`, and `TestKnownBugHomeRefusesVoteOfSlowPart` for the open part.
