@@ -45,6 +45,13 @@ func (c *Client) LoadNamespace(ctx context.Context, request *cutlinev1.LoadNames
 	return err
 }
 
+// RefillNamespace is LoadNamespace for the rows of a backup. It reports false if the namespace has rows of its own.
+func (c *Client) RefillNamespace(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) (isRefilled bool, _ error) {
+	request.IsRefill = true
+	response, err := callChange[cutlinev1.LoadNamespaceResponse](ctx, c, cutlinev1.Namespaces_LoadNamespace_FullMethodName, request)
+	return response.GetIsRefilled(), err
+}
+
 // DeleteNamespace closes the namespace with name, destroys its keys, and removes it and its grants. It returns
 // ErrNotFound if there is none. After ErrOutcomeUnknown the namespace may be closed, and repeating the call completes it.
 func (c *Client) DeleteNamespace(ctx context.Context, name string) error {

@@ -54,6 +54,8 @@ type readSettings struct {
 	skipsPin             bool
 	isLarge              bool
 	usesCurrentDeadlines bool
+	includesLeases       bool
+	estimatesOutage      bool
 	bounds               readBounds
 	rangeOptions
 }
@@ -78,6 +80,17 @@ func ExpectManyRows() ReadOption {
 // current read does. Two scans of one snapshot may then differ in that field.
 func WithCurrentDeadlines() ReadOption {
 	return func(settings *readSettings) { settings.usesCurrentDeadlines = true }
+}
+
+// WithEstimatedOutage lets a Scan WithCurrentDeadlines read a cell that has no majority, or that its node does not reach.
+// The deadlines then include the time since the last entry of the answering replica, which may be too much.
+func WithEstimatedOutage() ReadOption {
+	return func(settings *readSettings) { settings.estimatesOutage = true }
+}
+
+// WithLeaseDefinitions sets ScanRequest.includes_leases in a Scan WithCurrentDeadlines, for package bulk.
+func WithLeaseDefinitions() ReadOption {
+	return func(settings *readSettings) { settings.includesLeases = true }
 }
 
 func collectReadOptions(options []ReadOption) readSettings {

@@ -119,6 +119,8 @@ func (s readSettings) buildScanRequest(keys Range, snapshot Snapshot) (*cutlinev
 	}
 	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: s.replica}
 	request.CurrentDeadlines = s.usesCurrentDeadlines
+	request.EstimatesOutage = s.estimatesOutage
+	request.IncludesLeases = s.includesLeases
 	return request, ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 }
 

@@ -114,7 +114,7 @@ func TestMirrorRegionTakesBackupWithoutRoot(t *testing.T) {
 	for _, prefix := range []string{"r01/", "r02/"} {
 		directory := filepath.Join(t.TempDir(), "backup")
 		source.runCommand("backup", directory, "--prefix", prefix, "--cut", cutNumber, inRegion).
-			requireMessage(t, 0, "the root had no majority")
+			requireMessage(t, 1, "the root had no majority")
 		target.runCommand("restore", directory).requireExitCode(t, 0)
 	}
 	target.requireValues(values)

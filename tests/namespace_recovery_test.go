@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -136,4 +137,72 @@ func TestConversionThatRecoveryHasTruncatedStaysClosed(t *testing.T) {
 		c.runNamespaceCommand("create", name, "--from-prefix", "source/")
 		c.openAsAdministrator(name).requireContent("source/key=value")
 	}
+}
+
+func TestRestoreRefillsNamespacesOfLostRegion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{RegionCount: 3, NoDelay: true, Plan: provision.Plan{CellCount: 3}})
+	c.runNamespaceCommand("create", "acme", "--region", "r02")
+	c.runNamespaceCommand("create", "unused", "--region", "r02")
+	c.runNamespaceCommand("create", "healthy", "--region", "r00")
+	acme, healthy := c.openAsAdministrator("acme"), c.openAsAdministrator("healthy")
+	acme.putValue("deleted", "1")
+	_, err := acme.DeleteRange(t.Context(), &etcdpb.DeleteRangeRequest{Key: []byte("deleted")})
+	requireNoError(t, err)
+	leases := etcdpb.NewLeaseClient(c.openNodeChannel("r00"))
+	inNamespace := metadata.AppendToOutgoingContext(t.Context(), cutlinev1.NamespaceHeader, "acme")
+	lease, err := leases.LeaseGrant(inNamespace, &etcdpb.LeaseGrantRequest{TTL: 3600})
+	requireNoError(t, err)
+	_, err = acme.Put(t.Context(), &etcdpb.PutRequest{Key: []byte("leased"), Value: []byte("1"), Lease: lease.ID})
+	requireNoError(t, err)
+	acme.putValue("key", "1")
+	healthy.putValue("key", "1")
+	expectedRows := fmt.Sprint(acme.listRows())
+	directory := c.createBackup()
+	healthy.putValue("key", "2")
+
+	c.killRegion("r02")
+	c.recoverGroups("--prefix", "", "--allow-empty", "--timeout", "1m")
+	c.runWrite("put", "r02/marker", "1", "--timeout", "1m")
+	waitUntil(t, "the cell of the namespaces accepts writes", func() error {
+		if _, err := acme.readAllKeys(); status.Code(err) != codes.FailedPrecondition {
+			return fmt.Errorf("the error of a read is %w", err)
+		}
+		return nil
+	})
+	acme.requireRefusal(codes.FailedPrecondition, "cutline restore")
+	endpoints := "--endpoints=" + strings.Join(c.ListEndpoints("r00"), ",")
+	c.runCommand("restore", directory, "--prefix", mirroredNamespacePrefix, endpoints, "--timeout", "1m").requireExitCode(t, 0)
+	requireEqual(t, "the restored rows", fmt.Sprint(acme.listRows()), expectedRows)
+	c.openAsAdministrator("unused").requireContent("")
+	_, err = leases.LeaseRevoke(inNamespace, &etcdpb.LeaseRevokeRequest{ID: lease.ID})
+	requireNoError(t, err)
+
+	c.runCommand("restore", directory, "--prefix", "", endpoints, "--timeout", "1m").requireMessage(t, 1, "were omitted")
+	acme.requireContent("key=1")
+	healthy.requireContent("key=2")
+}
+
+func TestBackupOmitsLaterNamespaceAndKeepsLeaseWithoutKeys(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, devcluster.Config{})
+	prefix := getField[string](t, source.runNamespaceCommand("create", "acme"), "prefix")
+	source.openAsAdministrator("acme").putValue("key", "1")
+	keylessLease, revokedLease := source.grantLease("1h"), source.grantLease("1h")
+	source.runCommand("lease", "revoke", revokedLease).requireExitCode(t, 0)
+	cutNumber := fmt.Sprint(source.waitForCompleteCut().GetCut())
+	source.runNamespaceCommand("delete", "acme")
+	source.runNamespaceCommand("create", "acme")
+	directory := t.TempDir()
+	result := source.runCommand("backup", directory, "--cut", cutNumber)
+	result.requireMessage(t, 1, `namespace "acme" is newer`)
+	requireEqual(t, "whether the output names the prefix", strings.Contains(result.stdout, prefix), true)
+	source.runCommand("backup", t.TempDir(), "--cut", cutNumber, "--allow-incomplete").requireExitCode(t, 0)
+
+	target := startRestoreTarget(t, devcluster.Config{})
+	requireOmission(t, target.runCommand("restore", directory), "--adopt")
+	target.runNamespaceCommand("create", "acme", "--adopt", prefix)
+	target.openAsAdministrator("acme").requireContent("key=1")
+	target.runCommand("lease", "keep-alive", keylessLease, "--once").requireExitCode(t, 0)
+	target.runCommand("lease", "keep-alive", revokedLease, "--once").requireExitCode(t, 3)
 }

@@ -256,7 +256,7 @@ func TestRowsWithoutRecordAreListedAndAdopted(t *testing.T) {
 	source.runNamespaceCommand("delete", "acme")
 	source.runNamespaceCommand("create", "late", "--from-prefix", "native")
 	backup := filepath.Join(t.TempDir(), "backup")
-	source.runCommand("backup", backup, "--as-of", snapshotTime).requireExitCode(t, 0)
+	source.runCommand("backup", backup, "--as-of", snapshotTime).requireMessage(t, 1, prefix)
 
 	target := startRestoreTarget(t, devcluster.Config{})
 	target.runCommand("restore", backup).requireExitCode(t, 0)

@@ -123,7 +123,7 @@ func TestBackupOfMirrorHasLeasedRowsWithoutTheirLeaseCell(t *testing.T) {
 	source.killRegion("r01")
 	directory := t.TempDir()
 	source.runCommand("backup", directory, "--prefix", "r01/", "--as-of", revision, inRegion, "--timeout", "10s").
-		requireMessage(t, 0, "lacks the TTL and the owner of 1 leases")
+		requireMessage(t, 1, "lacks the TTL and the owner of 1 leases")
 
 	target := startCluster(t, devcluster.Config{})
 	target.runCommand("restore", directory).requireMessage(t, 1, "1 leases got a TTL of one hour")

@@ -17,12 +17,19 @@ import (
 	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
+// ErrIncompleteBackup is the error of a backup that has all rows and can be restored, but lacks the settings, leases or
+// names in the Omissions of its Manifest, which is valid.
+var ErrIncompleteBackup = errors.New("the backup has all rows and can be restored, but it is incomplete")
+
 // BackupOptions configure Backup. The zero value selects all keys at the latest cut.
 type BackupOptions struct {
 	Keys     client.Range
 	Snapshot client.Snapshot
 	// ParentDirectory, if set, holds an earlier backup of Keys. Only the differences from it are written.
 	ParentDirectory string
+	// AllowIncomplete accepts the omissions of ErrIncompleteBackup. It also reads the rows with a TTL of a cell without a
+	// reachable majority, with client.WithEstimatedOutage.
+	AllowIncomplete bool
 	// Parallelism is the number of cells that are read at once. The default is 8.
 	Parallelism    int
 	ReportProgress ProgressFunc
@@ -30,7 +37,7 @@ type BackupOptions struct {
 
 // Backup writes the rows of a snapshot and the settings of its keys to directory, which must be
 // absent or empty. It pins the snapshot while it runs. After a failure it removes its files;
-// those of a killed process have no manifest, so Restore rejects them.
+// those of a killed process have no manifest, so Restore rejects them. See also ErrIncompleteBackup.
 func Backup(ctx context.Context, store *client.Client, directory string, options BackupOptions) (manifest *Manifest, err error) {
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
@@ -53,7 +60,7 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		return nil, err
 	}
 	defer store.KeepSnapshot(options.Keys, snapshot, 0)()
-	manifest, err = describeSnapshot(ctx, store, options.Keys, snapshot)
+	manifest, err = describeSnapshot(ctx, store, options, snapshot)
 	if err == nil && parents != nil {
 		manifest.Parent, err = parents.describeParent(directory)
 	}
@@ -68,14 +75,20 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	rowCount, stopPhase := options.ReportProgress.startPhase(PhaseReading, 0)
 	defer stopPhase()
 	parts := make([]backupPart, len(ranges))
+	readOptions := []client.ReadOption{client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines()}
+	if options.AllowIncomplete {
+		readOptions = append(readOptions, client.WithEstimatedOutage())
+	}
+	if options.Keys == (client.Range{}) {
+		readOptions = append(readOptions, client.WithLeaseDefinitions())
+	}
 	group, scanContext := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(options.Parallelism, workerCount))
 	for index, keys := range ranges {
 		parts[index] = backupPart{directory: directory, index: index, finishedCount: rowCount}
 		group.Go(func() error {
 			return parts[index].copyRows(parents.newReader(keys), func(visit func(*cutlinev1.Row) bool) error {
-				return store.ScanBorrowing(scanContext, keys, snapshot, visit,
-					client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
+				return store.ScanBorrowing(scanContext, keys, snapshot, visit, readOptions...)
 			})
 		})
 	}
@@ -84,14 +97,18 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		parts[index].addToManifest(manifest)
 	}
 	if err == nil {
+		manifest.checkUnnamedRows(parts)
 		err = fetchLeases(ctx, store, parts, manifest)
 	}
 	if err == nil {
 		err = writeManifest(directory, manifest)
 	}
 	if err != nil {
-		removeFiles(directory, manifest, err)
+		removeFiles(directory, manifest.Files)
 		return nil, err
+	}
+	if manifest.IsIncomplete && !options.AllowIncomplete {
+		return manifest, ErrIncompleteBackup
 	}
 	return manifest, nil
 }
@@ -121,8 +138,9 @@ func readParents(options BackupOptions) (chain, error) {
 
 // describeSnapshot returns a manifest without rows.
 func describeSnapshot(
-	ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot,
+	ctx context.Context, store *client.Client, options BackupOptions, snapshot client.Snapshot,
 ) (manifest *Manifest, err error) {
+	keys := options.Keys
 	manifest = &Manifest{
 		FormatVersion: backupFormatVersion, Cut: snapshot.GetCut(), AsOf: snapshot.GetTime(),
 		Start: []byte(keys.Start), End: []byte(keys.End),
@@ -131,7 +149,11 @@ func describeSnapshot(
 	if err != nil {
 		return nil, err
 	}
-	if err := manifest.fetchSettings(ctx, store); err != nil {
+	rootTimeout := store.GetTimeout()
+	if options.AllowIncomplete {
+		rootTimeout = 0
+	}
+	if err := manifest.fetchConfirmedSettings(ctx, store, rootTimeout); err != nil {
 		return nil, fmt.Errorf("read the settings: %w", err)
 	}
 	restore, err := store.GetRestore(ctx)
@@ -139,6 +161,9 @@ func describeSnapshot(
 		return nil, err
 	}
 	manifest.CutOffset = restore.CutOffset
+	if keys == (client.Range{}) && !restore.AcceptsSuspendedLeases {
+		manifest.Omissions = append(manifest.Omissions, "the backup may lack the leases without keys, because not all nodes are upgraded")
+	}
 	manifest.ClusterID = store.GetClusterID()
 	return manifest, nil
 }
@@ -175,13 +200,9 @@ func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.
 	return slices.MinFunc(cut.SnapshotRanges, func(left, right client.RangePosition) int { return cmp.Compare(left.Position, right.Position) }).Position, nil
 }
 
-// removeFiles removes the files of a backup that failed with cause. A file that remains is
-// harmless without the checksum file.
-func removeFiles(directory string, manifest *Manifest, cause error) {
-	if errors.Is(cause, os.ErrExist) {
-		return // The files may belong to a concurrent backup.
-	}
-	for _, file := range slices.Concat([]File{{Name: checksumName}, {Name: manifestName}}, manifest.Files) {
-		_ = os.Remove(filepath.Join(directory, file.Name))
+// removeFiles removes files, which this process has created. Any other file may belong to a concurrent backup.
+func removeFiles(directory string, files []File) {
+	for _, file := range files {
+		_ = os.Remove(filepath.Join(directory, file.Name)) // A file that remains is harmless without the checksum file.
 	}
 }

@@ -12,6 +12,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // progressRowCount is the number of rows after which a backupPart updates the shared count.
@@ -40,6 +43,10 @@ type backupPart struct {
 	highestRevision int64
 	// leaseKeys holds one key of each lease.
 	leaseKeys map[client.LeaseID]string
+	// leases holds those whose records are in the range, if the backup has all keys.
+	leases []*cutlinev1.LeaseDefinition
+	// namespacePrefixes holds those of the etcd namespaces that exist in the snapshot.
+	namespacePrefixes []string
 }
 
 // copyRows writes the differences between parent, which has no rows for a full backup, and the rows of scanRows.
@@ -74,6 +81,11 @@ func (p *backupPart) copyRows(parent *chainReader, scanRows func(visit func(*cut
 
 // addRow takes the next row of the snapshot.
 func (p *backupPart) addRow(row *cutlinev1.Row) error {
+	if lease.IsRecordKey(row.Key, row.Lease) {
+		definition := new(cutlinev1.LeaseDefinition)
+		p.leases = append(p.leases, definition)
+		return definition.UnmarshalVT(row.Value)
+	}
 	if err := p.addDeletions(row.Key); err != nil {
 		return err
 	}
@@ -85,6 +97,9 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 	p.highestRevision = max(p.highestRevision, row.Revision)
 	if row.Lease != 0 {
 		p.leaseKeys[client.LeaseID(row.Lease)] = string(row.Key)
+	}
+	if namespace.IsLiveState(row.Key, row.Value) {
+		p.namespacePrefixes = append(p.namespacePrefixes, string(keyspace.FindNamespacePrefix(row.Key)))
 	}
 	p.rowCount++
 	if p.rowCount%progressRowCount == 0 {
@@ -135,10 +150,13 @@ func (p *backupPart) writeFile() error {
 	file.Name = fmt.Sprintf("%06d-%06d.rows", p.index, len(p.files))
 	file.SizeBytes = int64(len(content))
 	file.SHA256 = computeChecksum(content)
-	p.files = append(p.files, file)
 	p.pending = File{}
 	p.content = content[:0]
-	return writeNewFile(filepath.Join(p.directory, file.Name), content)
+	if err := writeNewFile(filepath.Join(p.directory, file.Name), content); err != nil {
+		return err
+	}
+	p.files = append(p.files, file)
+	return nil
 }
 
 func (p *backupPart) addToManifest(manifest *Manifest) {

@@ -39,7 +39,7 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 		return err
 	}
 	defer restoreStore.Close() //nolint:errcheck // No request is pending then.
-	r.renewer = startLeaseRenewer(ctx, restoreStore, &r.deviations)
+	r.renewer = startLeaseRenewer(ctx, restoreStore, store, &r.deviations)
 	defer r.renewer.stopRenewals()
 
 	err = attempt.runRenewed(ctx, func(ctx context.Context) error {

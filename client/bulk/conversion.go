@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -102,6 +103,9 @@ type converter struct {
 	namespace *client.Namespace
 	// leases holds those of the rows so far. Unless it stands for a TTL, each has only its ID.
 	leases map[int64]*cutlinev1.LoadedLease
+	// isRefill is set if the rows are those of a backup, and isRefilled once the namespace has accepted a request.
+	isRefill   bool
+	isRefilled atomic.Bool
 }
 
 // scanPrefix passes the rows of the source prefix to addRow, except those of other namespaces.
@@ -242,6 +246,13 @@ func (c *converter) sendLoad(ctx context.Context, request *cutlinev1.LoadNamespa
 	request.Prefix = c.namespace.Prefix
 	retrier := overloadRetrier{timeout: c.store.GetTimeout()}
 	return retrier.runRequest(ctx, func() error {
-		return retryRequest(ctx, c.store.GetTimeout(), func() error { return c.store.LoadNamespace(ctx, request) })
+		return retryRequest(ctx, c.store.GetTimeout(), func() error {
+			if !c.isRefill {
+				return c.store.LoadNamespace(ctx, request)
+			}
+			isRefilled, err := c.store.RefillNamespace(ctx, request)
+			c.isRefilled.CompareAndSwap(false, isRefilled)
+			return err
+		})
 	})
 }

@@ -39,7 +39,9 @@ type renewedLease struct {
 	renewedAt   time.Time
 }
 
-func startLeaseRenewer(ctx context.Context, store *client.Client, deviations *deviationList) *leaseRenewer {
+// startLeaseRenewer renews through attemptStore, and through openStore once the cluster has ended that restore attempt.
+// The response that reports the end may be late.
+func startLeaseRenewer(ctx context.Context, attemptStore, openStore *client.Client, deviations *deviationList) *leaseRenewer {
 	ctx, cancel := context.WithCancel(ctx)
 	var renewals errgroup.Group
 	renewals.SetLimit(maxLeaseRequestCount)
@@ -56,7 +58,10 @@ func startLeaseRenewer(ctx context.Context, store *client.Client, deviations *de
 			}
 			for leases := range slices.Chunk(r.takeDueLeases(), cutlinev1.MaxBatchOperations) {
 				renewals.Go(func() error {
-					_, err := renewLeases(ctx, store, leases...)
+					_, err := renewLeases(ctx, attemptStore, leases...)
+					if errors.Is(err, client.ErrConditionFailed) {
+						_, err = renewLeases(ctx, openStore, leases...)
+					}
 					return err
 				})
 			}

@@ -217,7 +217,7 @@ func (r *leaseRestorer) putRow(
 	}
 	err := r.retrier.runRequest(r.ctx, sendTxn)
 	if cutlinev1.FindError(err).IsLeaseNotFound() {
-		if err = r.grantLease(row, lease); err == nil {
+		if err = r.grantLease(r.ctx, lease); err == nil {
 			err = r.retrier.runRequest(r.ctx, sendTxn)
 		}
 	}
@@ -249,18 +249,37 @@ func (r *leaseRestorer) buildRowTxn(row *cutlinev1.Row, lease *restoredLease, co
 	}
 }
 
-// grantLease grants lease, that of row, at most once. It keeps a lease that exists.
-func (r *leaseRestorer) grantLease(row *cutlinev1.Row, lease *restoredLease) error {
+// grantKeylessLeases follows finishRows in the restore of a cluster.
+func (r *leaseRestorer) grantKeylessLeases() error {
+	group, ctx := errgroup.WithContext(r.output.ctx)
+	group.SetLimit(maxLeaseRequestCount)
+	for _, lease := range r.leases {
+		if lease.IsKeyless {
+			group.Go(func() error {
+				err := r.grantLease(ctx, lease)
+				if errors.Is(err, client.ErrInvalid) {
+					r.deviations.addDeviation("leases without keys were omitted, because the cluster refuses them", lease.ID.String())
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// grantLease grants lease at most once. It keeps a lease that exists.
+func (r *leaseRestorer) grantLease(ctx context.Context, lease *restoredLease) error {
 	lease.grantOnce.Do(func() {
 		owner := r.principals.ownerIDs[lease.Owner]
 		startedAt := time.Now()
-		definition := &cutlinev1.LeaseDefinition{Id: row.Lease, TtlMs: uint64(lease.TTLMs), RemainingMs: uint64(lease.RemainingMs), Owner: owner}
-		err := r.retrier.runRequest(r.ctx, func() error { return r.output.store.RestoreLease(r.ctx, definition) })
+		definition := &cutlinev1.LeaseDefinition{Id: int64(lease.ID), TtlMs: uint64(lease.TTLMs), RemainingMs: uint64(lease.RemainingMs), Owner: owner}
+		err := r.retrier.runRequest(ctx, func() error { return r.output.store.RestoreLease(ctx, definition) })
 		switch {
 		case errors.Is(err, client.ErrConditionFailed):
 			startedAt = time.Time{} // The existing lease may be about to expire.
 		case errors.Is(err, client.ErrPermissionDenied) && owner != 0:
-			lease.grantErr = client.ConvertError(cutlinev1.NewForeignLeaseError(row.Lease))
+			lease.grantErr = client.ConvertError(cutlinev1.NewForeignLeaseError(int64(lease.ID)))
 		case err != nil:
 			lease.grantErr = err
 		case lease.IsUnknown:

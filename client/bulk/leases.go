@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,7 +26,7 @@ const (
 	leaseRegionShift = 48
 )
 
-// Lease describes a lease to which rows of a backup are attached.
+// Lease describes a lease of a backup.
 type Lease struct {
 	ID    client.LeaseID `json:"id,string"`
 	TTLMs int64          `json:"ttl_ms"`
@@ -35,6 +36,8 @@ type Lease struct {
 	Owner uint32 `json:"owner,omitempty"`
 	// IsUnknown is set if the backup could not read the lease. TTLMs is then one hour, and Owner is 0.
 	IsUnknown bool `json:"is_unknown,omitempty"`
+	// IsKeyless is set if no row of the snapshot has the lease.
+	IsKeyless bool `json:"is_keyless,omitempty"`
 }
 
 // fetchLeases adds the leases of the rows of parts to manifest, as of its snapshot and ordered by ID. An unreadable
@@ -67,7 +70,7 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 			})
 			switch {
 			case err == nil:
-				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), RemainingMs: int64(found.RemainingMs), Owner: found.Owner}
+				manifest.Leases[index] = convertLease(id, found)
 			case cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && ctx.Err() == nil:
 				failedRegions.Store(id>>leaseRegionShift, true)
 			case !cutlinev1.FindError(err).IsLeaseNotFound():
@@ -81,8 +84,26 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 		return err
 	}
 	if readErrors = slices.DeleteFunc(readErrors, func(err error) bool { return err == nil }); len(readErrors) > 0 {
-		manifest.Omissions = append(manifest.Omissions, fmt.Sprintf(
-			"the backup has all rows, but lacks the TTL and the owner of %d leases: %v", len(readErrors), readErrors[0]))
+		manifest.addLoss("the backup has all rows, but lacks the TTL and the owner of %d leases: %v", len(readErrors), readErrors[0])
 	}
+	addKeylessLeases(parts, leaseKeys, manifest)
 	return nil
+}
+
+// addKeylessLeases adds the leases of parts that are not in leaseKeys to manifest.
+func addKeylessLeases(parts []backupPart, leaseKeys map[client.LeaseID]string, manifest *Manifest) {
+	for index := range parts {
+		for _, found := range parts[index].leases {
+			keyless := convertLease(client.LeaseID(found.Id), found)
+			if _, hasKey := leaseKeys[keyless.ID]; !hasKey {
+				keyless.IsKeyless = true
+				manifest.Leases = append(manifest.Leases, keyless)
+			}
+		}
+	}
+	slices.SortFunc(manifest.Leases, func(left, right Lease) int { return cmp.Compare(left.ID, right.ID) })
+}
+
+func convertLease(id client.LeaseID, found *cutlinev1.LeaseDefinition) Lease {
+	return Lease{ID: id, TTLMs: int64(found.TtlMs), RemainingMs: int64(found.RemainingMs), Owner: found.Owner}
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/muralto/cutline/client"
 )
@@ -56,13 +57,23 @@ type Manifest struct {
 	// HighestRevision is that of the newest row.
 	HighestRevision int64 `json:"highest_revision"`
 	Settings
-	// Leases holds the leases of all rows of the snapshot.
+	// IsIncomplete is set if Omissions names something that the source has, and that its author may see.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// Leases holds the leases of all rows of the snapshot. A backup of all keys also has those without rows.
 	Leases []Lease `json:"leases,omitempty"`
 	// Files are in key order.
 	Files []File `json:"files"`
 
 	// These are set when the manifest is read. checksum is that of its file.
 	directory, checksum string
+	// loadingPrefixes holds those of the namespaces that were not yet open. It is set while the backup is written.
+	loadingPrefixes []string
+}
+
+// addLoss adds an omission that makes the backup incomplete.
+func (m *Manifest) addLoss(format string, arguments ...any) {
+	m.Omissions = append(m.Omissions, fmt.Sprintf(format, arguments...))
+	m.IsIncomplete = true
 }
 
 // Parent identifies the backup on which an incremental one is based.
@@ -112,14 +123,17 @@ func formatChecksumFile(manifest []byte) []byte {
 	return fmt.Appendf(nil, "%s  %s\n", computeChecksum(manifest), manifestName)
 }
 
-// writeNewFile creates path with content, and syncs it.
+// writeNewFile creates path with content, and syncs it. After a failure, path is as before.
 func writeNewFile(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	return cmp.Or(err, file.Sync(), file.Close())
+	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		_ = os.Remove(path) // A file that remains is harmless without the checksum file.
+	}
+	return err
 }
 
 func syncDirectory(path string) error {
@@ -137,11 +151,21 @@ func writeManifest(directory string, manifest *Manifest) error {
 		return err
 	}
 	content = append(content, '\n')
-	if err := cmp.Or(writeNewFile(filepath.Join(directory, manifestName), content), syncDirectory(directory)); err != nil {
+	if err := writeNewFile(filepath.Join(directory, manifestName), content); err != nil {
 		return err
 	}
-	err = writeNewFile(filepath.Join(directory, checksumName), formatChecksumFile(content))
-	return cmp.Or(err, syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
+	created := []File{{Name: manifestName}}
+	if err = syncDirectory(directory); err == nil {
+		err = writeNewFile(filepath.Join(directory, checksumName), formatChecksumFile(content))
+	}
+	if err == nil {
+		created = slices.Insert(created, 0, File{Name: checksumName})
+		err = cmp.Or(syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
+	}
+	if err != nil {
+		removeFiles(directory, created)
+	}
+	return err
 }
 
 func readManifest(directory string) (*Manifest, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,9 @@ type Namespace struct {
 	Name       string `json:"name"`
 	Prefix     []byte `json:"prefix"`
 	QuotaBytes int64  `json:"quota_bytes"`
+
+	// createdAt is set while the backup is written.
+	createdAt int64
 }
 
 // addNamespaces adds the namespaces of listed whose rows are all in the snapshot of m, and the defaults that name them.
@@ -39,18 +43,50 @@ func (m *Manifest) addNamespaces(
 				return err
 			}
 		}
+		if position < namespace.LoadedAt || namespace.State == cutlinev1.NamespaceState_NAMESPACE_STATE_LOADING {
+			m.loadingPrefixes = append(m.loadingPrefixes, string(namespace.Prefix))
+		}
 		if position < namespace.LoadedAt || namespace.State != cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN {
 			const format = "namespace %q was not yet converted, or is being deleted, so the backup does not name its rows"
 			m.Omissions = append(m.Omissions, fmt.Sprintf(format, namespace.Name))
 			continue
 		}
 		isSelected[namespace.Name] = true
-		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes})
+		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes, namespace.CreatedAt})
 	}
 	m.DefaultNamespaces = slices.DeleteFunc(slices.Clone(defaults), func(selection *cutlinev1.DefaultNamespace) bool {
 		return !isSelected[selection.Namespace] && m.getRange() != client.Range{}
 	})
 	return nil
+}
+
+// checkUnnamedRows reports the namespaces that have rows in parts, and no name in m. Such a namespace may have been deleted
+// after the snapshot, and a later one may have its name. That would be restored as an empty store, so m then omits it.
+func (m *Manifest) checkUnnamedRows(parts []backupPart) {
+	hasRows := map[string]bool{}
+	for index := range parts {
+		for _, prefix := range parts[index].namespacePrefixes {
+			hasRows[prefix] = containsPrefix(m.getRange(), []byte(prefix))
+		}
+	}
+	isUnnamed := maps.Clone(hasRows)
+	for _, named := range m.Namespaces {
+		delete(isUnnamed, string(named.Prefix))
+	}
+	maps.DeleteFunc(isUnnamed, func(prefix string, isInRange bool) bool {
+		return !isInRange || slices.Contains(m.loadingPrefixes, prefix)
+	})
+	for _, prefix := range slices.Sorted(maps.Keys(isUnnamed)) {
+		m.addLoss("the etcd namespace with prefix %q has no name, as after a deletion; "+
+			"after a restore, `cutline namespace create NAME --adopt PREFIX` opens its keys", prefix)
+	}
+	m.Namespaces = slices.DeleteFunc(m.Namespaces, func(named Namespace) bool {
+		mayBeSuccessor := len(isUnnamed) > 0 && named.createdAt > m.CompleteThrough && !hasRows[string(named.Prefix)]
+		if mayBeSuccessor {
+			m.addLoss("namespace %q is newer than the snapshot, so the backup omits it", named.Name)
+		}
+		return mayBeSuccessor
+	})
 }
 
 // restoreNamespaces names the restored rows of each of namespaces. Its prefix stays, whichever regions the cluster has.
@@ -83,7 +119,7 @@ func adoptNamespace(ctx context.Context, store *client.Client, namespace Namespa
 	return err
 }
 
-// omitNamespaceRow reports whether row belongs to a namespace that r does not restore, and then counts it as omitted.
+// omitNamespaceRow reports whether row belongs to a namespace whose rows r does not write, and then counts it.
 func (r *rowRestorer) omitNamespaceRow(row *cutlinev1.Row) (isOmitted bool) {
 	if !cutlinev1.IsNamespaceKey(row.Key) {
 		return false
@@ -91,6 +127,10 @@ func (r *rowRestorer) omitNamespaceRow(row *cutlinev1.Row) (isOmitted bool) {
 	prefix := keyspace.FindNamespacePrefix(row.Key)
 	if r.namespaceKeys != nil && (prefix == nil || containsPrefix(*r.namespaceKeys, prefix)) {
 		return false
+	}
+	if r.refilledPrefixes[string(prefix)] {
+		r.output.finishedCount.Add(1)
+		return true
 	}
 	r.omitRow(row, "rows of etcd namespaces were omitted, because only a whole restore of all their rows stores them")
 	return true

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -67,7 +68,7 @@ func Restore(ctx context.Context, store *client.Client, directory string, option
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	r := &restorer{options: options, check: chainCheck{backups: backups, keys: keys}}
+	r := &restorer{options: options, check: chainCheck{backups: backups, keys: keys}, refilledPrefixes: map[string]bool{}}
 	if err := r.check.checkChain(ctx, options.ReportProgress); err != nil {
 		return RestoreResult{}, err
 	}
@@ -95,6 +96,10 @@ type restorer struct {
 	restoresCluster bool
 	// renewer is set while the restore writes rows, and until it ends.
 	renewer *leaseRenewer
+	// suspendsLeases is RestoreStatus.AcceptsSuspendedLeases.
+	suspendsLeases bool
+	// refilledPrefixes holds those of the namespaces that refillNamespaces has loaded.
+	refilledPrefixes map[string]bool
 	// hasEffect is set once the cluster may have changed.
 	hasEffect bool
 }
@@ -109,13 +114,11 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 	if !status.AcceptsRemainingTtl {
 		r.omitRemainingTTLs()
 	}
+	r.suspendsLeases = status.AcceptsSuspendedLeases
 	isRestoring := status.State == cutlinev1.RestoreState_RESTORE_STATE_INCOMPLETE
 	switch {
 	case r.options.Prefix != nil && isRestoring:
 		return newError(conditionFailed, "the cluster waits for the restore of a whole backup; omit the prefix")
-	case !isRestoring && cutlinev1.IsNamespaceKey([]byte(r.check.keys.Start)) && status.Backup != r.check.backups[0].checksum:
-		return newInvalidError("the keys from %q belong to etcd namespaces, which only a new cluster from "+
-			"`cutline init --for-restore` can restore", r.check.keys.Start)
 	case r.options.Prefix != nil:
 		return r.importContent(ctx, store)
 	case isRestoring:
@@ -125,7 +128,7 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 	case r.check.keys == client.Range{}:
 		return newError(conditionFailed, "a backup of all keys needs a new cluster from `cutline init --for-restore`; "+
 			"to import its rows into this live cluster, give a prefix, which may be empty")
-	case !r.options.Resume:
+	case !r.options.Resume && !r.hasOnlyNamespaces():
 		if err := requireEmptyRange(ctx, store, r.check.keys); err != nil {
 			return err
 		}
@@ -144,9 +147,20 @@ func (r *restorer) omitRemainingTTLs() {
 	}
 }
 
+func (r *restorer) hasOnlyNamespaces() bool {
+	return cutlinev1.IsNamespaceKey([]byte(r.check.keys.Start))
+}
+
 // importContent restores into a cluster that serves clients.
 func (r *restorer) importContent(ctx context.Context, store *client.Client) error {
-	r.renewer = startLeaseRenewer(ctx, store, &r.deviations)
+	if err := r.refillNamespaces(ctx, store); err != nil {
+		return err
+	}
+	if r.hasOnlyNamespaces() && len(r.refilledPrefixes) == 0 {
+		return cmp.Or(r.deviations.buildError(), newInvalidError("the keys from %q belong to etcd namespaces, which only a new cluster "+
+			"from `cutline init --for-restore` can restore, unless `cutline recover --allow-empty` has emptied them", r.check.keys.Start))
+	}
+	r.renewer = startLeaseRenewer(ctx, store, store, &r.deviations)
 	defer r.renewer.stopRenewals()
 	if err := r.restoreContent(ctx, store); err != nil {
 		return err
@@ -172,6 +186,9 @@ func (r *restorer) restoreContent(ctx context.Context, store *client.Client) err
 	}
 	presplitCells(ctx, store, keys, &r.check.sample)
 	rows := rowRestorer{options: options, principals: principals, deviations: &r.deviations, renewer: r.renewer}
+	rows.refilledPrefixes = r.refilledPrefixes
+	rows.suspendsLeases = r.suspendsLeases
+	rows.snapshotTime = manifest.CompleteThrough
 	if r.restoresCluster {
 		rows.namespaceKeys = &keys
 	}

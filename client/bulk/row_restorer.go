@@ -10,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
 // rowRestorer writes the rows of a backup. It is safe for concurrent use.
@@ -20,7 +21,12 @@ type rowRestorer struct {
 	deviations *deviationList
 	// namespaceKeys holds the namespaces whose rows are restored. It is nil for an import into a live cluster.
 	namespaceKeys *client.Range
-	renewer       *leaseRenewer
+	// refilledPrefixes and suspendsLeases are those of the restorer.
+	refilledPrefixes map[string]bool
+	suspendsLeases   bool
+	// snapshotTime is at or before the position of each row.
+	snapshotTime int64
+	renewer      *leaseRenewer
 	// startTime is the cluster time at startedAt.
 	startTime int64
 	startedAt time.Time
@@ -54,7 +60,10 @@ func (r *rowRestorer) restoreChain(backups chain, keys client.Range) (err error)
 		return err
 	}
 	leases := newLeaseRestorer(r, manifest)
-	return cmp.Or(readParts(leases.startRows), leases.finishRows())
+	if err := cmp.Or(readParts(leases.startRows), leases.finishRows()); err != nil || r.namespaceKeys == nil {
+		return err
+	}
+	return leases.grantKeylessLeases()
 }
 
 // restoreRows passes those of rows that have no lease to r.output, with the principal IDs of the target cluster.
@@ -124,9 +133,13 @@ func (r *rowRestorer) omitReservedRow(row *cutlinev1.Row, err error) (isOmitted 
 
 // prepareRow makes row acceptable to the cluster, or counts it and reports false.
 func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
+	if r.suspendsLeases && cutlinev1.IsNamespaceKey(row.Key) && namespace.IsLeaseKey(row.Key) {
+		row.Value = namespace.SuspendLease(row.Key, row.Value, row.ExpiresAt, r.snapshotTime).EncodeValue()
+		row.ExpiresAt = 0
+	}
 	switch {
 	case r.isExpired(row):
-		r.expiredCount.Add(1)
+		r.countExpiredRow(row)
 		return false
 	case row.Version > cutlinev1.MaxRestoredVersion:
 		row.Version = cutlinev1.MaxRestoredVersion
@@ -140,13 +153,20 @@ func (r *rowRestorer) isExpired(row *cutlinev1.Row) bool {
 	return row.ExpiresAt != 0 && row.ExpiresAt <= r.startTime+time.Since(r.startedAt).Microseconds()
 }
 
+func (r *rowRestorer) countExpiredRow(row *cutlinev1.Row) {
+	r.expiredCount.Add(1)
+	if namespace.IsLeaseKey(row.Key) {
+		r.deviations.addDeviation("leases of etcd namespaces have expired with their keys, because not all nodes are upgraded", string(row.Key))
+	}
+}
+
 // removeExpiredRows counts the rows of encoded that have expired since prepareRow, and returns the others.
 // It does not modify encoded.
 func (r *rowRestorer) removeExpiredRows(encoded []byte) []byte {
 	var liveRows []byte
 	for cursor := (runCursor{rows: cutlinev1.NewRowReader(encoded)}); cursor.readRow(); {
 		if r.isExpired(&cursor.rows.Row) {
-			r.expiredCount.Add(1)
+			r.countExpiredRow(&cursor.rows.Row)
 			remainder := cursor.rows.GetRemainder()
 			liveRows = append(liveRows, encoded[:len(encoded)-len(remainder)-len(cursor.encodedRow)]...)
 			encoded = remainder

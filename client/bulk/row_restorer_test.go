@@ -9,6 +9,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 func TestRowThatTheClusterRefusesMakesTheRestoreInexact(t *testing.T) {
@@ -68,5 +71,23 @@ func TestInvalidOrdinaryRowIsNotOmittedAsReserved(t *testing.T) {
 	restorer := rowRestorer{deviations: new(deviationList)}
 	if restorer.omitReservedRow(&cutlinev1.Row{Key: []byte("key")}, newInvalidError("the row is invalid")) {
 		t.Error(`the row of key "key" was omitted`)
+	}
+}
+
+func TestExpiredLeaseOfNamespaceIsSuspendedOrReported(t *testing.T) {
+	const snapshotTime, remainingMicroseconds = 1_000_000_000, 7_000_000
+	key := append(keyspace.BuildNamespacePrefix("r00", 7), "l/12345678"...)
+	for _, suspendsLeases := range []bool{true, false} {
+		restorer := rowRestorer{
+			deviations: new(deviationList), startedAt: time.Now(), startTime: 2 * snapshotTime,
+			snapshotTime: snapshotTime, suspendsLeases: suspendsLeases,
+		}
+		row := &cutlinev1.Row{Key: key, Value: codec.AppendInt(nil, 20), ExpiresAt: snapshotTime + remainingMicroseconds}
+		isWritten := restorer.prepareRow(row)
+		lease := namespace.SuspendLease(row.Key, row.Value, row.ExpiresAt, 0)
+		isSuspended := isWritten && row.ExpiresAt == 0 && lease.TTLSeconds == 20 && lease.RemainingMicroseconds == remainingMicroseconds
+		if err := restorer.deviations.buildError(); isSuspended != suspendsLeases || (err == nil) != suspendsLeases {
+			t.Errorf("with suspendsLeases %t, the lease is %+v, and the report %v", suspendsLeases, lease, err)
+		}
 	}
 }

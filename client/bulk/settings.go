@@ -42,6 +42,23 @@ type PinSchedule struct {
 	TimeZone string           `json:"time_zone,omitempty"`
 }
 
+// fetchConfirmedSettings repeats fetchSettings for up to timeout while the root has no majority, as during a failover.
+func (m *Manifest) fetchConfirmedSettings(ctx context.Context, store *client.Client, timeout time.Duration) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2) // The rows need the rest.
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(changeRetryDelay) {
+		attempt := *m
+		if err := attempt.fetchSettings(ctx, store); err != nil {
+			return err
+		}
+		if !attempt.IsIncomplete || !time.Now().Before(deadline) {
+			*m = attempt
+			return nil
+		}
+	}
+}
+
 // fetchSettings adds the current settings of its keys to m. It does not need the root.
 func (m *Manifest) fetchSettings(ctx context.Context, store *client.Client) error {
 	keys := m.getRange()
@@ -60,15 +77,16 @@ func (m *Manifest) fetchSettings(ctx context.Context, store *client.Client) erro
 			})
 		}
 	}
-	addOmission := func(isOmitted bool, description string) {
-		if isOmitted {
-			settings.Omissions = append(settings.Omissions, description)
-		}
-	}
-	addOmission(!listed.IsConfirmed, "the root had no majority, so the backup may lack recent changes of settings")
-	addOmission(listed.LacksPinSchedules, "no root replica answered, so the backup has no pin schedules")
-	addOmission(!access.IsAdmin, "the backup has only the grants, rate limits and writers that its author may see")
 	m.Settings = settings
+	if !listed.IsConfirmed {
+		m.addLoss("the root had no majority, so the backup may lack recent changes of settings")
+	}
+	if listed.LacksPinSchedules {
+		m.addLoss("no root replica answered, so the backup has no pin schedules")
+	}
+	if !access.IsAdmin {
+		m.Omissions = append(m.Omissions, "the backup has only the grants, rate limits and writers that its author may see")
+	}
 	return m.addNamespaces(ctx, store, listed.Namespaces, access.DefaultNamespaces)
 }
 

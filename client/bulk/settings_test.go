@@ -24,6 +24,7 @@ type scriptedNode struct {
 	cutlinev1.UnimplementedAccessServer
 	cutlinev1.UnimplementedPlacementServer
 	cutlinev1.UnimplementedClusterServer
+	cutlinev1.UnimplementedLeasesServer
 
 	settings          *cutlinev1.GetSettingsResponse
 	principals        []string
@@ -68,7 +69,17 @@ func (n *scriptedNode) SetRule(_ context.Context, request *cutlinev1.SetRuleRequ
 	return new(cutlinev1.Rule), n.setRuleError
 }
 
-func connectScriptedNodes(t *testing.T, nodes ...*scriptedNode) *client.Client {
+// fakeServer is a scriptedNode, or a type that embeds one.
+type fakeServer interface {
+	cutlinev1.StoreServer
+	cutlinev1.BulkServer
+	cutlinev1.AccessServer
+	cutlinev1.PlacementServer
+	cutlinev1.ClusterServer
+	cutlinev1.LeasesServer
+}
+
+func connectScriptedNodes(t *testing.T, nodes ...fakeServer) *client.Client {
 	config := client.Config{UseGRPCStream: true}
 	for _, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -79,6 +90,7 @@ func connectScriptedNodes(t *testing.T, nodes ...*scriptedNode) *client.Client {
 		cutlinev1.RegisterAccessServer(server, node)
 		cutlinev1.RegisterPlacementServer(server, node)
 		cutlinev1.RegisterClusterServer(server, node)
+		cutlinev1.RegisterLeasesServer(server, node)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		config.Endpoints = append(config.Endpoints, listener.Addr().String())
@@ -183,4 +195,25 @@ func TestRuleOfEarlierBackupFallsBackToThreeReplicas(t *testing.T) {
 	if err := restorer.deviations.buildError(); !errors.Is(err, ErrInexactRestore) {
 		t.Errorf("the report is %v; expected ErrInexactRestore", err)
 	}
+}
+
+func TestBackupWaitsForRootAndReportsItsAbsence(t *testing.T) {
+	for timeout, isIncomplete := range map[time.Duration]bool{0: true, time.Minute: false} {
+		node := new(electingNode)
+		var manifest Manifest
+		requireNoError(t, manifest.fetchConfirmedSettings(t.Context(), connectScriptedNodes(t, node), timeout))
+		if manifest.IsIncomplete != isIncomplete || (len(manifest.Omissions) > 0) != isIncomplete {
+			t.Errorf("with timeout %v, IsIncomplete is %t with %q; expected %t", timeout, manifest.IsIncomplete, manifest.Omissions, isIncomplete)
+		}
+	}
+}
+
+// electingNode reaches a majority of the root from its second call on.
+type electingNode struct {
+	scriptedNode
+	callCount atomic.Int64
+}
+
+func (n *electingNode) GetSettings(context.Context, *cutlinev1.GetSettingsRequest) (*cutlinev1.GetSettingsResponse, error) {
+	return &cutlinev1.GetSettingsResponse{Confirmed: n.callCount.Add(1) > 1, Schedules: new(cutlinev1.ListPinSchedulesResponse)}, nil
 }

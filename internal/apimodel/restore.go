@@ -10,6 +10,7 @@ func BuildRestoreStatus(cluster *directory.Directory) *cutlinev1.RestoreStatus {
 	status := &cutlinev1.RestoreStatus{
 		CutOffset: cluster.GetCutOffset(), AcceptsRemainingTtl: cluster.FeatureLevel >= directory.FeatureLevelRestoredClusters,
 	}
+	status.AcceptsSuspendedLeases = cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply
 	if cluster.Restore == nil {
 		return status
 	}

@@ -52,6 +52,13 @@ func (s *namespaceStore) AdvanceRevision() { s.cell.revision++ }
 
 func (s *namespaceStore) HasCorrectedRules() bool { return s.cell.hasCorrectedRules }
 
+func (s *namespaceStore) GetEmptiedThrough() int64 {
+	if lost := s.cell.lostIntervals; len(lost) > 0 && lost[0].After == 0 {
+		return lost[0].Through
+	}
+	return 0
+}
+
 func (s *namespaceStore) GetAuthor() int64 { return s.author }
 
 func (s *namespaceStore) SetAuthor(author int64) { s.author = author }

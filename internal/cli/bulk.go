@@ -28,15 +28,17 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 	prefix := command.Flags().String("prefix", "", "back up only the keys with `PREFIX`")
 	parent := command.Flags().String("incremental-from", "", "write only what differs from the backup in `DIRECTORY`")
 	parallelism := command.Flags().Uint8("parallel", 8, "read `N` cells at once")
+	allowsIncomplete := command.Flags().Bool("allow-incomplete", false,
+		"exit 0 despite omissions, and estimate the deadlines in a cell without a majority")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		manifest, err := bulk.Backup(ctx, store, arguments[0], bulk.BackupOptions{
 			Keys: client.Prefix(*prefix), Snapshot: selected.snapshot, Parallelism: int(*parallelism), ReportProgress: options.printProgress,
-			ParentDirectory: *parent,
+			ParentDirectory: *parent, AllowIncomplete: *allowsIncomplete,
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, bulk.ErrIncompleteBackup) {
 			return err
 		}
-		return options.printManifest("backed up", manifest)
+		return cmp.Or(options.printManifest("backed up", manifest), err)
 	})
 	return command
 }
@@ -52,6 +54,7 @@ func (o *globalOptions) printManifest(action string, manifest *bulk.Manifest) er
 	return o.printResult(object{
 		{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()),
 		{"complete_through", manifest.CompleteThrough}, {"stored_row_count", storedCount}, {"size_bytes", sizeBytes},
+		{"incomplete", manifest.IsIncomplete}, {"omissions", append([]string{}, manifest.Omissions...)},
 	}, text)
 }
 

@@ -208,7 +208,7 @@ func (o *globalOptions) summarizeRecovery(
 		return nil
 	}
 	err := fmt.Errorf("%d cells have no surviving replica; start one of their nodes, "+
-		"or add --allow-empty and restore their keys from a backup", sourcelessCount)
+		"or add --allow-empty and restore their keys from a backup, until which their etcd namespaces refuse calls", sourcelessCount)
 	if request.GetRoot() {
 		err = errors.New("the root has no surviving replica; start one of its nodes, or restore into a new cluster")
 	}

@@ -34,7 +34,8 @@ func (n *Node) trimNamespaceHistories() {
 	budgetBytes := n.config.Budgets.MemoryBytes
 	scheduleNext := func() { n.controlLoop.PostAfter(historyTrimInterval, n.trimNamespaceHistories) }
 	excessBytes := n.GetUsage().MemoryBytes - budgetBytes/100*historyTrimPercent
-	if budgetBytes == 0 || excessBytes <= 0 {
+	// A purge would reopen a restored namespace, and start its leases before their holders can renew them.
+	if budgetBytes == 0 || excessBytes <= 0 || n.GetDirectory().IsRestoring() {
 		scheduleNext()
 		return
 	}

@@ -1112,8 +1112,10 @@ type RestoreStatus struct {
 	CutOffset uint64 `protobuf:"varint,4,opt,name=cut_offset,json=cutOffset,proto3" json:"cut_offset,omitempty"`
 	// All nodes support LeaseDefinition.remaining_ms and RenewLeasesRequest.remaining_ms.
 	AcceptsRemainingTtl bool `protobuf:"varint,5,opt,name=accepts_remaining_ttl,json=acceptsRemainingTtl,proto3" json:"accepts_remaining_ttl,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// All nodes start the restored leases of an etcd namespace when it opens, and support ScanRequest.includes_leases.
+	AcceptsSuspendedLeases bool `protobuf:"varint,6,opt,name=accepts_suspended_leases,json=acceptsSuspendedLeases,proto3" json:"accepts_suspended_leases,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1181,6 +1183,13 @@ func (x *RestoreStatus) GetAcceptsRemainingTtl() bool {
 	return false
 }
 
+func (x *RestoreStatus) GetAcceptsSuspendedLeases() bool {
+	if x != nil {
+		return x.AcceptsSuspendedLeases
+	}
+	return false
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -1243,14 +1252,15 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
 	"\x0eafter_revision\x18\x04 \x01(\x03R\rafterRevision\x12*\n" +
-	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\xdb\x01\n" +
+	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\x95\x02\n" +
 	"\rRestoreStatus\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.cutline.v1.RestoreStateR\x05state\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12/\n" +
 	"\x13earliest_completion\x18\x03 \x01(\x03R\x12earliestCompletion\x12\x1d\n" +
 	"\n" +
 	"cut_offset\x18\x04 \x01(\x04R\tcutOffset\x122\n" +
-	"\x15accepts_remaining_ttl\x18\x05 \x01(\bR\x13acceptsRemainingTtl*t\n" +
+	"\x15accepts_remaining_ttl\x18\x05 \x01(\bR\x13acceptsRemainingTtl\x128\n" +
+	"\x18accepts_suspended_leases\x18\x06 \x01(\bR\x16acceptsSuspendedLeases*t\n" +
 	"\vRestoreStep\x12\x1c\n" +
 	"\x18RESTORE_STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12RESTORE_STEP_BEGIN\x10\x01\x12\x16\n" +

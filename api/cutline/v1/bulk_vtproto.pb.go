@@ -408,6 +408,7 @@ func (m *RestoreStatus) CloneVT() *RestoreStatus {
 	r.EarliestCompletion = m.EarliestCompletion
 	r.CutOffset = m.CutOffset
 	r.AcceptsRemainingTtl = m.AcceptsRemainingTtl
+	r.AcceptsSuspendedLeases = m.AcceptsSuspendedLeases
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1334,6 +1335,16 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsSuspendedLeases {
+		i--
+		if m.AcceptsSuspendedLeases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AcceptsRemainingTtl {
 		i--
 		if m.AcceptsRemainingTtl {
@@ -1715,6 +1726,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutOffset))
 	}
 	if m.AcceptsRemainingTtl {
+		n += 2
+	}
+	if m.AcceptsSuspendedLeases {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3860,6 +3874,26 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRemainingTtl = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSuspendedLeases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSuspendedLeases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6037,6 +6071,26 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRemainingTtl = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSuspendedLeases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSuspendedLeases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2243,8 +2243,14 @@ type ScanRequest struct {
 	// Makes expires_at include the outages and clock steps since the write, as in a current
 	// read.
 	CurrentDeadlines bool `protobuf:"varint,5,opt,name=current_deadlines,json=currentDeadlines,proto3" json:"current_deadlines,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A voter that is more than 2 s behind refuses the rows with current_deadlines, because it cannot tell its own lag
+	// from an outage of the cell. With this field, it counts its lag as an outage if no other replica answers.
+	EstimatesOutage bool `protobuf:"varint,6,opt,name=estimates_outage,json=estimatesOutage,proto3" json:"estimates_outage,omitempty"`
+	// Adds a row for each live lease, under its key in ~cutline/leases/. Its lease is the ID, and its value an encoded
+	// LeaseDefinition. It needs current_deadlines, and the read grant for all keys.
+	IncludesLeases bool `protobuf:"varint,7,opt,name=includes_leases,json=includesLeases,proto3" json:"includes_leases,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -2308,6 +2314,20 @@ func (x *ScanRequest) GetTimeoutMs() uint32 {
 func (x *ScanRequest) GetCurrentDeadlines() bool {
 	if x != nil {
 		return x.CurrentDeadlines
+	}
+	return false
+}
+
+func (x *ScanRequest) GetEstimatesOutage() bool {
+	if x != nil {
+		return x.EstimatesOutage
+	}
+	return false
+}
+
+func (x *ScanRequest) GetIncludesLeases() bool {
+	if x != nil {
+		return x.IncludesLeases
 	}
 	return false
 }
@@ -3689,14 +3709,16 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12.\n" +
-	"\x13request_interval_us\x18\t \x01(\rR\x11requestIntervalUs\"\xd1\x01\n" +
+	"\x13request_interval_us\x18\t \x01(\rR\x11requestIntervalUs\"\xa5\x02\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12+\n" +
-	"\x11current_deadlines\x18\x05 \x01(\bR\x10currentDeadlines\"\x80\x01\n" +
+	"\x11current_deadlines\x18\x05 \x01(\bR\x10currentDeadlines\x12)\n" +
+	"\x10estimates_outage\x18\x06 \x01(\bR\x0festimatesOutage\x12'\n" +
+	"\x0fincludes_leases\x18\a \x01(\bR\x0eincludesLeases\"\x80\x01\n" +
 	"\fScanResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x120\n" +

@@ -26,7 +26,8 @@ type NamespaceState int32
 const (
 	// In a list: rows whose namespace has no record, and so no name.
 	NamespaceState_NAMESPACE_STATE_UNSPECIFIED NamespaceState = 0
-	// A conversion or an import has not ended. etcd calls are refused.
+	// A conversion or an import has not ended. etcd calls are refused. A list with includes_usage also
+	// has this state for a namespace that a recovery has left without rows.
 	NamespaceState_NAMESPACE_STATE_LOADING NamespaceState = 1
 	NamespaceState_NAMESPACE_STATE_OPEN    NamespaceState = 2
 	// The deletion has not ended. etcd calls are refused.
@@ -95,7 +96,9 @@ type Namespace struct {
 	// The voters are still in another region, as for a few seconds after the first creation in region.
 	IsMoving bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	// If present, a loading namespace receives the keys of this etcd instead of native ones.
-	EtcdSource    *EtcdSource `protobuf:"bytes,11,opt,name=etcd_source,json=etcdSource,proto3" json:"etcd_source,omitempty"`
+	EtcdSource *EtcdSource `protobuf:"bytes,11,opt,name=etcd_source,json=etcdSource,proto3" json:"etcd_source,omitempty"`
+	// The cluster time of the creation, or 0 if the rows are older than the name.
+	CreatedAt     int64 `protobuf:"varint,12,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +208,13 @@ func (x *Namespace) GetEtcdSource() *EtcdSource {
 		return x.EtcdSource
 	}
 	return nil
+}
+
+func (x *Namespace) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
 }
 
 // EtcdSource is one revision of an etcd cluster.
@@ -593,7 +603,9 @@ type LoadNamespaceRequest struct {
 	// The key, value, revision, create_revision, version and lease of each are stored.
 	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Opens the namespace after these rows, with a revision above source_time.
-	IsLast        bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	IsLast bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The rows are those of a backup, for an open namespace whose cell a recovery has started without rows.
+	IsRefill      bool `protobuf:"varint,5,opt,name=is_refill,json=isRefill,proto3" json:"is_refill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,8 +668,17 @@ func (x *LoadNamespaceRequest) GetIsLast() bool {
 	return false
 }
 
+func (x *LoadNamespaceRequest) GetIsRefill() bool {
+	if x != nil {
+		return x.IsRefill
+	}
+	return false
+}
+
 type LoadNamespaceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The namespace has accepted a request with is_refill. Otherwise it has rows of its own, and is unchanged.
+	IsRefilled    bool `protobuf:"varint,1,opt,name=is_refilled,json=isRefilled,proto3" json:"is_refilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +711,13 @@ func (x *LoadNamespaceResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LoadNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*LoadNamespaceResponse) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_namespaces_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LoadNamespaceResponse) GetIsRefilled() bool {
+	if x != nil {
+		return x.IsRefilled
+	}
+	return false
 }
 
 type DeleteNamespaceRequest struct {
@@ -787,7 +815,7 @@ var File_cutline_v1_namespaces_proto protoreflect.FileDescriptor
 const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\n" +
 	"\x1bcutline/v1/namespaces.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x8d\x03\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xac\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -803,7 +831,9 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\tis_moving\x18\n" +
 	" \x01(\bR\bisMoving\x127\n" +
 	"\vetcd_source\x18\v \x01(\v2\x16.cutline.v1.EtcdSourceR\n" +
-	"etcdSource\"G\n" +
+	"etcdSource\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\f \x01(\x03R\tcreatedAt\"G\n" +
 	"\n" +
 	"EtcdSource\x12\x1d\n" +
 	"\n" +
@@ -837,13 +867,16 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\x03R\texpiresAt\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"\x9d\x01\n" +
+	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"\xba\x01\n" +
 	"\x14LoadNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.cutline.v1.LoadedLeaseR\x06leases\x12#\n" +
 	"\x04rows\x18\x03 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"\x17\n" +
-	"\x15LoadNamespaceResponse\"0\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1b\n" +
+	"\tis_refill\x18\x05 \x01(\bR\bisRefill\"8\n" +
+	"\x15LoadNamespaceResponse\x12\x1f\n" +
+	"\vis_refilled\x18\x01 \x01(\bR\n" +
+	"isRefilled\"0\n" +
 	"\x16DeleteNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\":\n" +
 	"\x17DeleteNamespaceResponse\x12\x1f\n" +

@@ -84,6 +84,8 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 		return StatusOK
 	case request.Kind == KindLoad && isLoadable:
 		return e.loadRows(request)
+	case e.isEmptied && request.Kind != KindFinishLoad:
+		return StatusEmptied
 	case request.Kind == KindFinishLoad && isLoadable, e.state.phase == phaseDiscontinued:
 		e.reopen()
 	}

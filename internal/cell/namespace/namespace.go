@@ -9,7 +9,7 @@
 //	m/KEY                       the metadata of the current version, or of the deletion until its event is purged
 //	h/LENGTH KEY POSITION       the metadata and the value of the version that the change at POSITION replaced
 //	e/POSITION                  the key of the change at POSITION
-//	l/LEASE                     the TTL of a lease; the row has the deadline of the lease
+//	l/LEASE                     the TTL of a lease; the row has the deadline of the lease, unless a restore has suspended it
 //	a/LEASE KEY                 the attachment of a key to a lease
 //	pending                     the remaining operations of a write that is applied in steps
 //
@@ -77,6 +77,10 @@ type Store interface {
 	CoalesceWrites(write func())
 	// AnnounceRevision reports that the revision of the namespace with prefix has changed.
 	AnnounceRevision(prefix []byte)
+	// HasCorrectedRules reports whether the command follows directory.FeatureLevelCorrectedApply.
+	HasCorrectedRules() bool
+	// GetEmptiedThrough returns the end of the lost interval after which the cell has started again without rows, or 0.
+	GetEmptiedThrough() int64
 }
 
 // layout builds the keys of the rows of one namespace.

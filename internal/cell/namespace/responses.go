@@ -31,6 +31,8 @@ const (
 	StatusPending
 	// StatusTruncated refuses all but KindDestroy once a recovery may have lost rows of a KindLoad.
 	StatusTruncated
+	// StatusEmptied refuses all writes but a load and KindDestroy once the cell has started again without rows.
+	StatusEmptied
 )
 
 // Response is the result of a Request. See Kind for the fields after IsPending.

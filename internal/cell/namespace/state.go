@@ -144,6 +144,8 @@ type editor struct {
 	hasChanges bool
 	// hasPendingRow is set in a later step of a transaction.
 	hasPendingRow bool
+	// isEmptied is set if the cell has started again without the rows of the namespace.
+	isEmptied bool
 	// savedState is the value of the state row, if isStored.
 	savedState state
 	value      []byte
@@ -177,6 +179,8 @@ func newEditor(store Store, target *Target) *editor {
 	created.hasCorrectedRules = store.HasCorrectedRules()
 	created.quotaBytes = target.QuotaBytes
 	created.loadState(target)
+	created.isEmptied = created.state.phase == phaseDiscontinued && !created.isStored && store.HasCorrectedRules() &&
+		target.CreatedAt < store.GetEmptiedThrough()
 	created.savedState = created.state
 	created.hasChanges = created.isPending()
 	created.startStep(target.StepKeyCount)
@@ -201,7 +205,7 @@ func (e *editor) saveState() {
 }
 
 // reopen completes a pending write, continues the namespace from the revision of the cell, and compacts all earlier revisions. It also ends each
-// lease that has keys but no row: a restore skips expired rows, and an expiry deletes no key while rows still arrive.
+// lease that has keys but no row: a restore of v0.4 skips expired rows, and an expiry deletes no key while rows still arrive.
 func (e *editor) reopen() {
 	e.state.phase = phaseOpen
 	initialStep := e.step
@@ -219,6 +223,9 @@ func (e *editor) reopen() {
 	e.state.leaseCount = 0
 	for range e.rows.ScanRows(e.buildRange(leaseSection, keyspace.Range{})) {
 		e.state.leaseCount++
+	}
+	if e.store.HasCorrectedRules() {
+		e.resumeLeases()
 	}
 	e.finishCellRevision()
 	var attachment record.Record

@@ -91,6 +91,8 @@ func (r *differenceReader) visitVersion(version *record.Record) {
 	case version.Expired:
 	case slices.Contains(r.request.Diff.Writers, cmp.Or(version.RestoredBy, version.Principal)):
 		r.hasSelectedWriter = true
+		// Below directory.FeatureLevelRestoredClusters, a restore records only the original writer.
+		r.hasOtherWriter = r.hasOtherWriter || version.SourceRevision != 0 && version.RestoredBy == 0
 	default:
 		r.hasOtherWriter = true
 	}

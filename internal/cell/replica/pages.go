@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -39,6 +40,9 @@ type PageRequest struct {
 	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps since the write, and by the time for
 	// which the replica has received no entry. It needs directory.FeatureLevelStrictApply.
 	UsesCurrentDeadlines bool
+	// RefusesLag makes a following voter refuse a page whose deadlines its own lag would move. It needs
+	// directory.FeatureLevelCorrectedApply.
+	RefusesLag bool
 	// WorkBytes, unless it is 0, replaces MaxBytes as the bound of Page.CostBytes for rows that are read but
 	// not returned. It is not sent to a peer.
 	WorkBytes int
@@ -172,10 +176,13 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			return
 		}
 		nextKey := request.Order.FindNextKey(requested, request.Range)
+		isLagging := false
 		if request.UsesCurrentDeadlines {
 			// The log does not yet show an outage that continues, as that of a mirror without its voters.
 			now, _ := m.config.Clock.GetClusterTime()
-			request.skippedTime = target.cell.GetSkippedTime() + cell.MeasureOutage(target.cell.GetRevision(), now)
+			outage := cell.MeasureOutage(target.cell.GetRevision(), now)
+			request.skippedTime = target.cell.GetSkippedTime() + outage
+			isLagging = outage > 0 && !target.group.IsLeader() && !target.group.IsMirror()
 		}
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
@@ -183,6 +190,10 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			view.Release()
 			if err = target.convertPageError(&request, err); err != nil {
 				page = nil
+			} else if isLagging && request.RefusesLag && slices.ContainsFunc(page.Rows, hasDeadline) {
+				page.ReleaseRows()
+				page, err = nil, newUnavailableError("this replica of cell %d has had no entry for over 2s, so it lacks the "+
+					"current deadlines; if the cell has no majority, `cutline backup --allow-incomplete` estimates them", target.id)
 			} else if page.NextKey == nil {
 				page.NextKey = nextKey
 			}
@@ -190,6 +201,8 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		})
 	})
 }
+
+func hasDeadline(row *cutlinev1.Row) bool { return row.ExpiresAt != 0 }
 
 func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
 	if !request.Range.IsEmpty() && !owned.Contains(request.GetFirstKey()) {

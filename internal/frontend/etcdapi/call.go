@@ -129,7 +129,10 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 		c.startSteps()
 	}
 	if response.Status == namespace.StatusDiscontinued && request.Kind != namespace.KindPurge {
-		if _, _, err := c.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge}); err != nil {
+		purged, _, err := c.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge})
+		if purged != nil && purged.Status == namespace.StatusEmptied {
+			return purged, 0, err
+		} else if err != nil {
 			return nil, 0, rpctypes.ErrGRPCNoLeader
 		}
 		return c.sendRequest(ctx, request)

@@ -34,6 +34,8 @@ var statusErrors = map[namespace.Status]error{
 	namespace.StatusDiscontinued:   rpctypes.ErrGRPCNoLeader,
 	namespace.StatusLoading:        status.Error(codes.FailedPrecondition, "cutline: the keys of the namespace are still being loaded"),
 	namespace.StatusDestroyed:      status.Error(codes.NotFound, "cutline: the namespace has been deleted"),
+	namespace.StatusEmptied: status.Error(codes.FailedPrecondition,
+		"cutline: a recovery has lost all keys of the namespace; load them with `cutline restore --prefix`, or delete the namespace"),
 	namespace.StatusTruncated: status.Error(codes.FailedPrecondition,
 		"cutline: a recovery has lost the end of the conversion into the namespace; delete the namespace, and convert again"),
 }

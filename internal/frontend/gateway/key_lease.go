@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -69,7 +70,7 @@ func (r *keyLeaseRead) readSnapshots(snapshots ...*cutlinev1.Snapshot) {
 		}
 		scan.timeout = r.getRemainingTime()
 		scan.segments[0].request.IncludesLeases = true
-		scan.UseCurrentDeadlines()
+		scan.UseCurrentDeadlines(true) // The TTL bounds the estimate.
 		scan.ReadNext(handlePage)
 	})
 }
@@ -92,13 +93,44 @@ func (r *keyLeaseRead) readCurrentState() {
 	})
 }
 
-func (r *keyLeaseRead) finishRead(row *cutlinev1.Row) {
+func (r *keyLeaseRead) finishRead(row *cutlinev1.Row) { r.done(defineLease(row, r.keyPosition), nil) }
+
+// defineLease describes the lease whose record is row, as of position.
+func defineLease(row *cutlinev1.Row, position int64) *cutlinev1.LeaseDefinition {
 	stored := lease.Decode(row.Value)
 	ttl := time.Duration(stored.TTL) * time.Microsecond
 	// A lease that is due in the snapshot may still have been renewed. The result is rounded up.
-	remaining := time.Duration(row.ExpiresAt-r.keyPosition)*time.Microsecond + time.Millisecond - 1
+	remaining := time.Duration(row.ExpiresAt-position)*time.Microsecond + time.Millisecond - 1
 	remaining = max(min(remaining, ttl), cutlinev1.MinLeaseTTL)
-	r.done(&cutlinev1.LeaseDefinition{
-		Id: r.id, TtlMs: uint64(ttl.Milliseconds()), Owner: stored.Owner, RemainingMs: uint64(remaining.Milliseconds()),
-	}, nil)
+	return &cutlinev1.LeaseDefinition{
+		Id: row.Lease, TtlMs: uint64(ttl.Milliseconds()), Owner: stored.Owner, RemainingMs: uint64(remaining.Milliseconds()),
+	}
+}
+
+// DefineLeases implements ScanRequest.includes_leases. It must precede ReadNext.
+func (s *Scan) DefineLeases() {
+	s.definesLeases = true
+	for _, unread := range s.segments {
+		unread.request.IncludesLeases = true
+	}
+}
+
+// replaceLeaseRecords returns rows, which are as of position, with the definition of each live lease in place of its
+// record, and without the ended ones.
+func replaceLeaseRecords(rows []*cutlinev1.Row, position int64) []*cutlinev1.Row {
+	isRecord := func(row *cutlinev1.Row) bool { return lease.IsRecordKey(row.Key, row.Lease) }
+	if !slices.ContainsFunc(rows, isRecord) {
+		return rows
+	}
+	// The elements of rows belong to a reusable buffer.
+	replaced := make([]*cutlinev1.Row, 0, len(rows))
+	for _, row := range rows {
+		if !isRecord(row) {
+			replaced = append(replaced, row)
+		} else if lease.Decode(row.Value).EndRevision == 0 {
+			encoded, _ := defineLease(row, position).MarshalVT() // It has no failing path.
+			replaced = append(replaced, &cutlinev1.Row{Key: row.Key, Value: encoded, Lease: row.Lease, Revision: row.Revision})
+		}
+	}
+	return replaced
 }

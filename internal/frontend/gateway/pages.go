@@ -25,9 +25,11 @@ type pageRead struct {
 	untriedNodes []directory.NodeID
 	// needsAdvance is set for a time, which an idle cell may not have reached.
 	needsAdvance bool
-	deadline     time.Duration
-	failureCount int
-	done         func(*replica.Page, error)
+	// estimatesOutage ends request.RefusesLag once every voter has been tried.
+	estimatesOutage bool
+	deadline        time.Duration
+	failureCount    int
+	done            func(*replica.Page, error)
 }
 
 func (r *pageRead) startAttempt() {
@@ -88,6 +90,10 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 		return
 	}
 	r.failureCount++
+	// Every second attempt is local.
+	if r.estimatesOutage && r.failureCount >= 2*directory.MaxVoterCount {
+		r.request.RefusesLag = false
+	}
 	delay, remaining := getRetryDelay(r.failureCount), r.deadline-g.config.Clock.GetElapsed()
 	if delay >= remaining {
 		r.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "read cell %d at position %d: %v", r.request.Cell, r.request.Position, err))
@@ -136,7 +142,7 @@ func encodePageRequest(request replica.PageRequest) []byte {
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
 	if request.UsesCurrentDeadlines || hasOptions {
-		payload = codec.AppendBool(codec.AppendBool(payload, false), request.UsesCurrentDeadlines)
+		payload = codec.AppendBool(codec.AppendBool(payload, request.RefusesLag), request.UsesCurrentDeadlines)
 	}
 	if hasOptions {
 		payload = appendRangeOptions(payload, request.RangeOptions)
@@ -182,7 +188,8 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
-	_ = reader.HasMore() && reader.ReadBool() // v0.3 sets this hint for the pages of its etcd API.
+	// v0.3 sets this flag for the pages of its etcd API. It has no effect without UsesCurrentDeadlines.
+	request.RefusesLag = reader.HasMore() && reader.ReadBool()
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	if reader.HasMore() {
 		request.RangeOptions = readRangeOptions(reader)

@@ -23,6 +23,8 @@ type Scan struct {
 	isDigestOnly bool
 	// mayExceedReports is set for a time or a horizon that an idle cell may not have reached.
 	mayExceedReports bool
+	estimatesOutage  bool
+	definesLeases    bool
 
 	mutex sync.Mutex
 	// segments are the unread parts, in key order.
@@ -52,8 +54,10 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
-// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. It must precede ReadNext.
-func (s *Scan) UseCurrentDeadlines() {
+// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. It must precede ReadNext. With estimatesOutage,
+// a lagging voter may answer once the others have failed.
+func (s *Scan) UseCurrentDeadlines(estimatesOutage bool) {
+	s.estimatesOutage = estimatesOutage
 	for _, unread := range s.segments {
 		unread.request.UsesCurrentDeadlines = true
 	}
@@ -142,6 +146,9 @@ func (s *Scan) newPageRead(unread *segment) *pageRead {
 		deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
 	}
 	read.request.MaxRowCount = s.remainingRowCount
+	read.request.RefusesLag = read.request.UsesCurrentDeadlines &&
+		s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelCorrectedApply
+	read.estimatesOutage = s.estimatesOutage
 	if unread.partial != nil {
 		read.request.Range.Start = unread.partial.NextKey
 		read.request.IsContinuation = true
@@ -175,6 +182,9 @@ func (s *Scan) takePage() (*replica.Page, error) {
 	}
 	first := s.segments[0]
 	page, order := first.page, first.request.Order
+	if s.definesLeases && first.err == nil {
+		page.Rows = replaceLeaseRecords(page.Rows, first.request.Position)
+	}
 	switch {
 	case first.err != nil:
 		return nil, first.err

@@ -53,19 +53,25 @@ func (r *namespaceRows) sendRequest(ctx context.Context, request *namespace.Requ
 	return response, result.Revision, err
 }
 
-// readUsage returns nil unless the rows are those of an open namespace.
-func (r *namespaceRows) readUsage(ctx context.Context) (*cutlinev1.NamespaceUsage, error) {
+// addUsage sets the usage of message if the rows are those of an open namespace, and its state if they await a load.
+func (r *namespaceRows) addUsage(ctx context.Context, message *cutlinev1.Namespace) error {
 	describe := &namespace.Request{Kind: namespace.KindDescribe}
 	response, _, err := r.sendRequest(ctx, describe)
 	if err == nil && response.Status == namespace.StatusDiscontinued {
-		if _, _, err = r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge}); err == nil {
+		response, _, err = r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge})
+		if err == nil && response.Status == namespace.StatusOK {
 			response, _, err = r.sendRequest(ctx, describe)
 		}
 	}
-	if err != nil || response.Status != namespace.StatusOK {
-		return nil, err
+	switch {
+	case err != nil:
+	case response.Status == namespace.StatusOK:
+		message.Usage = &cutlinev1.NamespaceUsage{SizeBytes: response.LiveBytes, Revision: response.Revision}
+	case message.State != cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN:
+	case response.Status == namespace.StatusEmptied, response.Status == namespace.StatusLoading:
+		message.State = cutlinev1.NamespaceState_NAMESPACE_STATE_LOADING
 	}
-	return &cutlinev1.NamespaceUsage{SizeBytes: response.LiveBytes, Revision: response.Revision}, nil
+	return err
 }
 
 // isDestroyed reports whether the rows are those that a deletion leaves.
@@ -83,12 +89,12 @@ func (r *namespaceRows) destroyRows(ctx context.Context) (isEmpty bool, _ error)
 	return !response.HasMore, r.convertStatus(response.Status)
 }
 
-// loadRows stores the rows and the leases of message.
-func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNamespaceRequest) error {
+// loadRows stores the rows and the leases of message, unless the namespace is open.
+func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNamespaceRequest) (isStored bool, _ error) {
 	request := &namespace.Request{Kind: namespace.KindLoad}
 	for _, row := range message.Rows {
 		if len(row.Key) > namespace.MaxKeyBytes {
-			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "key %.100q has %d bytes; the limit of a namespace is %d",
+			return false, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "key %.100q has %d bytes; the limit of a namespace is %d",
 				row.Key, len(row.Key), namespace.MaxKeyBytes)
 		}
 		request.Rows = append(request.Rows, &mvccpb.KeyValue{
@@ -108,9 +114,9 @@ func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNam
 	}
 	response, _, err := r.sendRequest(ctx, request)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return r.convertStatus(response.Status)
+	return response.Status == namespace.StatusOK, r.convertStatus(response.Status)
 }
 
 // finishLoad returns a revision of the cell at which the load has ended.

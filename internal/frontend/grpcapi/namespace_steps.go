@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
@@ -43,13 +44,15 @@ func (n *namespaceService) LoadNamespace(
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no namespace has the prefix %q", request.Prefix)
 	case loading.State == directory.NamespaceDeleting:
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "namespace %q is being deleted", loading.Name)
+	case request.IsRefill:
+		return refillNamespace(ctx, backend, loading, request)
 	case loading.State == directory.NamespaceOpen && loading.LoadedAt == 0:
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "namespace %q is not loading", loading.Name)
 	case loading.State == directory.NamespaceOpen:
 		return new(cutlinev1.LoadNamespaceResponse), nil
 	}
 	rows := newNamespaceRows(backend, loading)
-	if err := rows.loadRows(ctx, request); err != nil || !request.IsLast {
+	if _, err := rows.loadRows(ctx, request); err != nil || !request.IsLast {
 		return new(cutlinev1.LoadNamespaceResponse), err
 	}
 	if err := n.copySourceRule(ctx, backend, loading); err != nil {
@@ -73,6 +76,28 @@ func (n *namespaceService) copySourceRule(ctx context.Context, backend *storeBac
 	}
 	_, err := (&placementService{server: n.server}).SetRule(ctx, rule)
 	return err
+}
+
+// refillNamespace loads a namespace whose record is open. Its cell accepts that only while it has no other rows of it.
+func refillNamespace(
+	ctx context.Context, backend *storeBackend, record *directory.Namespace, request *cutlinev1.LoadNamespaceRequest,
+) (*cutlinev1.LoadNamespaceResponse, error) {
+	response := new(cutlinev1.LoadNamespaceResponse)
+	// An earlier release would ignore a part of the requests.
+	if record.State != directory.NamespaceOpen || backend.namespaces.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+		return response, nil
+	}
+	rows := newNamespaceRows(backend, record)
+	// The backup replaces the rows of a conversion too.
+	rows.target.IsConverted = false
+	described, _, err := rows.sendRequest(ctx, &namespace.Request{Kind: namespace.KindDescribe})
+	if err != nil || described.Status == namespace.StatusOK {
+		return response, err
+	}
+	if response.IsRefilled, err = rows.loadRows(ctx, request); err == nil && response.IsRefilled && request.IsLast {
+		_, err = rows.finishLoad(ctx)
+	}
+	return response, err
 }
 
 func (n *namespaceService) DeleteNamespace(

@@ -31,9 +31,8 @@ func addUsage(ctx context.Context, backend *storeBackend, current *directory.Dir
 			var reads errgroup.Group
 			reads.SetLimit(maxConcurrentUsageReads)
 			for _, message := range messages {
-				reads.Go(func() (err error) {
-					message.Usage, err = newNamespaceRows(backend, current.FindNamespace(message.Name)).readUsage(ctx)
-					return err
+				reads.Go(func() error {
+					return newNamespaceRows(backend, current.FindNamespace(message.Name)).addUsage(ctx, message)
 				})
 			}
 			return reads.Wait()

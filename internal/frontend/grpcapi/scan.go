@@ -10,18 +10,25 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
 func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+	if request.IncludesLeases && !s.server.getCaller(stream.Context()).GetRights().HasRange(access.Read, keyspace.Range{}) {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "includes_leases needs the read grant for all keys")
+	}
 	scan, err := s.openScan(stream.Context(), request, false)
 	if err != nil {
 		return err
 	}
 	if opened, isScan := scan.(*gateway.Scan); isScan && request.CurrentDeadlines {
-		opened.UseCurrentDeadlines()
+		opened.UseCurrentDeadlines(request.EstimatesOutage)
+		if request.IncludesLeases {
+			opened.DefineLeases()
+		}
 	}
 	return s.server.sendRows(scan, s.server.newPageSender(stream, request.Range, keyspace.Ascending))
 }

@@ -40,6 +40,11 @@ func BuildKey(id int64) []byte {
 	return hex.AppendEncode(key, encoded[:])
 }
 
+// IsRecordKey reports whether the row with key, which names the lease with id or 0, is the record of that lease.
+func IsRecordKey(key []byte, id int64) bool {
+	return id != 0 && IsKey(key) && bytes.Equal(key, BuildKey(id))
+}
+
 // FindFirstIDAfter returns the ID with the lowest key at or above the end of keys, if there is one.
 func FindFirstIDAfter(keys keyspace.Range) (id int64, exists bool) {
 	low, high := uint64(0), uint64(math.MaxUint64)

@@ -1,0 +1,34 @@
+package bulk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
+	directory := t.TempDir()
+	writeBackup := func() error {
+		part := backupPart{directory: directory, finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
+		part.content = cutlinev1.AppendBatchRow(nil, []byte("key"), nil, 5)
+		manifest := new(Manifest)
+		err := errors.Join(part.finishRow([]byte("key")), part.writeFile())
+		part.addToManifest(manifest)
+		if err = errors.Join(err, writeManifest(directory, manifest)); err != nil {
+			removeFiles(directory, manifest.Files)
+		}
+		return err
+	}
+	requireNoError(t, writeBackup())
+	if err := writeBackup(); !errors.Is(err, os.ErrExist) {
+		t.Errorf("the error of the second backup is %v; expected os.ErrExist", err)
+	}
+	for _, name := range []string{"000000-000000.rows", manifestName, checksumName} {
+		_, err := os.Stat(filepath.Join(directory, name))
+		requireNoError(t, err)
+	}
+}

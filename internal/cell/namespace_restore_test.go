@@ -1,0 +1,68 @@
+package cell
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+func TestSuspendedLeaseStartsWhenNamespaceReopens(t *testing.T) {
+	const remaining = 45_000_000
+	source := newNamespaceHarness(t, 1<<20)
+	source.execute(newEtcdGrant(1, 60))
+	source.execute(newEtcdTxn(newEtcdPut("a", "v", 1)))
+	for _, hasCorrectedRules := range []bool{true, false} {
+		h := newNamespaceHarness(t, 1<<20)
+		h.hasCorrectedRules = hasCorrectedRules
+		h.now += time.Hour.Microseconds()
+		h.target.CreatedAt = 0
+		for row := range source.cell.table.Scan(keyspace.Range{}) {
+			if deadline := row.Expiry.ExpiresAt; namespace.IsLeaseKey(row.Key) {
+				row.Value = namespace.SuspendLease(row.Key, row.Value, deadline, deadline-remaining).EncodeValue()
+				row.Expiry = record.Expiry{}
+			}
+			row.SourceRevision = row.Revision
+			h.cell.LoadRecord(row)
+		}
+		h.execute(&namespace.Request{Kind: namespace.KindPurge})
+		h.requireKeys(0, "a=v@2")
+		expected := namespace.Lease{ID: 1, TTL: 60}
+		if hasCorrectedRules {
+			expected.Deadline = h.now + remaining
+		}
+		if actual := h.execute(&namespace.Request{Kind: namespace.KindListLeases}).Leases[0]; actual != expected {
+			t.Errorf("with hasCorrectedRules %t, the lease is %+v; expected %+v", hasCorrectedRules, actual, expected)
+		}
+	}
+}
+
+func TestNamespaceOfEmptiedCellStaysClosedUntilItsLoad(t *testing.T) {
+	newEmptiedHarness := func(hasCorrectedRules bool) *namespaceHarness {
+		h := newNamespaceHarness(t, 1<<20)
+		h.hasCorrectedRules = hasCorrectedRules
+		h.now += time.Minute.Microseconds()
+		h.applyEntry(EncodeLossEntry(h.now - 1))
+		return h
+	}
+	purge := &namespace.Request{Kind: namespace.KindPurge}
+	h := newEmptiedHarness(true)
+	h.requireStatus(namespace.StatusEmptied, purge)
+	h.requireStatus(namespace.StatusEmptied, newEtcdTxn(newEtcdPut("a", "", 0)))
+	h.requireStatus(namespace.StatusDiscontinued, newEtcdRange(0))
+	row := &mvccpb.KeyValue{Key: []byte("a"), Value: []byte("v"), CreateRevision: 2, ModRevision: 3, Version: 2}
+	h.execute(&namespace.Request{Kind: namespace.KindLoad, Rows: []*mvccpb.KeyValue{row}})
+	h.execute(&namespace.Request{Kind: namespace.KindFinishLoad})
+	h.requireKeys(0, "a=v@3")
+
+	later := newEmptiedHarness(true)
+	later.target.CreatedAt = later.now
+	later.execute(newEtcdTxn(newEtcdPut("a", "", 0)))
+
+	// The log of an earlier release has opened the namespace.
+	newEmptiedHarness(false).execute(purge)
+}
