@@ -2,9 +2,9 @@ package keyspace
 
 import (
 	"bytes"
-	"slices"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 )
