@@ -23,7 +23,7 @@ func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.
 	err := state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
-		settings, err := cutlinev1.NewBulkClient(channel).GetSettings(attemptContext, new(cutlinev1.GetSettingsRequest))
+		settings, err := cutlinev1.NewBulkClient(channel).GetSettings(attemptContext, &cutlinev1.GetSettingsRequest{KnowsAllSettings: true})
 		if err != nil {
 			return err
 		}

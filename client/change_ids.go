@@ -11,7 +11,7 @@ import (
 // repeated after ErrOutcomeUnknown: it takes effect at most once, so no delayed attempt undoes a later change.
 func (c *Client) NewChangeID(ctx context.Context) (*cutlinev1.ChangeId, error) {
 	settings, err := callUnary[cutlinev1.GetSettingsResponse](
-		ctx, c, cutlinev1.Bulk_GetSettings_FullMethodName, &cutlinev1.GetSettingsRequest{})
+		ctx, c, cutlinev1.Bulk_GetSettings_FullMethodName, &cutlinev1.GetSettingsRequest{KnowsAllSettings: true})
 	if err != nil {
 		return nil, err
 	}

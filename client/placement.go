@@ -159,7 +159,7 @@ type Settings struct {
 // GetSettings is ListRules and ListPinSchedules for a cluster whose root may be unavailable.
 func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	response, err := callUnary[cutlinev1.GetSettingsResponse](
-		ctx, c, cutlinev1.Bulk_GetSettings_FullMethodName, &cutlinev1.GetSettingsRequest{})
+		ctx, c, cutlinev1.Bulk_GetSettings_FullMethodName, &cutlinev1.GetSettingsRequest{KnowsAllSettings: true})
 	if err != nil {
 		return Settings{}, err
 	}

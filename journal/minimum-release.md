@@ -33,7 +33,7 @@ The backup of 33a7810 drops TTLs and leases, and that of 7bd288b stores deadline
 | Refuse `ListBoundaries` for the headers of those two builds | Chosen. Both backups call it before they read a row. |
 
 Those headers are the user agent of gRPC 1.86.0, the content type of a forced codec, and no cluster ID. A plain Go client with that version and a forced codec matches too, in that one call, and the error
-tells it which header to send. A program that links an old Go client with another version of gRPC is not recognized.
+tells it which header to send. With another version of gRPC, [the preceding calls](bugs/old-backup-commands-drop-settings.md) identify the backup.
 
 ## Tests
 

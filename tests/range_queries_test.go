@@ -274,7 +274,10 @@ func TestRangeCommands(t *testing.T) {
 	} {
 		owner.requireOutput(commandLine, 2)
 	}
-	owner.requireOutput("revert p/ --to-pin good --principal unknown", 3)
+	c.runCommand("revert", "p/", "--to-pin", "good", "--principal", "unknown").requireExitCode(t, 3)
+	for _, name := range []string{"unknown", "reader"} {
+		owner.requireOutput("revert p/ --to-pin good --principal "+name, 0)
+	}
 	c.runCommand("revert", cutlinev1.NamespaceKeyPrefix, "--to-pin", "good").requireMessage(t, 2, "only the etcd API")
 
 	outcomes := []string{

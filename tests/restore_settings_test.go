@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -45,5 +46,39 @@ func TestRestoredClusterHasVotersOfSource(t *testing.T) {
 	}
 	for _, key := range strings.Fields("p/key p/cache/key r00/key r01/key r02/key") {
 		requireEqual(t, "the voters of "+key, describeVoters(target, key), describeVoters(source, key))
+	}
+	target.runCommand("restore", directory, "--resume").requireExitCode(t, 0)
+
+	// One region cannot hold the voters of p/, and a repetition must not hide that.
+	smaller := startRestoreTarget(t, devcluster.Config{})
+	smaller.runCommand("restore", directory).requireMessage(t, 1, "replica count")
+	smaller.runCommand("restore", directory, "--resume").requireMessage(t, 1, "differs from the backup")
+}
+
+func TestBackupThatWouldOmitSettingsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	// startBackup makes the first calls of a backup of v0.3, or of v0.4 with listsNamespaces.
+	startBackup := func(prefix string, listsNamespaces bool) cutlinev1.ErrorCode {
+		ctx, channel := newContext(t, waitTimeout), c.openNodeChannel(c.listNames()[0])
+		_, err := cutlinev1.NewBulkClient(channel).GetSettings(ctx, new(cutlinev1.GetSettingsRequest))
+		requireNoError(t, err)
+		if listsNamespaces {
+			_, err = cutlinev1.NewNamespacesClient(channel).ListNamespaces(ctx, new(cutlinev1.ListNamespacesRequest))
+			requireNoError(t, err)
+		}
+		_, err = cutlinev1.NewAccessClient(channel).ListAccess(ctx, new(cutlinev1.ListAccessRequest))
+		requireNoError(t, err)
+		request := &cutlinev1.ListBoundariesRequest{Range: &cutlinev1.KeyRange{Prefix: []byte(prefix)}}
+		_, err = cutlinev1.NewBulkClient(channel).ListBoundaries(ctx, request)
+		return cutlinev1.FindError(err).GetCode()
+	}
+	const accepted, refused = cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED, cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	requireEqual(t, "the result without later features", startBackup("", false), accepted)
+	c.openAsAdministrator("default").putValue("key", "1")
+	c.runCommand("rule", "set", "a/", "--quota", "1GiB", "--endpoints", c.ListEndpoints()[0]).requireExitCode(t, 0)
+	for prefix, expected := range map[string]cutlinev1.ErrorCode{"a/": refused, "~": refused, "b/": accepted} {
+		requireEqual(t, "the result of v0.3 for "+prefix, startBackup(prefix, false), expected)
+		requireEqual(t, "the result of v0.4 for "+prefix, startBackup(prefix, true), accepted)
 	}
 }

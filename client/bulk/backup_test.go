@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 )
 
 func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
@@ -30,5 +31,11 @@ func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
 	for _, name := range []string{"000000-000000.rows", manifestName, checksumName} {
 		_, err := os.Stat(filepath.Join(directory, name))
 		requireNoError(t, err)
+	}
+}
+
+func TestParentPathMustBeUTF8(t *testing.T) {
+	if _, err := (chain{{directory: "/backups/m\xe4rz"}}).describeParent("/backups/april"); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("the error is %v; expected ErrInvalid", err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -59,6 +60,9 @@ func readParent(child *Manifest) (*Manifest, error) {
 // describeParent returns the Parent with which a backup in directory, a result of resolvePath, continues c.
 func (c chain) describeParent(directory string) (*Parent, error) {
 	relativePath, err := filepath.Rel(directory, c[0].directory)
+	if !utf8.ValidString(relativePath) {
+		return nil, newInvalidError("the path %q to the earlier backup is not UTF-8, so a manifest cannot store it; rename it", relativePath)
+	}
 	return &Parent{Directory: filepath.ToSlash(relativePath), ManifestSHA256: c[0].checksum}, err
 }
 

@@ -31,7 +31,7 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 		return err
 	}
 	if status.State == cutlinev1.RestoreState_RESTORE_STATE_COMPLETE {
-		return r.reportCompleteRestore()
+		return r.reportCompleteRestore(status)
 	}
 	r.hasEffect = true
 	restoreStore, err := store.NewRestoreClient(attempt.request.Attempt)
@@ -57,6 +57,7 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 		return err
 	}
 	attempt.request.AfterRevision = max(now, restoreStore.GetHighestRevision(), manifest.HighestRevision, manifest.CompleteThrough)
+	attempt.request.IsInexact = r.deviations.buildError() != nil
 	replacedWait := max(0, time.Duration(status.EarliestCompletion-now)*time.Microsecond)
 	if err := attempt.finishRestore(ctx, replacedWait, r.options.ReportProgress); err != nil {
 		return err
@@ -67,12 +68,16 @@ func (r *restorer) restoreCluster(ctx context.Context, store *client.Client) err
 
 // reportCompleteRestore returns the result of a restore whose backup the cluster has already restored. Clients may have
 // deleted its rows since.
-func (r *restorer) reportCompleteRestore() error {
+func (r *restorer) reportCompleteRestore(status *cutlinev1.RestoreStatus) error {
 	const description = "the restore of this backup is already complete, so nothing was changed"
 	if !r.options.Resume {
 		return newError(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "%s; to import its rows again, give a prefix, which may be empty", description)
 	}
 	r.result.Omissions = append(r.result.Omissions, description)
+	if status.IsInexact {
+		return fmt.Errorf("%w, as the attempt that opened the cluster has found; "+
+			"if it has not printed the differences, compare the rules, schedules and leases with manifest.json", ErrInexactRestore)
+	}
 	return nil
 }
 

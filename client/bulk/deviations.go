@@ -37,6 +37,13 @@ func (l *deviationList) addDeviation(description, example string) {
 
 // buildError returns nil if l is empty.
 func (l *deviationList) buildError() error {
+	if description := l.describeDeviations(); description != "" {
+		return fmt.Errorf("%w: %s", ErrInexactRestore, description)
+	}
+	return nil
+}
+
+func (l *deviationList) describeDeviations() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var lines []string
@@ -44,8 +51,5 @@ func (l *deviationList) buildError() error {
 		found := l.byDescription[description]
 		lines = append(lines, fmt.Sprintf("%d %s (such as %.100q)", found.count, description, found.example))
 	}
-	if len(lines) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: %s", ErrInexactRestore, strings.Join(lines, "; "))
+	return strings.Join(lines, "; ")
 }

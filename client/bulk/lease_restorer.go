@@ -160,6 +160,9 @@ func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) e
 	// Only the owner of a lease can attach a key to it.
 	lease.Owner = cmp.Or(lease.Owner, row.Principal)
 	existing, err := r.fetchLease(r.ctx, lease.ID)
+	if err == nil && existing.IsRestored && r.options.Resume {
+		r.recordLeaseDeviation(lease)
+	}
 	if err == nil && (existing.IsRestored || r.options.Resume) {
 		// An interrupted restore may have granted the lease, which needs renewals even if all its keys exist.
 		startedAt := time.Now()
@@ -249,6 +252,16 @@ func (r *leaseRestorer) buildRowTxn(row *cutlinev1.Row, lease *restoredLease, co
 	}
 }
 
+// recordLeaseDeviation follows the grant of lease by this attempt or an earlier one.
+func (r *leaseRestorer) recordLeaseDeviation(lease *restoredLease) {
+	switch {
+	case lease.IsUnknown:
+		r.deviations.addDeviation("leases got a TTL of one hour, because the backup lacks theirs", lease.ID.String())
+	case r.principals.ownerIDs[lease.Owner] == 0 && lease.Owner != 0 && r.principals.isEnforced:
+		r.deviations.addDeviation("leases now belong to the restoring principal, because their owners are unknown to it", lease.ID.String())
+	}
+}
+
 // grantKeylessLeases follows finishRows in the restore of a cluster.
 func (r *leaseRestorer) grantKeylessLeases() error {
 	group, ctx := errgroup.WithContext(r.output.ctx)
@@ -282,10 +295,8 @@ func (r *leaseRestorer) grantLease(ctx context.Context, lease *restoredLease) er
 			lease.grantErr = client.ConvertError(cutlinev1.NewForeignLeaseError(int64(lease.ID)))
 		case err != nil:
 			lease.grantErr = err
-		case lease.IsUnknown:
-			r.deviations.addDeviation("leases got a TTL of one hour, because the backup lacks theirs", lease.ID.String())
-		case owner == 0 && lease.Owner != 0 && r.principals.isEnforced:
-			r.deviations.addDeviation("leases now belong to the restoring principal, because their owners are unknown to it", lease.ID.String())
+		default:
+			r.recordLeaseDeviation(lease)
 		}
 		if lease.grantErr == nil {
 			r.startRenewals(lease, startedAt)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -75,14 +76,18 @@ func Restore(ctx context.Context, store *client.Client, directory string, option
 	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
 		manifest.markGrantsWithoutAuthors()
 	}
-	switch err := r.restoreBackup(ctx, store); {
-	case err == nil:
+	err = r.restoreBackup(ctx, store)
+	if err == nil {
 		return r.result, r.deviations.buildError()
-	case r.hasEffect && errors.Is(err, client.ErrRefused):
-		return r.result, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the restore is incomplete: %v", err)
-	default:
-		return r.result, err
 	}
+	if r.hasEffect && errors.Is(err, client.ErrRefused) {
+		err = newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the restore is incomplete: %v", err)
+	}
+	// A repetition may not find these again.
+	if differences := r.deviations.describeDeviations(); differences != "" && !errors.Is(err, ErrInexactRestore) {
+		err = fmt.Errorf("%w; so far, the result differs from the backup: %s", err, differences)
+	}
+	return r.result, err
 }
 
 // restorer is the state of one call of Restore.
@@ -124,7 +129,7 @@ func (r *restorer) restoreBackup(ctx context.Context, store *client.Client) erro
 	case isRestoring:
 		return r.restoreCluster(ctx, store)
 	case status.Backup == r.check.backups[0].checksum:
-		return r.reportCompleteRestore()
+		return r.reportCompleteRestore(status)
 	case r.check.keys == client.Range{}:
 		return newError(conditionFailed, "a backup of all keys needs a new cluster from `cutline init --for-restore`; "+
 			"to import its rows into this live cluster, give a prefix, which may be empty")

@@ -15,6 +15,7 @@ func BuildRestoreStatus(cluster *directory.Directory) *cutlinev1.RestoreStatus {
 		return status
 	}
 	status.Backup = cluster.Restore.Backup
+	status.IsInexact = cluster.Restore.IsInexact
 	status.EarliestCompletion = cluster.Restore.EarliestCompletion
 	status.State = cutlinev1.RestoreState_RESTORE_STATE_COMPLETE
 	if cluster.IsRestoring() {

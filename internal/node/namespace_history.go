@@ -33,9 +33,8 @@ func (n *Node) trimNamespaceHistories() {
 	n.startDueSteps()
 	budgetBytes := n.config.Budgets.MemoryBytes
 	scheduleNext := func() { n.controlLoop.PostAfter(historyTrimInterval, n.trimNamespaceHistories) }
-	excessBytes := n.GetUsage().MemoryBytes - budgetBytes/100*historyTrimPercent
-	// A purge would reopen a restored namespace, and start its leases before their holders can renew them.
-	if budgetBytes == 0 || excessBytes <= 0 || n.GetDirectory().IsRestoring() {
+	excessBytes := measureTrimExcess(n.GetDirectory(), n.GetUsage().MemoryBytes, budgetBytes)
+	if excessBytes <= 0 {
 		scheduleNext()
 		return
 	}
@@ -65,6 +64,15 @@ func (n *Node) startDueSteps() {
 			})
 		}
 	}
+}
+
+// measureTrimExcess returns the bytes that a trim should free. During a restore those are none: a purge would reopen a
+// namespace, whose leases would then run, and whose deleted rows a further attempt would store again.
+func measureTrimExcess(current *directory.Directory, usedBytes, budgetBytes int64) int64 {
+	if budgetBytes == 0 || current.IsRestoring() {
+		return 0
+	}
+	return usedBytes - budgetBytes/100*historyTrimPercent
 }
 
 // measureHistories calls done with the namespaces that have a replica on this node, as far as their cells answer.

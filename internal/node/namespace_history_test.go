@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/muralto/cutline/internal/model/directory"
 	"slices"
 	"testing"
 )
@@ -22,6 +23,15 @@ func TestHistoryTrimStartsWithLargestHistory(t *testing.T) {
 		}
 		if !slices.Equal(quotas, test.expectedQuotas) {
 			t.Errorf("%+v has the quotas %v", test, quotas)
+		}
+	}
+}
+
+func TestRestoringClusterTrimsNoNamespace(t *testing.T) {
+	for completedAt, expected := range map[int64]int64{0: 0, 1: 20} {
+		current := &directory.Directory{Restore: &directory.Restore{CompletedAt: completedAt}}
+		if actual := measureTrimExcess(current, 100, 100); actual != expected {
+			t.Errorf("with CompletedAt %d, the excess is %d bytes; expected %d", completedAt, actual, expected)
 		}
 	}
 }

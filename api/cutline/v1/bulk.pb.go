@@ -702,9 +702,11 @@ func (x *KeyRoute) GetEndpoint() string {
 }
 
 type GetSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller knows namespaces and all fields of a rule, so a node does not take it for the backup of release 0.3.
+	KnowsAllSettings bool `protobuf:"varint,1,opt,name=knows_all_settings,json=knowsAllSettings,proto3" json:"knows_all_settings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetSettingsRequest) Reset() {
@@ -735,6 +737,13 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetSettingsRequest) GetKnowsAllSettings() bool {
+	if x != nil {
+		return x.KnowsAllSettings
+	}
+	return false
 }
 
 type GetSettingsResponse struct {
@@ -1032,8 +1041,10 @@ type UpdateRestoreRequest struct {
 	AfterRevision int64 `protobuf:"varint,4,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	// For RESTORE_STEP_FINISH: the RestoreStatus.cut_offset of the source.
 	SourceCutOffset uint64 `protobuf:"varint,5,opt,name=source_cut_offset,json=sourceCutOffset,proto3" json:"source_cut_offset,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For RESTORE_STEP_FINISH: the cluster differs from the backup.
+	IsInexact     bool `protobuf:"varint,6,opt,name=is_inexact,json=isInexact,proto3" json:"is_inexact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRestoreRequest) Reset() {
@@ -1101,6 +1112,13 @@ func (x *UpdateRestoreRequest) GetSourceCutOffset() uint64 {
 	return 0
 }
 
+func (x *UpdateRestoreRequest) GetIsInexact() bool {
+	if x != nil {
+		return x.IsInexact
+	}
+	return false
+}
+
 type RestoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State RestoreState           `protobuf:"varint,1,opt,name=state,proto3,enum=cutline.v1.RestoreState" json:"state,omitempty"`
@@ -1114,8 +1132,10 @@ type RestoreStatus struct {
 	AcceptsRemainingTtl bool `protobuf:"varint,5,opt,name=accepts_remaining_ttl,json=acceptsRemainingTtl,proto3" json:"accepts_remaining_ttl,omitempty"`
 	// All nodes start the restored leases of an etcd namespace when it opens, and support ScanRequest.includes_leases.
 	AcceptsSuspendedLeases bool `protobuf:"varint,6,opt,name=accepts_suspended_leases,json=acceptsSuspendedLeases,proto3" json:"accepts_suspended_leases,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// As in the UpdateRestoreRequest that has completed the restore.
+	IsInexact     bool `protobuf:"varint,7,opt,name=is_inexact,json=isInexact,proto3" json:"is_inexact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1190,6 +1210,13 @@ func (x *RestoreStatus) GetAcceptsSuspendedLeases() bool {
 	return false
 }
 
+func (x *RestoreStatus) GetIsInexact() bool {
+	if x != nil {
+		return x.IsInexact
+	}
+	return false
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -1227,8 +1254,9 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\bKeyRoute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
-	"\bendpoint\x18\x03 \x01(\tR\bendpoint\"\x14\n" +
-	"\x12GetSettingsRequest\"\xe5\x01\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\"B\n" +
+	"\x12GetSettingsRequest\x12,\n" +
+	"\x12knows_all_settings\x18\x01 \x01(\bR\x10knowsAllSettings\"\xe5\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
 	"\tschedules\x18\x02 \x01(\v2$.cutline.v1.ListPinSchedulesResponseR\tschedules\x12\x1c\n" +
@@ -1246,13 +1274,15 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x13RestoreLeaseRequest\x121\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
 	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x13\n" +
-	"\x11GetRestoreRequest\"\xc8\x01\n" +
+	"\x11GetRestoreRequest\"\xe7\x01\n" +
 	"\x14UpdateRestoreRequest\x12+\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x17.cutline.v1.RestoreStepR\x04step\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
 	"\x0eafter_revision\x18\x04 \x01(\x03R\rafterRevision\x12*\n" +
-	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\"\x95\x02\n" +
+	"\x11source_cut_offset\x18\x05 \x01(\x04R\x0fsourceCutOffset\x12\x1d\n" +
+	"\n" +
+	"is_inexact\x18\x06 \x01(\bR\tisInexact\"\xb4\x02\n" +
 	"\rRestoreStatus\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.cutline.v1.RestoreStateR\x05state\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12/\n" +
@@ -1260,7 +1290,9 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"cut_offset\x18\x04 \x01(\x04R\tcutOffset\x122\n" +
 	"\x15accepts_remaining_ttl\x18\x05 \x01(\bR\x13acceptsRemainingTtl\x128\n" +
-	"\x18accepts_suspended_leases\x18\x06 \x01(\bR\x16acceptsSuspendedLeases*t\n" +
+	"\x18accepts_suspended_leases\x18\x06 \x01(\bR\x16acceptsSuspendedLeases\x12\x1d\n" +
+	"\n" +
+	"is_inexact\x18\a \x01(\bR\tisInexact*t\n" +
 	"\vRestoreStep\x12\x1c\n" +
 	"\x18RESTORE_STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12RESTORE_STEP_BEGIN\x10\x01\x12\x16\n" +

@@ -267,6 +267,7 @@ func (m *GetSettingsRequest) CloneVT() *GetSettingsRequest {
 		return (*GetSettingsRequest)(nil)
 	}
 	r := new(GetSettingsRequest)
+	r.KnowsAllSettings = m.KnowsAllSettings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -387,6 +388,7 @@ func (m *UpdateRestoreRequest) CloneVT() *UpdateRestoreRequest {
 	r.Backup = m.Backup
 	r.AfterRevision = m.AfterRevision
 	r.SourceCutOffset = m.SourceCutOffset
+	r.IsInexact = m.IsInexact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +411,7 @@ func (m *RestoreStatus) CloneVT() *RestoreStatus {
 	r.CutOffset = m.CutOffset
 	r.AcceptsRemainingTtl = m.AcceptsRemainingTtl
 	r.AcceptsSuspendedLeases = m.AcceptsSuspendedLeases
+	r.IsInexact = m.IsInexact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -983,6 +986,16 @@ func (m *GetSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnowsAllSettings {
+		i--
+		if m.KnowsAllSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1273,6 +1286,16 @@ func (m *UpdateRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsInexact {
+		i--
+		if m.IsInexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SourceCutOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCutOffset))
 		i--
@@ -1334,6 +1357,16 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsInexact {
+		i--
+		if m.IsInexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AcceptsSuspendedLeases {
 		i--
@@ -1583,6 +1616,9 @@ func (m *GetSettingsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.KnowsAllSettings {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1702,6 +1738,9 @@ func (m *UpdateRestoreRequest) SizeVT() (n int) {
 	if m.SourceCutOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceCutOffset))
 	}
+	if m.IsInexact {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1729,6 +1768,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AcceptsSuspendedLeases {
+		n += 2
+	}
+	if m.IsInexact {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2957,6 +2999,26 @@ func (m *GetSettingsRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetSettingsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsAllSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsAllSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3714,6 +3776,26 @@ func (m *UpdateRestoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3894,6 +3976,26 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSuspendedLeases = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5145,6 +5247,26 @@ func (m *GetSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetSettingsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsAllSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsAllSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5907,6 +6029,26 @@ func (m *UpdateRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6091,6 +6233,26 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSuspendedLeases = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,8 +77,6 @@ type Store interface {
 	CoalesceWrites(write func())
 	// AnnounceRevision reports that the revision of the namespace with prefix has changed.
 	AnnounceRevision(prefix []byte)
-	// HasCorrectedRules reports whether the command follows directory.FeatureLevelCorrectedApply.
-	HasCorrectedRules() bool
 	// GetEmptiedThrough returns the end of the lost interval after which the cell has started again without rows, or 0.
 	GetEmptiedThrough() int64
 }

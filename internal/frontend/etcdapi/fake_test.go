@@ -77,7 +77,6 @@ func (*fakeStore) IsBeforeLoss(int64) bool          { return false }
 func (s *fakeStore) GetRevision() int64             { return s.revision }
 func (s *fakeStore) AdvanceRevision()               { s.revision++ }
 func (*fakeStore) CoalesceWrites(write func())      { write() }
-func (*fakeStore) HasCorrectedRules() bool          { return true }
 func (*fakeStore) GetEmptiedThrough() int64         { return 0 }
 func (*fakeStore) GetAuthor() int64                 { return 0 }
 func (*fakeStore) SetAuthor(int64)                  {}

@@ -16,6 +16,8 @@ import (
 const (
 	// A count or a diff needs one small page from most cells, so it reads sparseSegmentCount of them at once.
 	sparseSegmentCount = 16
+	// absentPrincipalID is that of no writer.
+	absentPrincipalID = math.MaxUint32
 	// firstDiffPageBytes keeps those pages within the memory of a scan. Until its turn, a segment holds up to two.
 	firstDiffPageBytes = prefetchSegmentCount * cutlinev1.PageBytes / sparseSegmentCount / 2
 )
@@ -103,6 +105,8 @@ type DiffOptions struct {
 	RevertTime int64
 	// Principal, unless it is empty, selects the keys that the principal with this name has written.
 	Principal string
+	// HidesPrincipals treats an absent Principal like one without writes.
+	HidesPrincipals bool
 }
 
 // OpenDiff resolves the snapshots of request.
@@ -113,6 +117,8 @@ func (g *Gateway) OpenDiff(request *cutlinev1.DiffRequest, options DiffOptions, 
 	switch {
 	case request.From.GetSelector() == nil:
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "from must name a cut, a time or a pin")
+	case principal != "" && len(writers) == 0 && options.HidesPrincipals:
+		writers = []uint32{absentPrincipalID}
 	case principal != "" && len(writers) == 0:
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "principal %.200q does not exist", principal)
 	}

@@ -48,6 +48,9 @@ func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.Lis
 	if err := cmp.Or(refuseOutdatedClient(ctx), validateRange(request.Range)); err != nil {
 		return nil, err
 	}
+	if err := b.server.refuseLossyBackup(ctx, apimodel.ConvertRange(request.Range)); err != nil {
+		return nil, err
+	}
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListBoundariesResponse, error)) {
 		done(&cutlinev1.ListBoundariesResponse{Keys: backend.listBoundaries(apimodel.ConvertRange(request.Range))}, nil)
 	})

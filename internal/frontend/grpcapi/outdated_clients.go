@@ -3,17 +3,92 @@ package grpcapi
 import (
 	"context"
 	"slices"
+	"strings"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// outdatedClientHeaders are those of the Go clients of v0.1 and v0.2, which send no version. Both were built with
-// this version of gRPC. Only a client that forces a codec has a subtype in its content type.
-var outdatedClientHeaders = map[string]string{
-	"user-agent":   "grpc-go/1.86.0",
-	"content-type": "application/grpc+proto",
+// The Go clients of v0.1 and v0.2 send no version. Their commands were built with outdatedUserAgent. Only a client that
+// forces a codec has a subtype in its content type.
+const (
+	goUserAgentPrefix   = "grpc-go/"
+	outdatedUserAgent   = goUserAgentPrefix + "1.86.0"
+	outdatedContentType = "application/grpc+proto"
+)
+
+// No backup before v0.5 names its release, but each reads the settings on the connection of its ListBoundaries.
+const (
+	// The backup of v0.1 calls ListRules. Later ones call GetSettings and ListAccess.
+	calledListRules = 1 << iota
+	calledGetSettings
+	calledListAccess
+	// calledCurrentMethod stands for a call that v0.3 does not make.
+	calledCurrentMethod
+)
+
+func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	var call uint32
+	switch request := request.(type) {
+	case *cutlinev1.ListRulesRequest:
+		call = calledListRules
+	case *cutlinev1.ListAccessRequest:
+		call = calledListAccess
+	case *cutlinev1.GetSettingsRequest:
+		call = calledGetSettings
+		if request.KnowsAllSettings || getRestoreAttempt(ctx) != "" {
+			call = calledCurrentMethod
+		}
+	case *cutlinev1.ListNamespacesRequest, *cutlinev1.GetRestoreRequest:
+		call = calledCurrentMethod
+	default:
+		return next(ctx, request)
+	}
+	if connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccount); exists {
+		connection.backupCalls.Or(call)
+	}
+	return next(ctx, request)
+}
+
+// hasOutdatedCalls reports whether the connection of ctx has made all of calls, and none of a later release than v0.3.
+func hasOutdatedCalls(ctx context.Context, calls uint32) bool {
+	connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccount)
+	return exists && connection.backupCalls.Load()&(calls|calledCurrentMethod) == calls
+}
+
+// refuseLossyBackup returns an error if the call of ctx is from the backup of v0.3, and that would omit a setting of keys.
+func (s *Server) refuseLossyBackup(ctx context.Context, keys keyspace.Range) error {
+	backend, err := s.getBackend()
+	if err != nil || !hasOutdatedCalls(ctx, calledGetSettings|calledListAccess) {
+		return err
+	}
+	current := backend.access.GetDirectory()
+	rights := s.getCaller(ctx).GetRights()
+	// The refusal must not disclose the settings of other keys.
+	isLossy := rights.HasRange(access.Read, keys) && slices.ContainsFunc(current.Rules, func(rule directory.Rule) bool {
+		hasOtherCount := rule.ReplicaCount != 0 && rule.ReplicaCount != current.ResolveRule(nil).ReplicaCount
+		hasLaterSetting := rule.SpansRegions() || hasOtherCount || rule.CrossCell != nil || rule.QuotaBytes != 0
+		return hasLaterSetting && keyspace.NewPrefixRange(rule.Prefix).Overlaps(keys)
+	})
+	if rows := keys.Intersect(namespaceKeys); !isLossy && len(current.Namespaces) > 0 && rights.HasRange(access.Read, keys) {
+		prefixes, err := listNamespacePrefixes(ctx, backend, rows)
+		if err != nil {
+			return err
+		}
+		isLossy = len(prefixes) > 0
+	}
+	if !isLossy {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+		"this client has release 0.3, and its backup would lose the names of etcd namespaces, or the voters, replica counts, "+
+			"quotas or cross-cell declarations of rules; upgrade the cutline command or the Go client "+
+			"(another gRPC client avoids this check with knows_all_settings in GetSettings)")
 }
 
 // refuseOutdatedClient returns an error if the call of ctx is from the Go client of v0.1 or v0.2. A backup of the
@@ -23,10 +98,11 @@ func refuseOutdatedClient(ctx context.Context) error {
 	if len(metadata.ValueFromIncomingContext(ctx, cutlinev1.ClusterIDHeader)) > 0 {
 		return nil
 	}
-	for name, value := range outdatedClientHeaders {
-		if !slices.Equal(metadata.ValueFromIncomingContext(ctx, name), []string{value}) {
-			return nil
-		}
+	userAgent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), ",")
+	hasReadSettings := hasOutdatedCalls(ctx, calledListRules) || hasOutdatedCalls(ctx, calledGetSettings|calledListAccess)
+	isOutdatedAgent := userAgent == outdatedUserAgent || strings.HasPrefix(userAgent, goUserAgentPrefix) && hasReadSettings
+	if !isOutdatedAgent || !slices.Equal(metadata.ValueFromIncomingContext(ctx, "content-type"), []string{outdatedContentType}) {
+		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 		"this client is older than release 0.3, and its backups would lose or shorten TTLs and leases; "+

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"context"
 	"testing"
 
 	"google.golang.org/grpc/metadata"
@@ -23,6 +24,26 @@ func TestOnlyHeadersOfOutdatedGoClientAreRefused(t *testing.T) {
 		err := refuseOutdatedClient(metadata.NewIncomingContext(t.Context(), metadata.Pairs(test.headers...)))
 		if (err != nil) != test.isRefused {
 			t.Errorf("the client %s has the error %v; expected a refusal: %t", test.client, err, test.isRefused)
+		}
+	}
+}
+
+func TestBackupOfOutdatedGoClientIsRefusedWithAnyGRPCVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		requests  []any
+		isRefused bool
+	}{
+		"v0.1":      {[]any{new(cutlinev1.ListRulesRequest)}, true},
+		"v0.2":      {[]any{new(cutlinev1.GetSettingsRequest), new(cutlinev1.ListAccessRequest)}, true},
+		"no backup": {[]any{new(cutlinev1.ListAccessRequest)}, false},
+	} {
+		headers := metadata.Pairs("user-agent", "grpc-go/1.90.0", "content-type", outdatedContentType)
+		ctx := metadata.NewIncomingContext(new(responseAccount).TagConn(t.Context(), nil), headers)
+		for _, request := range test.requests {
+			_, _ = recordBackupCall(ctx, request, nil, func(context.Context, any) (any, error) { return nil, nil })
+		}
+		if err := refuseOutdatedClient(ctx); (err != nil) != test.isRefused {
+			t.Errorf("the client %s has the error %v; expected a refusal: %t", name, err, test.isRefused)
 		}
 	}
 }

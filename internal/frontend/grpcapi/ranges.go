@@ -145,7 +145,9 @@ func (s *rangeService) openRevert(
 		}
 		compared.From = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: start}}
 	}
-	diff, err := s.openDiff(ctx, compared, gateway.DiffOptions{RevertTime: now, Principal: request.Principal})
+	options := gateway.DiffOptions{RevertTime: now, Principal: request.Principal}
+	options.HidesPrincipals = !s.server.getCaller(ctx).GetRights().HasRange(access.Read, keyspace.Range{})
+	diff, err := s.openDiff(ctx, compared, options)
 	if err != nil {
 		return diff, err
 	}

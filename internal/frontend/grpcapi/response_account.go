@@ -96,6 +96,8 @@ func (*responseAccount) HandleRPC(ctx context.Context, event stats.RPCStats) {
 // connectionAccount is the share of one connection in a responseAccount.
 type connectionAccount struct {
 	node *responseAccount
+	// backupCalls holds the backupCall bits of the calls so far.
+	backupCalls atomic.Uint32
 	// mutex guards isClosed, and changes of unsentBytes.
 	mutex       sync.Mutex
 	isClosed    bool

@@ -85,7 +85,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.StatsHandler(&s.feedResponses),
 		grpc.UnaryInterceptor(accountResponse),       // It precedes the chained interceptors.
 		grpc.StreamInterceptor(s.interceptRowStream), // It precedes the chained interceptors.
-		grpc.ChainUnaryInterceptor(boundUnaryCall, s.gateUnaryCall),
+		grpc.ChainUnaryInterceptor(recordBackupCall, boundUnaryCall, s.gateUnaryCall),
 		grpc.ChainStreamInterceptor(boundStreamCall, s.gateStreamCall),
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),

@@ -18,6 +18,8 @@ type Restore struct {
 	CompletedAt int64 `json:"completed_at,omitempty"`
 	// FirstCut is 0 until the restore is complete. It is then the first cut that clients may read.
 	FirstCut uint64 `json:"first_cut,omitempty"`
+	// IsInexact is set if the complete restore differs from its backup. It needs FeatureLevelCorrectedApply.
+	IsInexact bool `json:"is_inexact,omitempty"`
 }
 
 // IsRestoring reports whether the cluster was created for a restore that is not complete.

@@ -26,6 +26,8 @@ type RestoreChange struct {
 	Finishes        bool   `json:"finishes,omitempty"`
 	AfterRevision   int64  `json:"after_revision,omitempty"`
 	SourceCutOffset uint64 `json:"source_cut_offset,omitempty"`
+	// IsInexact needs directory.FeatureLevelCorrectedApply.
+	IsInexact bool `json:"is_inexact,omitempty"`
 }
 
 // applyRestoreChange has no effect once the restore is complete.
@@ -52,6 +54,7 @@ func (s *State) applyRestoreChange(change *RestoreChange) *cutlinev1.Error {
 	// A cell rejects a request once its position has passed the deadline.
 	if change.Finishes && s.Latest.Watermark > max(change.AfterRevision, next.EarliestCompletion) {
 		s.completeRestore(&next, change.SourceCutOffset)
+		next.IsInexact = change.IsInexact
 	}
 	s.Directory = s.Directory.Clone()
 	s.Directory.Restore = &next
