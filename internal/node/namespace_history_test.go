@@ -1,9 +1,10 @@
 package node
 
 import (
-	"github.com/muralto/cutline/internal/model/directory"
 	"slices"
 	"testing"
+
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestHistoryTrimStartsWithLargestHistory(t *testing.T) {

@@ -6,8 +6,8 @@
 
 **Cause.** A dry run skipped the check of the history.
 
-**Fix.** Both make the check. A dry run still sends no write, so it does not show that a quota, a full disk or an overload would refuse one.
+**Fix.** Both make the check. A dry run also fails at the first write that would grow a prefix whose quota is reached. It sends no write, so it cannot show a refusal that arises only during the revert.
 
 **Cost.** `ResolveRevert` and a dry run read one row of each cell first.
 
-**Tests.** `tests.TestRevertChecksOnlyHistoryOfNativeKeys`.
+**Tests.** `tests.TestRevertChecksOnlyHistoryOfNativeKeys`, `TestDryRunFailsAtGrowthOfFullPrefix`.

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/frontend/revert"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -109,6 +111,9 @@ func (s *rangeService) Revert(
 		Backend: backend.keys, IsDryRun: request.DryRun, Timeout: cutlinev1.GetTimeout(request.TimeoutMs),
 		SearchedRevision: diff.RevertTime,
 	}
+	if request.DryRun {
+		reverter.FullPrefixes = s.listFullPrefixes(ctx, backend, apimodel.ConvertRange(request.Range))
+	}
 	err = s.server.readPages(ctx, diff, func(page *replica.Page) error {
 		return reverter.RevertPage(ctx, page.Differences, page.NextKey, sendEntries)
 	})
@@ -116,6 +121,26 @@ func (s *rangeService) Revert(
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the revert is incomplete: %v", err)
 	}
 	return err
+}
+
+// listFullPrefixes returns the prefixes that are known to have reached their quotas, if one of those overlaps keys.
+func (s *rangeService) listFullPrefixes(ctx context.Context, backend *storeBackend, keys keyspace.Range) (prefixes [][]byte) {
+	hasQuota := slices.ContainsFunc(backend.access.GetDirectory().Rules, func(rule directory.Rule) bool {
+		return rule.QuotaBytes > 0 && keyspace.NewPrefixRange(rule.Prefix).Overlaps(keys)
+	})
+	if !hasQuota {
+		return nil
+	}
+	// A dry run also works without the root, and then knows no usage.
+	listed, _ := awaitRead(ctx, s.server, func(_ *storeBackend, done func(*cutlinev1.ListRulesResponse, error)) {
+		backend.placement.ListRules(min(getTimeout(ctx), maxUsageTimeout), done)
+	})
+	for _, rule := range listed.GetRules() {
+		if rule.QuotaBytes > 0 && rule.GetUsedBytes() >= rule.QuotaBytes {
+			prefixes = append(prefixes, rule.Prefix)
+		}
+	}
+	return prefixes
 }
 
 // openRevert checks the history of all keys, so that a snapshot that has expired for some of them changes none.

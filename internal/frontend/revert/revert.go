@@ -11,9 +11,11 @@
 package revert
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +49,8 @@ type Reverter struct {
 	Timeout time.Duration
 	// Difference.IsWrittenLater covers all writes through SearchedRevision.
 	SearchedRevision int64
+	// FullPrefixes have reached their quotas. A dry run fails at a write that would grow one of them.
+	FullPrefixes [][]byte
 
 	roundSize      int
 	mayHaveWritten bool
@@ -162,6 +166,7 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	if len(operations) > 0 {
 		r.Backend.Execute(operations, func(result *cutlinev1.Result) {
 			tasks[result.Id].handleResult(result, r.IsDryRun)
+			r.checkQuotas(&tasks[result.Id])
 			running.Done()
 		})
 	}
@@ -184,6 +189,20 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 		r.roundSize = min(max(r.roundSize, 2*completedCount), maxRoundSize)
 	}
 	return failure
+}
+
+// checkQuotas fails checked if it is the write of a dry run that its cell would refuse.
+func (r *Reverter) checkQuotas(checked *task) {
+	difference := checked.entry.Difference
+	isGrowth := difference.Row != nil && (difference.Previous == nil || len(difference.Row.Value) > len(difference.Previous.Value))
+	if !r.IsDryRun || !isGrowth || checked.entry.Outcome != cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED {
+		return
+	}
+	if slices.ContainsFunc(r.FullPrefixes, func(prefix []byte) bool { return bytes.HasPrefix(difference.Key, prefix) }) {
+		checked.entry.Outcome = outcomePending
+		checked.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+			"the write of key %.200q would be refused, because a prefix of it has reached its quota", difference.Key)
+	}
 }
 
 // buildOperation gives the put of a row with a TTL a deadline of at most maxDeadline.
