@@ -59,9 +59,12 @@ func TestNamespaceOfEmptiedCellStaysClosedUntilItsLoad(t *testing.T) {
 	h.execute(&namespace.Request{Kind: namespace.KindFinishLoad})
 	h.requireKeys(0, "a=v@3")
 
-	later := newEmptiedHarness(true)
-	later.target.CreatedAt = later.now
-	later.execute(newEtcdTxn(newEtcdPut("a", "", 0)))
+	// A later namespace opens, also with a reused name.
+	for _, sign := range []int64{1, -1} {
+		later := newEmptiedHarness(true)
+		later.target.CreatedAt = sign * later.now
+		later.execute(newEtcdTxn(newEtcdPut("a", "", 0)))
+	}
 
 	// The log of an earlier release has opened the namespace.
 	newEmptiedHarness(false).execute(purge)

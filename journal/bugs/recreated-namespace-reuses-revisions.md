@@ -6,7 +6,7 @@
 
 **Cause.** Each namespace started at revision 1, and nothing recorded that a name had been used.
 
-**Fix.** The removals in the directory have the name. If one may have had the name of a new namespace, the root clears its `CreatedAt`, so it starts at the revision of its cell, as after a restore. This needs `FeatureLevelCorrectedApply`.
+**Fix.** The removals in the directory have the name. If one may have had the name of a new namespace, the root negates its `CreatedAt`, so it starts at the revision of its cell, as after a restore. This needs `FeatureLevelCorrectedApply`.
 
 **Cost.** After 256 deletions, or one by release 0.4, every new namespace starts at the time in microseconds.
 

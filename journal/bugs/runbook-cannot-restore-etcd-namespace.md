@@ -10,6 +10,6 @@
 
 **Rejected.** Restoring the raw rows: a delayed batch could bring back a key after the namespace has opened.
 
-**Cost.** A namespace that had never been written is closed too, until a restore or its deletion. The load omits the history, which a recovery compacts anyway. A snapshot within a large deletion is refused.
+**Cost.** A namespace that had never been written is closed too, until a restore or its deletion, and so is one that is created within the lost interval. The load omits the history, which a recovery compacts anyway. A snapshot within a large deletion is refused.
 
 **Tests.** `TestNamespaceOfEmptiedCellStaysClosedUntilItsLoad`, `tests.TestRestoreRefillsNamespacesOfLostRegion`.

@@ -62,7 +62,7 @@ var _ [KindListLeases + 1]struct{} = [cutlinev1.NamespaceKindCount]struct{}{}
 type Target struct {
 	Prefix     []byte
 	QuotaBytes int64
-	// CreatedAt is the cluster time of the creation, or 0 for a namespace from a backup.
+	// CreatedAt is that of directory.Namespace.
 	CreatedAt int64
 	// StepKeyCount is the number of keys that a write deletes at once, or 0 for MaxAtomicKeyCount.
 	StepKeyCount int

@@ -180,7 +180,7 @@ func newEditor(store Store, target *Target) *editor {
 	created.quotaBytes = target.QuotaBytes
 	created.loadState(target)
 	created.isEmptied = created.state.phase == phaseDiscontinued && !created.isStored && store.HasCorrectedRules() &&
-		target.CreatedAt < store.GetEmptiedThrough()
+		max(target.CreatedAt, -target.CreatedAt) < store.GetEmptiedThrough()
 	created.savedState = created.state
 	created.hasChanges = created.isPending()
 	created.startStep(target.StepKeyCount)

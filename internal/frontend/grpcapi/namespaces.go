@@ -175,7 +175,7 @@ func describeNamespace(current *directory.Directory, namespace *directory.Namesp
 		SourceTime:   namespace.SourceTime,
 		IsMoving:     current.Cells[current.FindCellIndex(namespace.GetPrefix())].Region != current.GetHomeRegion(namespace),
 		LoadedAt:     namespace.LoadedAt,
-		CreatedAt:    namespace.CreatedAt,
+		CreatedAt:    max(namespace.CreatedAt, -namespace.CreatedAt),
 		EtcdSource:   source,
 	}
 }

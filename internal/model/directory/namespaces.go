@@ -46,8 +46,8 @@ type Namespace struct {
 	// ID is random and never 0, so no later namespace has the same prefix.
 	ID         uint64 `json:"id"`
 	QuotaBytes int64  `json:"quota_bytes"`
-	// CreatedAt is the cluster time of the creation, or 0 if clients may know earlier revisions, as after a restore or
-	// for a reused name. The namespace then starts at the revision of its cell.
+	// CreatedAt is the cluster time of the creation. It is 0 after a restore, and negated for a reused name. Clients may
+	// then know earlier revisions, so the namespace starts at the revision of its cell.
 	CreatedAt int64          `json:"created_at,omitempty"`
 	State     NamespaceState `json:"state"`
 	// A loading namespace receives the native keys with SourcePrefix, in hexadecimal, as of SourceTime.

@@ -96,7 +96,7 @@ func createNamespace(next *directory.Directory, created directory.Namespace, hom
 	// A loading namespace opens at the revision of its cell in any case.
 	isEmpty := created.State == directory.NamespaceOpen
 	if next.FeatureLevel >= directory.FeatureLevelCorrectedApply && isEmpty && next.MayHaveUsedName(created.Name) {
-		created.CreatedAt = 0
+		created.CreatedAt = -created.CreatedAt
 	}
 	next.SetNamespace(created)
 	return nil

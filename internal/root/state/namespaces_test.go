@@ -78,7 +78,7 @@ func TestReusedNameStartsAboveEarlierRevisions(t *testing.T) {
 	const createdAt = 1000
 	// The earlier level is that of stored logs, which must replay unchanged.
 	for level, expected := range map[directory.FeatureLevel]int64{
-		directory.FeatureLevelAuditLog: createdAt, directory.FeatureLevelCorrectedApply: 0,
+		directory.FeatureLevelAuditLog: createdAt, directory.FeatureLevelCorrectedApply: -createdAt,
 	} {
 		initial := newDirectory(2)
 		initial.FeatureLevel = level
@@ -96,6 +96,6 @@ func TestReusedNameStartsAboveEarlierRevisions(t *testing.T) {
 		}
 		assertEqual(t, "CreatedAt of the reused name", root.Directory.FindNamespace("a").CreatedAt, expected)
 		assertEqual(t, "CreatedAt of the new name", root.Directory.FindNamespace("b").CreatedAt, int64(createdAt))
-		assertEqual(t, "whether the removal has a name", root.Directory.NamespaceRemovals[0].Name != "", expected == 0)
+		assertEqual(t, "whether the removal has a name", root.Directory.NamespaceRemovals[0].Name != "", expected < 0)
 	}
 }
