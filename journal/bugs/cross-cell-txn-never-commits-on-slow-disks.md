@@ -6,10 +6,12 @@
 
 **Cause.** Each step had a timeout of 1 s, and after 1 s a leader aborted the intent of a live coordinator.
 
-**Fix.** After an attempt that was too slow, the steps get 3 s, and the Prepare asks its leader to leave the intent alone for as long. The steps with which leaders clean up get 3 s too.
+**Fix.** A leader measures the age of an intent from its last applied revision, so the time of the commit does not count. The only Prepare of an attempt gets 3 s. After an attempt that was too slow, the steps get 3 s, and the Prepare asks its leader to leave the intent alone for as long. The steps with which leaders clean up get 3 s too.
 
 **Still open.** A home refuses a vote that is older than 2.5 s, because the end of a lost interval relies on that bound. A part whose commit always takes longer cannot vote.
 
-**Cost.** The first attempt still fails on such disks. If a coordinator fails during a slow attempt, its keys stay locked for 3 s instead of 1 s.
+**Failed attempts.** Longer timeouts after a slow attempt were not enough alone. The Go client gives its first calls 2 s, and sends each to another node.
 
-**Test.** `TestTwoPhaseCommitsOverSlowLinks`, `TestTwoPhaseCommitsOnSlowDisks`, and `TestKnownBugHomeRefusesVoteOfSlowPart` for the open part.
+**Cost.** With three or more groups, the first attempt can still fail on such disks. If a coordinator fails during a slow attempt, its keys stay locked for 3 s instead of 1 s.
+
+**Test.** `TestLeaderLeavesIntentToSlowCoordinator`, `TestTwoPhaseCommitsOnSlowDisks`, and `TestKnownBugHomeRefusesVoteOfSlowPart` for the open part.

@@ -85,7 +85,8 @@ func (r *replica) tickTxns() {
 	if !isValid || !r.group.IsLeader() || cleanup.SettleIntent == nil {
 		return
 	}
-	commits, lastRevision := r.cell.GetCommitState(), clusterTime-cleanupDelay.Microseconds()
+	// The revision trails the time by a commit, during which the coordinator has not had its result either.
+	commits, lastRevision := r.cell.GetCommitState(), min(clusterTime, r.cell.GetRevision())-cleanupDelay.Microseconds()
 	startCleanups(r, &r.txns.intentCleanup, r.scanAbandonedIntents, lastRevision, cleanup.SettleIntent)
 	startCleanups(r, &r.txns.decisionCleanup, commits.ScanDecisions, lastRevision, cleanup.CompleteDecision)
 }

@@ -188,8 +188,12 @@ func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int,
 		// The leader of a Prepare leaves its intent to this coordinator for as long.
 		f.txns.step.TimeoutMs = uint32(t.stepTimeout.Milliseconds())
 	}
+	timeout := t.stepTimeout
+	if stepType == cutlinev1.OperationPrepare && len(t.parts) == 2 {
+		timeout = slowStepTimeout // No other part is locked meanwhile.
+	}
 	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
-	f.startStep(&f.txns.step, min(t.call.deadline-f.now, t.stepTimeout), caller)
+	f.startStep(&f.txns.step, min(t.call.deadline-f.now, timeout), caller)
 }
 
 func (t *coordinator) prepareParts() {

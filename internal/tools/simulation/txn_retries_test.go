@@ -174,17 +174,3 @@ func TestTwoPhaseCommitsOnSlowDisks(t *testing.T) {
 		}
 	})
 }
-
-// Each Prepare, and the time from each vote to its Decide, take longer than the first timeout of a step.
-func TestTwoPhaseCommitsOverSlowLinks(t *testing.T) {
-	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		for range 10 {
-			s.coordinator.AddPacketDelay(100 * time.Millisecond)
-			s.Scheduler.RunFor(time.Second)
-		}
-		result := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 25*time.Second)
-		s.require(result.Error == nil, "the transaction ended with %v", result.Error)
-		s.Network.Heal()
-		s.requireCounters("1", 10*time.Second)
-	})
-}
