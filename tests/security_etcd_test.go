@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -59,4 +60,30 @@ func TestEtcdAPINeedsGrants(t *testing.T) {
 	requireNoError(t, err)
 	_, err = watch.Recv()
 	requireEqual(t, "the code of the watch after the revocation", status.Code(err), codes.PermissionDenied)
+}
+
+func TestEtcdErrorsRevealNoHiddenNamespace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	loading, err := c.client.CreateNamespace(t.Context(), "loading", client.NamespaceSettings{SourcePrefix: new("secret/")})
+	requireNoError(t, err)
+	stranger := c.newPrincipal("stranger", c.ListEndpoints(), "other/", "read")
+	for _, name := range []string{"default", "loading", "absent"} {
+		c.openNamespace(c.listNames()[0], name, stranger.files).requireRefusal(codes.PermissionDenied, "")
+	}
+	reader := c.newPrincipal("reader", c.ListEndpoints(), string(loading.Prefix), "read")
+	c.openNamespace(c.listNames()[0], "loading", reader.files).requireRefusal(codes.FailedPrecondition, "--from-prefix PREFIX")
+}
+
+func TestDeniedEtcdCallCostsItsSize(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	tenant := c.newPrincipal("tenant", c.ListEndpoints(), "other/", "read")
+	c.changeAccess("limit", "set", "tenant", "3")
+	store := c.openNamespace(c.listNames()[0], "default", tenant.files)
+	// The deficit of the first put lasts for minutes.
+	for _, expected := range []codes.Code{codes.PermissionDenied, codes.ResourceExhausted} {
+		_, err := store.Put(newContext(t, waitTimeout), &etcdpb.PutRequest{Key: []byte("key"), Value: make([]byte, 1<<20)})
+		requireEqual(t, "the code of the put", status.Code(err), expected)
+	}
 }

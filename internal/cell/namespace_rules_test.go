@@ -136,3 +136,37 @@ func TestNamespaceKeepsEventsOfSlowWriteAfterItsLastStep(t *testing.T) {
 		})
 	}
 }
+
+func TestNamespaceFreesCurrentRevisionOnlyAboveQuota(t *testing.T) {
+	runWithBothRules(t, 1<<30, func(t *testing.T, h *namespaceHarness) {
+		for index := range 50 {
+			h.execute(newEtcdTxn(newEtcdPut(fmt.Sprint("k", index), strings.Repeat("v", 200<<10), 0)))
+		}
+		h.now += time.Minute.Microseconds()
+		h.target.StepKeyCount = 45
+		deletedAt := h.execute(newEtcdTxn(newEtcdDelete("k"))).Revision + 1
+		purgeAfter := func(delay time.Duration) {
+			h.now += delay.Microseconds()
+			for hasMore := true; hasMore; {
+				hasMore = h.execute(&namespace.Request{Kind: namespace.KindPurge}).HasMore
+			}
+		}
+		purgeAfter(time.Minute)
+		h.target.QuotaBytes = 1 << 20
+		purgeAfter(0)
+		h.execute(newEventRead(deletedAt))
+		h.target.QuotaBytes = 1 << 30
+		purgeAfter(time.Minute)
+		h.execute(newEventRead(deletedAt))
+		h.target.QuotaBytes = 1 << 20
+		purgeAfter(0)
+		if historyBytes := h.describe().HistoryBytes; (historyBytes <= 4<<20) != h.hasCorrectedRules {
+			t.Errorf("the history has %d bytes", historyBytes)
+		}
+		h.requireStatus(h.selectStatus(namespace.StatusOK, namespace.StatusCompacted), newEventRead(deletedAt))
+		h.requireKeys(deletedAt, "")
+		h.execute(newEtcdTxn(newEtcdPut("k0", "new", 0)))
+		h.requireKeys(0, fmt.Sprint("k0=new@", deletedAt+1))
+		h.execute(newEventRead(deletedAt + 1))
+	})
+}

@@ -3,8 +3,11 @@ package cli
 import (
 	"io"
 	"log"
+	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,6 +22,7 @@ const logDrainTimeout = 2 * time.Second
 // startLogQueue makes a long-running command independent of the reader of its standard error.
 func (o *globalOptions) startLogQueue(isServer bool) {
 	isProcessLog := o.stderr == io.Writer(os.Stderr)
+	o.hasProcessLog = isProcessLog
 	if isProcessLog && isServer {
 		// A log that can block a crash is better than no node.
 		if logOutput, err := unblockCrashOutput(); err == nil {
@@ -32,11 +36,40 @@ func (o *globalOptions) startLogQueue(isServer bool) {
 	}
 	// By default, the Go runtime ends a process that writes to a closed standard error.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	log.SetOutput(o.logQueue)
+	redirectLibraryLogs(o.logQueue)
+}
+
+// redirectLibraryLogs sends the errors of gRPC, and the lines of package log, which net/http uses, to output.
+func redirectLibraryLogs(output io.Writer) {
+	log.SetOutput(output)
 	// The variable selects gRPC's own logger, for debugging.
 	if os.Getenv("GRPC_GO_LOG_SEVERITY_LEVEL") == "" {
-		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, o.logQueue))
+		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, output))
 	}
+}
+
+// maxLibraryRecordCount bounds the records of libraries in each minute, because a client can cause some of them.
+const maxLibraryRecordCount = 10
+
+// libraryLogWriter makes each line of a library a record of logger.
+type libraryLogWriter struct {
+	logger *slog.Logger
+
+	mutex       sync.Mutex
+	windowEnd   time.Time
+	recordCount int
+}
+
+func (w *libraryLogWriter) Write(line []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now := time.Now(); now.After(w.windowEnd) {
+		w.windowEnd, w.recordCount = now.Add(time.Minute), 0
+	}
+	if w.recordCount++; w.recordCount <= maxLibraryRecordCount {
+		w.logger.Error("a library has reported an error", "error", strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
 }
 
 // drainLogQueue must precede the exit of the process, which would discard the last records.

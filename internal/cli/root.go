@@ -94,6 +94,8 @@ type globalOptions struct {
 	stdout, stderr io.Writer
 	// logQueue is nil until startLogQueue, and then equals stderr.
 	logQueue *logqueue.Writer
+	// hasProcessLog is set if logQueue writes to the standard error of the process.
+	hasProcessLog bool
 	// hasStarted is set once the command line is parsed; earlier errors are usage errors.
 	hasStarted bool
 }

@@ -42,6 +42,9 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			default:
 				return newUsageError("log-format is %q; it must be text or json", logFormat)
 			}
+			if options.hasProcessLog {
+				redirectLibraryLogs(&libraryLogWriter{logger: settings.Logger})
+			}
 			options.logQueue.SetDropReporter(func(droppedCount uint64) {
 				settings.Logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
 			})

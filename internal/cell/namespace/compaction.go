@@ -19,6 +19,8 @@ const (
 	purgeBatchSize = 32
 	// maxPurgeBytes is the budget of a command that only purges.
 	maxPurgeBytes = 16 << 20
+	// maxKeptRevisionBytes is the history of the current revision that no purge reduces.
+	maxKeptRevisionBytes = 4 << 20
 )
 
 func (e *editor) compactHistory(revision int64) Status {
@@ -116,6 +118,10 @@ func (e *editor) limitEventAges(events []storedEvent, now int64) {
 		later := keyspace.Range{Start: Position{Revision: last.position.Revision + 1}.appendKey(nil)}
 		if e.findFirstRow(e.buildRange(eventSection, later), &e.found) {
 			last.age = min(last.age, now-e.found.Revision)
+		} else if e.state.purgedRevision < last.position.Revision && last.position.Revision == e.state.revision {
+			// The last step of the current revision has written the state row, as each purge does.
+			e.rows.FindRow(e.buildKey(stateSection, nil), &e.found)
+			last.age = min(last.age, now-e.found.Revision)
 		}
 	}
 	for index := len(events) - 2; index >= 0; index-- {
@@ -125,12 +131,17 @@ func (e *editor) limitEventAges(events []storedEvent, now int64) {
 	}
 }
 
-// isPurgeDue keeps the events of the current revision, because the floor cannot exceed that revision.
+// isPurgeDue keeps the events of the current revision, from which clients start watches, unless they are large and exceed
+// the quota. After a deletion of all keys, a full node would accept no write that ends that revision.
 func (e *editor) isPurgeDue(revision, age int64) bool {
-	if age < minEventAge || revision >= e.state.revision {
+	if age < minEventAge || revision > e.state.revision {
 		return false
 	}
-	return revision < e.state.floor || age > maxEventAge || e.state.getLiveBytes()+e.state.historyBytes > e.quotaBytes
+	exceedsQuota := e.state.getLiveBytes()+e.state.historyBytes > e.quotaBytes
+	if revision == e.state.revision {
+		return e.hasCorrectedRules && exceedsQuota && e.state.historyBytes > maxKeptRevisionBytes && !e.isPending()
+	}
+	return revision < e.state.floor || age > maxEventAge || exceedsQuota
 }
 
 func (e *editor) purgeEvent(position Position, key []byte) {

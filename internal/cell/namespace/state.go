@@ -36,7 +36,7 @@ const noFloor = -1
 type state struct {
 	phase    phase
 	revision int64
-	// floor is the oldest revision that a new read or watch may name.
+	// floor is the oldest revision that a new read or watch may name. It is above revision once a purge has reached that, which reads may still name.
 	floor int64
 	// purgedRevision is the newest revision with a purged event. Reads that have already started need only a snapshot above it.
 	purgedRevision int64

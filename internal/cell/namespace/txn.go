@@ -132,7 +132,7 @@ func (v *view) checkRevision(revision int64) Status {
 	switch {
 	case revision > v.state.revision:
 		return StatusFutureRevision
-	case revision > 0 && revision < v.state.floor:
+	case revision > 0 && revision < min(v.state.floor, v.state.revision):
 		return StatusCompacted
 	}
 	return StatusOK

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
@@ -42,16 +43,18 @@ type call struct {
 	memberID directory.NodeID
 	// heldBytes is the share of this call in Service.heldBytes.
 	heldBytes int64
+	// budgetPrincipal is nil until the first reservation. It keeps the ID with which that is released.
+	budgetPrincipal *uint32
 }
 
-// startCall is startStream for a call that the guard has not charged to the rate limit.
-func (s *Service) startCall(ctx context.Context, level cutlinev1.AccessLevel) (*call, error) {
+// startCall is startStream for a call that the guard has not charged to the rate limit. message is its request.
+func (s *Service) startCall(ctx context.Context, level cutlinev1.AccessLevel, message proto.Message) (*call, error) {
 	switch {
 	case isCleanup(ctx):
 	case findSessionCall(ctx) != nil:
 		s.backend.WaitForLimit(ctx)
 	default:
-		if err := s.backend.AdmitCall(ctx); err != nil {
+		if err := s.backend.AdmitCall(ctx, message); err != nil {
 			return nil, convertError(err)
 		}
 	}
@@ -113,7 +116,7 @@ func (c *call) newHeader(revision int64) *pb.ResponseHeader {
 }
 
 // sendRequest executes request within the time of ctx, and checks no rights. If only the status of the response is an
-// error, it also returns the response. sizeBytes covers both.
+// error, it also returns the response. sizeBytes is the size of the response.
 func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *namespace.Response, sizeBytes int, _ error) {
 	operation := request.BuildOperation(&c.target)
 	result, err := c.executeWithBackoff(ctx, operation)
@@ -143,7 +146,7 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 			return nil, 0, errOutdatedNamespace
 		}
 	}
-	return response, len(operation.Value) + len(result.Row.GetValue()), convertStatus(response.Status)
+	return response, len(result.Row.GetValue()), convertStatus(response.Status)
 }
 
 // executeWithBackoff repeats a request that a brief overload has refused, such as the flush after a large deletion. etcd
@@ -151,7 +154,7 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 func (c *call) executeWithBackoff(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
 	var refusedAt time.Time
 	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
-		result, err := c.service.backend.Execute(ctx, operation)
+		result, err := c.executeUnlessIsolated(ctx, operation)
 		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
 			return result, err
 		}
@@ -207,9 +210,9 @@ func (c *call) continueRequest(request *namespace.Request) (*namespace.Response,
 
 // executeOnce serves a call that needs one request.
 func (s *Service) executeOnce(
-	ctx context.Context, level cutlinev1.AccessLevel, request *namespace.Request,
+	ctx context.Context, level cutlinev1.AccessLevel, message proto.Message, request *namespace.Request,
 ) (*call, *namespace.Response, error) {
-	started, err := s.startCall(ctx, level)
+	started, err := s.startCall(ctx, level, message)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -217,13 +220,12 @@ func (s *Service) executeOnce(
 	return started, response, err
 }
 
-// setHeldBytes fails if the calls of the node hold too much. A call that uses it must finally set 0.
+// setHeldBytes fails if the calls of the node or of the caller hold too much. A call that uses it must finally set 0.
 func (c *call) setHeldBytes(byteCount int64) error {
-	addedBytes := byteCount - c.heldBytes
-	c.heldBytes = byteCount
-	if addedBytes != 0 && c.service.heldBytes.Add(addedBytes) > maxHeldBytes && addedBytes > 0 {
+	if !c.reserveUnits(&c.service.heldBytes, maxHeldBytes, int(byteCount-c.heldBytes)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	c.heldBytes = byteCount
 	return nil
 }
 

@@ -36,8 +36,8 @@ func (c *call) listMembers() (members []*directory.Node, self Member, _ error) {
 }
 
 // MemberList lists the nodes of the namespace's regions.
-func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	started, err := s.startCall(ctx, readLevel)
+func (s *Service) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	started, err := s.startCall(ctx, readLevel, request)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +62,8 @@ func (s *Service) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.
 }
 
 // Status names the first member as the leader, so that all nodes agree on one.
-func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	started, described, err := s.executeOnce(ctx, readLevel, &namespace.Request{Kind: namespace.KindDescribe})
+func (s *Service) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
+	started, described, err := s.executeOnce(ctx, readLevel, request, &namespace.Request{Kind: namespace.KindDescribe})
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (s *Service) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.Alar
 	if request.Action != pb.AlarmRequest_GET {
 		return nil, newUnsupportedError("alarms cannot be changed; the action is %v", request.Action)
 	}
-	started, described, err := s.executeOnce(ctx, readLevel, &namespace.Request{Kind: namespace.KindDescribe})
+	started, described, err := s.executeOnce(ctx, readLevel, request, &namespace.Request{Kind: namespace.KindDescribe})
 	if err != nil {
 		return nil, err
 	}

@@ -81,7 +81,7 @@ func TestKeysOfLeaseAreThoseOfOneRevision(t *testing.T) {
 
 func TestDeletedNamespaceIsNotFoundOnlyWhileItsNameIsClosed(t *testing.T) {
 	service, backend := newFakeService(t)
-	if _, _, err := service.executeOnce(t.Context(), writeLevel, &namespace.Request{Kind: namespace.KindDestroy}); err != nil {
+	if _, _, err := service.executeOnce(t.Context(), writeLevel, nil, &namespace.Request{Kind: namespace.KindDestroy}); err != nil {
 		t.Fatal(err)
 	}
 	for isNameReused, expected := range map[bool]codes.Code{false: codes.NotFound, true: codes.Unavailable} {

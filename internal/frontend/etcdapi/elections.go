@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/protobuf/proto"
 
 	electionpb "github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 )
@@ -45,14 +46,14 @@ func (e electionService) Campaign(
 		}
 		return nil
 	}
-	return response, e.service.runSession(ctx, writeLevel, request.Lease, runCampaign)
+	return response, e.service.runSession(ctx, writeLevel, request, request.Lease, runCampaign)
 }
 
 // Proclaim changes the value of a leader that still leads.
 func (e electionService) Proclaim(
 	ctx context.Context, request *electionpb.ProclaimRequest,
 ) (*electionpb.ProclaimResponse, error) {
-	header, err := e.runAsLeader(ctx, request.Leader, func(election *concurrency.Election, ctx context.Context) error {
+	header, err := e.runAsLeader(ctx, request, request.Leader, func(election *concurrency.Election, ctx context.Context) error {
 		return election.Proclaim(ctx, string(request.Value))
 	})
 	return &electionpb.ProclaimResponse{Header: header}, err
@@ -62,15 +63,16 @@ func (e electionService) Proclaim(
 func (e electionService) Resign(
 	ctx context.Context, request *electionpb.ResignRequest,
 ) (*electionpb.ResignResponse, error) {
-	header, err := e.runAsLeader(ctx, request.Leader, (*concurrency.Election).Resign)
+	header, err := e.runAsLeader(ctx, request, request.Leader, (*concurrency.Election).Resign)
 	return &electionpb.ResignResponse{Header: header}, err
 }
 
 func (e electionService) runAsLeader(
-	ctx context.Context, leader *electionpb.LeaderKey, change func(*concurrency.Election, context.Context) error,
+	ctx context.Context, request proto.Message, leader *electionpb.LeaderKey,
+	change func(*concurrency.Election, context.Context) error,
 ) (header *pb.ResponseHeader, err error) {
 	if leader == nil {
-		_, err := e.service.startCall(ctx, writeLevel)
+		_, err := e.service.startCall(ctx, writeLevel, request)
 		return nil, cmp.Or(err, errMissingLeaderKey)
 	}
 	runChange := func(ctx context.Context, session *concurrency.Session) error {
@@ -79,7 +81,7 @@ func (e electionService) runAsLeader(
 		header = election.Header()
 		return err
 	}
-	err = e.service.runSession(ctx, writeLevel, leader.Lease, runChange)
+	err = e.service.runSession(ctx, writeLevel, request, leader.Lease, runChange)
 	return header, err
 }
 
@@ -96,7 +98,7 @@ func (e electionService) Leader(
 		}
 		return err
 	}
-	return response, e.service.runSession(ctx, readLevel, observerLease, readLeader)
+	return response, e.service.runSession(ctx, readLevel, request, observerLease, readLeader)
 }
 
 // Observe sends the values of the leaders in their order.
@@ -110,5 +112,5 @@ func (e electionService) Observe(request *electionpb.LeaderRequest, stream elect
 		// Election.Observe does not report the cause of its end.
 		return cmp.Or(ctx.Err(), findSessionCall(ctx).checkAccess(readLevel), errObservationEnded)
 	}
-	return e.service.runSession(stream.Context(), readLevel, observerLease, sendLeaders)
+	return e.service.runSession(stream.Context(), readLevel, request, observerLease, sendLeaders)
 }

@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
@@ -114,15 +115,23 @@ func (b *fakeBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel
 	return nil
 }
 
+// principalKey is the context key of the ID of a caller. Principal 1 has a rate limit.
+type principalKey struct{}
+
+func (*fakeBackend) DescribeCaller(ctx context.Context) (principalID uint32, hasRateLimit bool) {
+	principalID, _ = ctx.Value(principalKey{}).(uint32)
+	return principalID, principalID == 1
+}
+
 func (b *fakeBackend) IsNameClosed(context.Context, string) (bool, error) {
 	return !b.isNameReused.Load(), nil
 }
 
-func (*fakeBackend) FindNamespaceAuthority(context.Context) string { return "" }
-func (*fakeBackend) MayReachLeader([]byte) bool                    { return true }
-func (*fakeBackend) AdmitCall(context.Context) error               { return nil }
-func (*fakeBackend) ChargeBytes(context.Context, int)              {}
-func (*fakeBackend) WaitForLimit(context.Context)                  {}
+func (*fakeBackend) FindNamespaceAuthority(context.Context) string  { return "" }
+func (*fakeBackend) MayReachLeader([]byte) bool                     { return true }
+func (*fakeBackend) AdmitCall(context.Context, proto.Message) error { return nil }
+func (*fakeBackend) ChargeBytes(context.Context, int)               {}
+func (*fakeBackend) WaitForLimit(context.Context)                   {}
 
 func (b *fakeBackend) WatchNamespace(_ context.Context, _ []byte, listener Listener) {
 	b.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/muralto/cutline/internal/cell/namespace"
 )
@@ -34,7 +35,7 @@ func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 	if granted.TTL > namespace.MaxLeaseSeconds {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
-	started, response, err := s.executeOnce(ctx, writeLevel, &namespace.Request{Kind: namespace.KindGrantLease, Leases: []namespace.Lease{granted}})
+	started, response, err := s.executeOnce(ctx, writeLevel, request, &namespace.Request{Kind: namespace.KindGrantLease, Leases: []namespace.Lease{granted}})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 // LeaseRevoke deletes a lease and its keys at one revision.
 func (s *Service) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	revocation := &namespace.Request{Kind: namespace.KindRevokeLease, Leases: []namespace.Lease{{ID: request.ID}}}
-	started, response, err := s.executeOnce(ctx, writeLevel, revocation)
+	started, response, err := s.executeOnce(ctx, writeLevel, request, revocation)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func (s *Service) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLi
 	}
 	var keys [][]byte
 	var firstRevision int64
-	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) {
+	started, last, err := s.readLeasePages(ctx, request, read, func(page *namespace.Response) {
 		firstRevision = cmp.Or(firstRevision, page.Revision)
 		keys = append(keys, page.Keys...)
 	})
@@ -123,10 +124,10 @@ func (c *call) correctAttachedKeys(id int64, keys [][]byte, firstRevision, lastR
 }
 
 // LeaseLeases lists the leases by their deadlines, as etcd does.
-func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+func (s *Service) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
 	var leases []namespace.Lease
 	read := &namespace.Request{Kind: namespace.KindListLeases}
-	started, last, err := s.readLeasePages(ctx, read, func(page *namespace.Response) { leases = append(leases, page.Leases...) })
+	started, last, err := s.readLeasePages(ctx, request, read, func(page *namespace.Response) { leases = append(leases, page.Leases...) })
 	if err != nil {
 		return nil, err
 	}
@@ -140,9 +141,9 @@ func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*p
 
 // readLeasePages passes each page of read to handlePage, and returns the last.
 func (s *Service) readLeasePages(
-	ctx context.Context, read *namespace.Request, handlePage func(*namespace.Response),
+	ctx context.Context, request proto.Message, read *namespace.Request, handlePage func(*namespace.Response),
 ) (*call, *namespace.Response, error) {
-	started, page, err := s.executeOnce(ctx, readLevel, read)
+	started, page, err := s.executeOnce(ctx, readLevel, request, read)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,9 +169,28 @@ func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 func (s *Service) serveKeepAliveStream(stream pb.Lease_LeaseKeepAliveServer) (err error) {
 	ctx := stream.Context()
 	var started *call
+	// isolated is nil until the stream has selected its namespace.
+	var isolated <-chan struct{}
+	stopChecks := func() {}
+	defer func() { stopChecks() }()
+	startCall := func() (err error) {
+		if started, err = s.startStream(ctx, writeLevel); err == nil {
+			var monitored context.Context
+			monitored, stopChecks = started.cancelOnIsolation(ctx)
+			isolated = monitored.Done()
+		}
+		return err
+	}
+	if requiresLeader(ctx) {
+		if err := startCall(); err != nil {
+			return err
+		}
+	}
 	requests := startReceiver(ctx, stream.Recv)
 	for {
 		select {
+		case <-isolated:
+			return cmp.Or[error](status.FromContextError(ctx.Err()).Err(), rpctypes.ErrGRPCNoLeader)
 		case <-s.stopping.Done():
 			return errStopping
 		case <-ctx.Done():
@@ -178,7 +198,7 @@ func (s *Service) serveKeepAliveStream(stream pb.Lease_LeaseKeepAliveServer) (er
 		case first := <-requests:
 			batch, receiveErr := drainRequests(first, requests)
 			if started == nil && len(batch) > 0 {
-				started, err = s.startStream(ctx, writeLevel)
+				err = startCall()
 			}
 			if err == nil && len(batch) > 0 {
 				err = started.renewLeases(batch, stream.Send)
@@ -211,6 +231,10 @@ func (c *call) renewLeases(requests []*pb.LeaseKeepAliveRequest, send func(*pb.L
 	}
 	if errors.Is(err, rpctypes.ErrGRPCTimeout) {
 		response, _, err = c.sendRequest(c.ctx, renewal)
+	}
+	// A renewal is safe to repeat, so its unknown outcome need not hide the isolation.
+	if errors.Is(err, rpctypes.ErrGRPCTimeout) && !c.service.backend.MayReachLeader(c.target.Prefix) {
+		return rpctypes.ErrGRPCNoLeader
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*
 		}
 		return err
 	}
-	return response, l.service.runSession(ctx, writeLevel, request.Lease, acquireLock)
+	return response, l.service.runSession(ctx, writeLevel, request, request.Lease, acquireLock)
 }
 
 // Unlock deletes the key of a LockResponse.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
@@ -41,9 +41,11 @@ type Backend interface {
 	FindNamespaceAuthority(ctx context.Context) string
 	// CheckAccess fails unless the caller has level on all keys with prefix.
 	CheckAccess(ctx context.Context, prefix []byte, level cutlinev1.AccessLevel) error
-	// AdmitCall charges a call to the rate limit, or refuses it. ChargeBytes charges a response, and WaitForLimit delays the
+	// DescribeCaller returns the principal 0 without TLS, or for a ctx without a caller.
+	DescribeCaller(ctx context.Context) (principalID uint32, hasRateLimit bool)
+	// AdmitCall charges a call with request to the rate limit, or refuses it. ChargeBytes charges a response, and WaitForLimit delays the
 	// further pages of an admitted call.
-	AdmitCall(ctx context.Context) error
+	AdmitCall(ctx context.Context, request proto.Message) error
 	ChargeBytes(ctx context.Context, byteCount int)
 	WaitForLimit(ctx context.Context)
 	// Execute checks no rights, and accepts a ctx without a caller. It returns a result without an error, which the caller owns.
@@ -76,7 +78,9 @@ type Service struct {
 	// stopping ends when the node stops.
 	stopping context.Context
 	// heldBytes is the size of the rows and events that running calls have collected from several pages.
-	heldBytes atomic.Int64
+	heldBytes budget
+	// watchUnits counts the watches, by countWatchUnits.
+	watchUnits budget
 	// tails holds the tail of each namespace with watches, by its ID.
 	tailsMutex sync.RWMutex
 	tails      map[uint64]*tail

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -48,8 +49,10 @@ func isCleanup(ctx context.Context) bool { return ctx.Value(cleanupKey{}) != nil
 type sessionFunc func(ctx context.Context, session *concurrency.Session) error
 
 // runSession calls run with a session of lease, for a caller with level. It grants a lease if lease is 0.
-func (s *Service) runSession(ctx context.Context, level cutlinev1.AccessLevel, lease int64, run sessionFunc) error {
-	started, err := s.startCall(ctx, level)
+func (s *Service) runSession(
+	ctx context.Context, level cutlinev1.AccessLevel, request proto.Message, lease int64, run sessionFunc,
+) error {
+	started, err := s.startCall(ctx, level, request)
 	if err != nil {
 		return err
 	}
@@ -130,6 +133,11 @@ func acquireOwnership(
 	store, acquisition := local.KV, &acquisitionKV{localKV: localKV{service: findSessionCall(ctx).service}}
 	local.KV = clientv3.NewKVFromKVClient(acquisition, local)
 	err := acquire()
+	// The watch of a waiter resumes at the start of its wait. With the same lease, acquire keeps the key and its position.
+	for errors.Is(err, rpctypes.ErrCompacted) && ctx.Err() == nil {
+		time.Sleep(stepRetryDelay)
+		err = acquire()
+	}
 	if err == nil {
 		owner, err = checkOwner(ctx, store, prefix, key)
 	}

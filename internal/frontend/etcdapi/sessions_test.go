@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -205,4 +206,30 @@ func TestRefusedCampaignKeepsItsKey(t *testing.T) {
 	if listed, err := service.LeaseLeases(t.Context(), new(pb.LeaseLeasesRequest)); err != nil || len(listed.Leases) != 1 {
 		t.Errorf("the leases are %v, and the error is %v", listed.GetLeases(), err)
 	}
+}
+
+func TestWaiterKeepsItsKeyAfterCompaction(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		// The first watch starts at a compacted revision, as a resumed one would. The owner leaves before the second.
+		var watchCount atomic.Int32
+		service.backend.(*fakeBackend).intercept = func(kind namespace.Kind) (err error) {
+			if kind != namespace.KindDescribe {
+				return nil
+			}
+			switch watchCount.Add(1) {
+			case 1:
+				var put *pb.PutResponse
+				if put, err = service.Put(t.Context(), &pb.PutRequest{Key: []byte("other"), Lease: 1}); err == nil {
+					_, err = service.Compact(t.Context(), &pb.CompactionRequest{Revision: put.Header.Revision})
+				}
+			case 2:
+				_, err = service.LeaseRevoke(t.Context(), &pb.LeaseRevokeRequest{ID: 1})
+			}
+			return err
+		}
+		if err := acquire(t.Context(), service, 2); err != nil {
+			t.Errorf("the waiter ended with %v", err)
+		}
+		requireOnlyKey(t, service, "n/2")
+	})
 }

@@ -95,7 +95,7 @@ func (s *Service) startTxn(ctx context.Context, request *pb.TxnRequest) (*call, 
 	if isWrite(request) {
 		level = writeLevel
 	}
-	return s.executeOnce(ctx, level, &namespace.Request{Kind: namespace.KindTxn, Txn: request})
+	return s.executeOnce(ctx, level, request, &namespace.Request{Kind: namespace.KindTxn, Txn: request})
 }
 
 // buildTxnResponse removes the outcomes and the results of request from the start of those of executed.
@@ -148,7 +148,7 @@ func (c *call) buildOperationResponse(operation *pb.RequestOp, executed *namespa
 
 // Compact raises the floor of the namespace. Its memory is freed in further steps, which only a physical compaction awaits.
 func (s *Service) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	started, response, err := s.executeOnce(ctx, writeLevel, &namespace.Request{Kind: namespace.KindCompact, Revision: request.Revision})
+	started, response, err := s.executeOnce(ctx, writeLevel, request, &namespace.Request{Kind: namespace.KindCompact, Revision: request.Revision})
 	if err != nil {
 		return nil, err
 	}

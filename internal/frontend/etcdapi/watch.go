@@ -25,6 +25,9 @@ const (
 	// catchUpPauseFactor is the length of watchStream.catchUpPause as a multiple of the last read, up to maxCatchUpPause.
 	catchUpPauseFactor = 3
 	maxCatchUpPause    = 500 * time.Millisecond
+	// maxWatchUnits bounds Service.watchUnits. A watch is one unit, and one more for each watchUnitBytes of its bounds.
+	maxWatchUnits  = 1 << 20
+	watchUnitBytes = 512
 )
 
 // watchStream serves one Watch call, on the goroutine of that call.
@@ -65,6 +68,10 @@ type watch struct {
 	hasRecentEvents bool
 }
 
+func countWatchUnits(keys keyspace.Range) int {
+	return 1 + (len(keys.Start)+len(keys.End))/watchUnitBytes
+}
+
 // Watch delivers the events of each watch in the order of their revisions.
 func (s *Service) Watch(stream pb.Watch_WatchServer) error {
 	started, err := s.startStream(stream.Context(), readLevel)
@@ -73,6 +80,9 @@ func (s *Service) Watch(stream pb.Watch_WatchServer) error {
 		err = w.serveStream()
 		if w.subscription != nil {
 			s.unsubscribe(w.subscription)
+		}
+		for _, remaining := range w.byID {
+			w.releaseWatch(remaining)
 		}
 	}
 	return convertStreamError(stream.Context(), err)
@@ -83,10 +93,15 @@ func (w *watchStream) serveStream() (err error) {
 	progressTicker := time.NewTicker(progressInterval)
 	defer progressTicker.Stop()
 	catchUp := make(chan struct{}, 1)
+	monitored, stopChecks := w.cancelOnIsolation(w.ctx)
+	defer stopChecks()
 	for err == nil {
 		var batches <-chan struct{}
+		isolated := monitored.Done()
 		if w.subscription != nil {
-			batches = w.subscription.wake
+			// From now on the tail detects an isolation.
+			stopChecks()
+			batches, isolated = w.subscription.wake, nil
 		}
 		var readyCatchUp <-chan struct{}
 		if w.lagging.getCount() > 0 && w.catchUpPause == nil {
@@ -104,6 +119,8 @@ func (w *watchStream) serveStream() (err error) {
 			w.catchUpPause = nil
 		case <-progressTicker.C:
 			err = w.notifyProgress()
+		case <-isolated:
+			err = cmp.Or[error](status.FromContextError(w.ctx.Err()).Err(), rpctypes.ErrGRPCNoLeader)
 		case <-w.service.stopping.Done():
 			err = errStopping
 		case <-w.ctx.Done():
@@ -158,7 +175,8 @@ func (w *watchStream) handleRequests(requests []*pb.WatchRequest, receiveErr err
 	return nil
 }
 
-func (w *watchStream) checkWatch(request *pb.WatchCreateRequest, keys keyspace.Range) error {
+// admitWatch reserves the units of a valid request.
+func (w *watchStream) admitWatch(request *pb.WatchCreateRequest, keys keyspace.Range) error {
 	switch {
 	case request.StartRevision < 0:
 		return rpctypes.ErrGRPCCompacted
@@ -170,8 +188,15 @@ func (w *watchStream) checkWatch(request *pb.WatchCreateRequest, keys keyspace.R
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case cutlinev1.ValidateBounds(keys.Start, keys.End) != nil:
 		return rpctypes.ErrGRPCRequestTooLarge
+	case !w.reserveUnits(&w.service.watchUnits, maxWatchUnits, countWatchUnits(keys)):
+		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
+}
+
+func (w *watchStream) releaseWatch(ended *watch) {
+	delete(w.byID, ended.id)
+	w.reserveUnits(&w.service.watchUnits, maxWatchUnits, -countWatchUnits(ended.keys))
 }
 
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest, described *namespace.Response) error {
@@ -179,7 +204,7 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest, described *nam
 		request.Key = []byte{0}
 	}
 	keys := namespace.ConvertRange(request.Key, request.RangeEnd)
-	if err := w.checkWatch(request, keys); err != nil {
+	if err := w.admitWatch(request, keys); err != nil {
 		refusal := &pb.WatchResponse{Created: true, Canceled: true, CancelReason: status.Convert(err).Message()}
 		return w.sendResponse(invalidWatchID, described.Revision, refusal)
 	}
@@ -227,7 +252,7 @@ func (w *watchStream) sendResponse(watchID, revision int64, response *pb.WatchRe
 
 // endWatch cancels a watch. compactRevision is 0 unless its next events are compacted.
 func (w *watchStream) endWatch(ended *watch, revision, compactRevision int64) error {
-	delete(w.byID, ended.id)
+	w.releaseWatch(ended)
 	w.current.removeWatch(ended)
 	w.lagging.removeWatch(ended)
 	return w.sendResponse(ended.id, revision, &pb.WatchResponse{Canceled: true, CompactRevision: compactRevision})

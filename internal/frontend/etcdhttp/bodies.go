@@ -1,11 +1,15 @@
 package etcdhttp
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -18,12 +22,17 @@ import (
 const (
 	// maxMessageBytes bounds one JSON message. The largest valid request has 2 MiB in base64.
 	maxMessageBytes = 4 << 20
+	// maxObjectCount bounds the JSON objects of one message. Decoded, each takes about objectBytes, and each further
+	// element of a list about elementBytes.
+	maxObjectCount = 128 << 10
+	objectBytes    = 200
+	elementBytes   = 8
 	// A client must read writeChunkBytes of a response in each writeTimeout.
 	writeChunkBytes = 64 << 10
 	writeTimeout    = 10 * time.Second
 )
 
-// requestBody bounds the input of each message of a request. It belongs to one goroutine.
+// requestBody bounds the input of each message of a request. Only releaseDecodedBytes is safe for concurrent use.
 type requestBody struct {
 	io.ReadCloser
 	connection *Connection
@@ -32,6 +41,43 @@ type requestBody struct {
 	// messageBytes is the input since the last message. It is reserved in input while isDecoding.
 	messageBytes, reservedBytes int
 	isDecoding                  bool
+
+	// mutex guards decodedBytes, the reservation for the elements of the last message, and hasEnded.
+	mutex        sync.Mutex
+	decodedBytes int
+	hasEnded     bool
+}
+
+func (b *requestBody) reserveDecodedBytes(byteCount int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.hasEnded && b.connection.Input.ResizeReservation(&b.decodedBytes, byteCount)
+}
+
+// releaseDecodedBytes follows the response. The reader of a stream may still be running.
+func (b *requestBody) releaseDecodedBytes() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.hasEnded = true
+	b.connection.Input.ResizeReservation(&b.decodedBytes, 0)
+}
+
+// decodeWithinBudget reserves the memory of the next message before it builds that. An empty object takes 3 bytes of text.
+func (b *requestBody) decodeWithinBudget(decoder *json.Decoder, message any) error {
+	b.reserveDecodedBytes(0)
+	var text json.RawMessage
+	if err := decoder.Decode(&text); err != nil {
+		return err
+	}
+	// Keys and values are in base64, so they add to neither count.
+	objectCount, commaCount := bytes.Count(text, []byte("{")), bytes.Count(text, []byte(","))
+	switch {
+	case objectCount > maxObjectCount:
+		return fmt.Errorf("cutline: the request has %d objects; the limit is %d", objectCount, maxObjectCount)
+	case !b.reserveDecodedBytes(objectCount*objectBytes + commaCount*elementBytes):
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return newMarshaler().Unmarshal(text, message)
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
@@ -48,9 +94,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 
 // decodeMessage ends the call after invalid input. The generated handler of a stream would only stop reading, and
 // leave its client without a response.
-func (b *requestBody) decodeMessage(decoder runtime.Decoder, message any) error {
+func (b *requestBody) decodeMessage(decoder *json.Decoder, message any) error {
 	b.isDecoding = true
-	err := decoder.Decode(message)
+	err := b.decodeWithinBudget(decoder, message)
 	b.isDecoding = false
 	messageBytes := b.messageBytes
 	b.messageBytes = 0
@@ -90,8 +136,8 @@ func newMarshaler() marshaler {
 }
 
 // NewDecoder requires a *requestBody.
-func (m marshaler) NewDecoder(body io.Reader) runtime.Decoder {
-	decoder := m.JSONPb.NewDecoder(body)
+func (marshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	decoder := json.NewDecoder(body)
 	return runtime.DecoderFunc(func(message any) error { return body.(*requestBody).decodeMessage(decoder, message) })
 }
 

@@ -35,7 +35,7 @@ type Connection struct {
 	Channel grpc.ClientConnInterface
 	// Caller is nil without TLS.
 	Caller *access.Caller
-	// Input is charged for each message until it is decoded.
+	// Input is charged for each message until it is decoded, and for its elements until its response.
 	Input *access.InputShare
 }
 
@@ -155,7 +155,9 @@ func (h handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), authorityKey{}, request.Host))
 	defer cancel(nil)
 	request = request.WithContext(ctx)
-	request.Body = &requestBody{ReadCloser: request.Body, connection: getConnection(ctx), fail: cancel}
+	body := &requestBody{ReadCloser: request.Body, connection: getConnection(ctx), fail: cancel}
+	defer body.releaseDecodedBytes()
+	request.Body = body
 	// Every body is JSON, and the routes would log a line for each request with an invalid type.
 	request.Header.Del("Content-Type")
 	h.routes.ServeHTTP(timedWriter{writer}, request)

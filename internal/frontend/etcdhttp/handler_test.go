@@ -56,3 +56,19 @@ func TestOnlyUsedHeadersAreForwarded(t *testing.T) {
 		t.Errorf("the call has the metadata %v", forwarded)
 	}
 }
+
+func TestDecodedElementsCountAgainstInputBudget(t *testing.T) {
+	for objectCount, expected := range map[int]int{1000: http.StatusOK, maxObjectCount: http.StatusBadRequest} {
+		body := `{"compare":[{}` + strings.Repeat(",{}", objectCount-1) + "]}"
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/txn", strings.NewReader(body))
+		var budget access.InputBudget
+		code := serveRequest(request, &budget, func(context.Context) {
+			if heldBytes := budget.GetHeldBytes(); heldBytes < objectCount*objectBytes {
+				t.Errorf("the call with %d objects holds %d bytes", objectCount, heldBytes)
+			}
+		})
+		if code != expected || budget.GetHeldBytes() != 0 {
+			t.Errorf("the request with %d objects has status %d, and leaves %d bytes", objectCount, code, budget.GetHeldBytes())
+		}
+	}
+}

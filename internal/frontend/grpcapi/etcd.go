@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
@@ -63,7 +64,7 @@ func (b etcdBackend) IsNameClosed(ctx context.Context, name string) (bool, error
 func (b etcdBackend) FindNamespaceAuthority(ctx context.Context) string {
 	for _, authority := range metadata.ValueFromIncomingContext(ctx, ":authority") {
 		if name, _ := parseNamespaceHost(authority); name != "" {
-			return authority
+			return trimScheme(authority)
 		}
 	}
 	return ""
@@ -76,7 +77,12 @@ func (b etcdBackend) CheckAccess(ctx context.Context, prefix []byte, level cutli
 	return nil
 }
 
-func (b etcdBackend) AdmitCall(ctx context.Context) error {
+func (b etcdBackend) DescribeCaller(ctx context.Context) (principalID uint32, hasRateLimit bool) {
+	rights := b.server.getCaller(ctx).GetRights()
+	return rights.GetPrincipalID(), rights.HasRateLimit()
+}
+
+func (b etcdBackend) AdmitCall(ctx context.Context, request proto.Message) error {
 	caller := b.server.getCaller(ctx)
 	if caller == nil {
 		return nil
@@ -84,6 +90,9 @@ func (b etcdBackend) AdmitCall(ctx context.Context) error {
 	markMetered(ctx)
 	if err := caller.RecordFailure(caller.AdmitCall()); err != nil {
 		return err
+	}
+	if caller.GetRights().HasRateLimit() {
+		caller.ChargeUnits(countUnits(request) - 1)
 	}
 	// A caller without any grant learns nothing about the namespaces.
 	return caller.RecordFailure(caller.GetRights().CheckAnyGrant())

@@ -20,6 +20,7 @@ func TestHostOrHeaderNamesNamespace(t *testing.T) {
 		{"acme.cutline-ns.n1.example.com:7400", "", "acme"},
 		{"ACME.Cutline-NS.example.com.", "", "acme"},
 		{"acme.cutline-ns:7400", "acme", "acme"},
+		{"http://acme.cutline-ns.example.com:7400", "", "acme"},
 		{"n1.example.com", "acme", "acme"},
 		{"acme.cutline-ns.example.com", "other", invalid},
 		{"cutline-ns.example.com", "", invalid},

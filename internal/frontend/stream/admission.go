@@ -50,6 +50,7 @@ func (s *session) admitOperations(operations []*cutlinev1.Operation, messageByte
 		return nil
 	}
 	if failure := ValidateBatch(len(operations), messageBytes); failure != nil {
+		failure = cmp.Or(s.caller.ChargeInvalidCall(messageBytes), failure)
 		for _, operation := range operations {
 			s.addResult(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
 		}

@@ -54,7 +54,8 @@ func (d *Directory) mayHaveRemoved(id, version uint64) bool {
 	return mayHaveDropped || d.HasRemovedNamespace(id)
 }
 
-// mergeLostNamespaces gives a lost namespace whose name has been taken since the name "lost-" and its ID.
+// mergeLostNamespaces gives a lost namespace whose name has been taken since the name "lost-" and its ID. If the holder of
+// the name is being deleted, that gets such a name instead.
 func (d *Directory) mergeLostNamespaces(lost *LostNamespaces) (isChanged bool) {
 	if lost == nil {
 		return false
@@ -68,13 +69,21 @@ func (d *Directory) mergeLostNamespaces(lost *LostNamespaces) (isChanged bool) {
 		case d.mayHaveRemoved(namespace.ID, lost.Version):
 			continue
 		case d.FindNamespace(namespace.Name) != nil:
-			namespace.Name = fmt.Sprintf("lost-%016x", namespace.ID)
+			holder := *d.FindNamespace(namespace.Name)
+			if d.FeatureLevel >= FeatureLevelCorrectedApply && holder.State == NamespaceDeleting && namespace.State != NamespaceDeleting {
+				holder.Name = formatLostName(holder.ID)
+				d.SetNamespace(holder)
+			} else {
+				namespace.Name = formatLostName(namespace.ID)
+			}
 		}
 		d.SetNamespace(namespace)
 		isChanged = true
 	}
-	// A principal that the recovery has lost has no grant, and so reaches no store.
 	d.Access.Principals = slices.Clone(d.Access.Principals)
+	if d.FeatureLevel >= FeatureLevelCorrectedApply {
+		d.Access.addLostPrincipals(lost.Defaults)
+	}
 	for index := range d.Access.Principals {
 		principal := &d.Access.Principals[index]
 		if selection := lost.Defaults[principal.Name]; selection.Version > principal.DefaultNamespace.Version {
@@ -84,4 +93,18 @@ func (d *Directory) mergeLostNamespaces(lost *LostNamespaces) (isChanged bool) {
 		}
 	}
 	return isChanged
+}
+
+func formatLostName(id uint64) string { return fmt.Sprintf("lost-%016x", id) }
+
+// addLostPrincipals adds each absent principal of defaults without grants. Once its grants are repeated, its calls must not
+// reach another store.
+func (a *Access) addLostPrincipals(defaults map[string]NamespaceSelection) {
+	absent := maps.Clone(defaults)
+	for _, principal := range a.Principals {
+		delete(absent, principal.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(absent)) {
+		a.Principals = append(a.Principals, Principal{Name: name, Epoch: a.Epoch, IsScopedByName: true})
+	}
 }

@@ -126,3 +126,28 @@ func TestRegionSegmentFollowsRules(t *testing.T) {
 		}
 	}
 }
+
+func TestLostChangesRestoreReusedNameAndDefaultOfLostPrincipal(t *testing.T) {
+	// The earlier level is that of stored logs, which must replay unchanged.
+	for level, expected := range map[FeatureLevel]string{
+		FeatureLevelAuditLog:       "acme=1:3 lost-0000000000000002=2:2 []",
+		FeatureLevelCorrectedApply: "acme=2:2 lost-0000000000000001=1:3 [tenant:acme]",
+	} {
+		recovered := newLargeDirectory(4, 3)
+		recovered.FeatureLevel = level
+		recovered = addNamespace(recovered, "acme", 1, NamespaceOpen)
+		superseded := addNamespace(deleteNamespace(recovered, 1), "acme", 2, NamespaceOpen)
+		superseded.Access.Principals = []Principal{{Name: "tenant", DefaultNamespace: NamespaceSelection{Name: "acme", Version: 7}}}
+		lost := recovered.FindLostChanges(superseded)
+		for range 2 {
+			recovered = changeDirectory(recovered, func(next *Directory) { next.MergeLostChanges(lost) })
+			var defaults []string
+			for _, principal := range recovered.Access.Principals {
+				defaults = append(defaults, principal.Name+":"+principal.DefaultNamespace.Name)
+			}
+			if actual := fmt.Sprint(formatNamespaces(recovered), " ", defaults); actual != expected {
+				t.Errorf("level %d has the namespaces and defaults %s; expected %s", level, actual, expected)
+			}
+		}
+	}
+}
