@@ -49,7 +49,7 @@ func TestEtcdGatewayNeedsGrants(t *testing.T) {
 		requireStatus(newRequest(path, "foreign"), http.StatusForbidden)
 	}
 	requireStatus(newRequest("/v3/kv/range", "readable"), http.StatusOK)
-	requireStatus(newRequest("/v3/kv/range", "absent"), http.StatusNotFound)
+	requireStatus(newRequest("/v3/kv/range", "absent"), http.StatusForbidden)
 	requireStatus(newRequest("/v3/lock/lock", "default"), http.StatusOK)
 	requireStatus(newRequest("/v3/kv/put", "default"), http.StatusOK)
 	written := c.runCommand("history", prefixes["default"]+"keys/a").parseObject(t)
@@ -80,6 +80,9 @@ func TestEtcdGatewayNeedsGrants(t *testing.T) {
 	if text := string(messages); strings.Contains(text, "events") || !strings.Contains(text, "permission denied") {
 		t.Errorf("after the revocation, the watch has the messages %s", text)
 	}
+	// Only a reader of all namespaces learns that one is absent.
+	c.changeAccess("grant", "set", "service", cutlinev1.NamespaceKeyPrefix, "read")
+	requireStatus(newRequest("/v3/kv/range", "absent"), http.StatusNotFound)
 }
 
 func TestEtcdGatewayChargesInvalidJSONToRateLimit(t *testing.T) {

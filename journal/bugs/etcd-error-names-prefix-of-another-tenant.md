@@ -6,7 +6,7 @@
 
 **Cause.** The selection described the state of a name before any check of the grant.
 
-**Fix.** It checks the grant first. An absent name is denied as a hidden one is, and the prefix is named only to its readers.
+**Fix.** It checks the grant first. An absent name is denied as a hidden one is, and the prefix is named only to its readers. `revert --principal` likewise treats an absent principal as one without writes.
 
 **Cost.** A tenant that mistypes a name gets `ErrPermissionDenied`.
 
