@@ -170,3 +170,32 @@ func TestNamespaceFreesCurrentRevisionOnlyAboveQuota(t *testing.T) {
 		h.execute(newEventRead(deletedAt + 1))
 	})
 }
+
+func TestHistoryOfNamespaceCountsAgainstNoPrefixQuota(t *testing.T) {
+	h := newNamespaceHarness(t, 1<<30)
+	value := strings.Repeat("v", 1000)
+	h.execute(newEtcdTxn(newEtcdPut("a", value, 0)))
+	initialBytes := h.cell.GetRecordBytes()
+	for index := range 100 {
+		h.execute(newEtcdTxn(newEtcdPut("a", value, 0), newEtcdPut(fmt.Sprint("k", index), value, 0)))
+	}
+	h.execute(newEtcdTxn(newEtcdDelete("k")))
+	requireSize := func() {
+		t.Helper()
+		// The counters of the remaining rows have grown.
+		if actual := h.cell.GetRecordBytes(); actual < initialBytes || actual > initialBytes+128 {
+			t.Errorf("the cell counts %d bytes; expected about %d", actual, initialBytes)
+		}
+	}
+	requireSize()
+	h.now += time.Minute.Microseconds()
+	h.execute(&namespace.Request{Kind: namespace.KindCompact, Revision: h.execute(newEtcdTxn(newEtcdPut("a", value, 0))).Revision})
+	requireSize()
+	for put, expected := range map[*pb.RequestOp]bool{
+		newEtcdPut("a", value, 0): true, newEtcdPut("a", value+"v", 0): false, newEtcdPut("a", value, 1): false, newEtcdPut("k0", "", 0): false,
+	} {
+		if h.cell.OnlyReplacesNamespaceValues(newEtcdTxn(put).BuildOperation(&h.target)) != expected {
+			t.Errorf("OnlyReplacesNamespaceValues of %.40v is not %v", put, expected)
+		}
+	}
+}

@@ -140,6 +140,11 @@ func (c *Cell) ReadNamespace(prefix, request []byte) (response []byte) {
 	return response
 }
 
+// OnlyReplacesNamespaceValues is OnlyReplacesRows for a write of a namespace, whose history still takes memory.
+func (c *Cell) OnlyReplacesNamespaceValues(operation *cutlinev1.Operation) bool {
+	return operation.Type == cutlinev1.OperationGrowNamespace && namespace.OnlyReplacesValues(namespaceRows{c}, operation.Key, operation.Value)
+}
+
 // IsNamespaceStepDue is namespace.IsStepDue on the rows of c.
 func (c *Cell) IsNamespaceStepDue(target *namespace.Target) bool {
 	return namespace.IsStepDue(namespaceRows{c}, target, c.revision)

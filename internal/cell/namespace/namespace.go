@@ -32,9 +32,9 @@ const KeySection = "keys/"
 
 const (
 	stateSection      = "state"
-	metadataSection   = "m/"
-	historySection    = "h/"
-	eventSection      = "e/"
+	metadataSection   = keyspace.NamespaceMetadataSection
+	historySection    = keyspace.NamespaceHistorySection
+	eventSection      = keyspace.NamespaceEventSection
 	leaseSection      = keyspace.NamespaceLeaseSection
 	attachmentSection = "a/"
 

@@ -327,3 +327,20 @@ func (e *editor) executePut(put *pb.PutRequest) {
 	next := resolvePut(put, &current)
 	e.putKey(put.Key, next.value, next.lease)
 }
+
+// OnlyReplacesValues reports whether the write with the key prefix and the value encoded would add only to the history, in
+// whichever of its branches.
+func OnlyReplacesValues(rows Rows, prefix, encoded []byte) bool {
+	request, _, isValid := decodeRequest(prefix, encoded)
+	e := takeEditor(rows, prefix)
+	defer e.releaseEditor()
+	return isValid && request.Kind == KindTxn && !hasOperation(request.Txn, func(operation *pb.RequestOp) bool {
+		put := operation.GetRequestPut()
+		if put == nil {
+			return false
+		}
+		current := e.findCurrentVersion(put.Key)
+		e.loadValue(put.Key, &current)
+		return !current.exists() || len(put.Value) > len(current.value) || put.Lease != 0 && current.lease == 0
+	})
+}

@@ -86,7 +86,11 @@ func (r *replica) checkQuota(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		return nil
 	}
-	return r.quota.refusal.Load()
+	refusal := r.quota.refusal.Load()
+	if refusal != nil && r.cell.OnlyReplacesNamespaceValues(operation) {
+		return nil
+	}
+	return refusal
 }
 
 // fitsWithoutGrowth reports whether operation needs no space in memory, and the disks have space for its history.

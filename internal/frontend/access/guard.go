@@ -129,6 +129,9 @@ func (c *Caller) GetIssueTime() int64 {
 	return c.issuedAt
 }
 
+// HasRules reports whether the node knows its current grants. g may be nil.
+func (g *Guard) HasRules() bool { return g == nil || g.getDirectory() != nil }
+
 // GetRights returns the rights under the node's current rules.
 func (c *Caller) GetRights() *Rights {
 	if c == nil {

@@ -41,6 +41,8 @@ type call struct {
 	selected *directory.Namespace
 	target   namespace.Target
 	memberID directory.NodeID
+	// first is the response of executeOnce.
+	first *namespace.Response
 	// heldBytes is the share of this call in Service.heldBytes.
 	heldBytes int64
 	// budgetPrincipal is nil until the first reservation. It keeps the ID with which that is released.
@@ -216,8 +218,8 @@ func (s *Service) executeOnce(
 	if err != nil {
 		return nil, nil, err
 	}
-	response, err := started.executeRequest(request)
-	return started, response, err
+	started.first, err = started.executeRequest(request)
+	return started, started.first, err
 }
 
 // setHeldBytes fails if the calls of the node or of the caller hold too much. A call that uses it must finally set 0.

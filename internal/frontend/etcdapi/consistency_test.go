@@ -2,9 +2,11 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -102,5 +104,67 @@ func TestMemberListFollowsVotersInsteadOfRule(t *testing.T) {
 	response, err := service.MemberList(t.Context(), new(pb.MemberListRequest))
 	if err != nil || len(response.Members) != 1 || response.Members[0].Name != "survivor" {
 		t.Errorf("the members are %v, and the error is %v", response.GetMembers(), err)
+	}
+}
+
+func TestListOfLeasesIsThatOfOneMoment(t *testing.T) {
+	const lastID = 16<<10 + 10
+	service, backend := newFakeService(t)
+	for id := int64(2); id <= lastID; id++ {
+		grantLease(t, service, id)
+	}
+	backend.snapshots = map[int64]*fakeStore{}
+	service.backend = chargeHookBackend{backend, func() {
+		service.backend = backend
+		grantLease(t, service, 1)
+		revokeLease(t, service, lastID)
+	}}
+	listed, err := service.LeaseLeases(t.Context(), new(pb.LeaseLeasesRequest))
+	if err != nil || len(listed.Leases) != lastID-1 {
+		t.Errorf("the list has %d leases and the error %v; expected %d", len(listed.GetLeases()), err, lastID-1)
+	}
+}
+
+// chargeHookBackend calls afterResponse after each page.
+type chargeHookBackend struct {
+	*fakeBackend
+	afterResponse func()
+}
+
+func (b chargeHookBackend) ChargeBytes(context.Context, int) { b.afterResponse() }
+
+type fakeRangeStream struct {
+	pb.KV_RangeStreamServer
+	ctx  context.Context
+	rows []string
+}
+
+func (s *fakeRangeStream) Context() context.Context { return s.ctx }
+
+func (s *fakeRangeStream) Send(response *pb.RangeStreamResponse) error {
+	for _, row := range response.RangeResponse.Kvs {
+		s.rows = append(s.rows, fmt.Sprint(string(row.Key), "=", len(row.Value)))
+	}
+	return nil
+}
+
+func TestRangeStreamOutlastsCompaction(t *testing.T) {
+	const expected = "[k/0000=600000 k/0001=600000 k/0002=600000 k/0003=600000 k/0004=600000]"
+	service, backend := newFakeService(t)
+	putKeys(t, service, 5, 600_000)
+	revision := executeTxn(t, service, newPut("k/0002", nil, 0), newDelete("k/0003")).Header.Revision - 1
+	backend.snapshots = map[int64]*fakeStore{}
+	backend.runBeforeRequest(namespace.KindScan, 0, func() {
+		executeTxn(t, service, newDelete("k/0001"), newPut("k/0004", nil, 0))
+		floor := executeTxn(t, service, newPut("k/0005", nil, 0)).Header.Revision
+		backend.store.revision += time.Minute.Microseconds()
+		if _, err := service.Compact(t.Context(), &pb.CompactionRequest{Revision: floor, Physical: true}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	stream := &fakeRangeStream{ctx: t.Context()}
+	err := service.RangeStream(&pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), Revision: revision}, stream)
+	if err != nil || fmt.Sprint(stream.rows) != expected {
+		t.Errorf("the stream has the rows %v and the error %v; expected %s", stream.rows, err, expected)
 	}
 }

@@ -97,6 +97,8 @@ type fakeBackend struct {
 	store fakeStore
 	// replica is that of the node: nil, store, or a state that is behind.
 	replica *fakeStore
+	// snapshots holds the rows at the revision of each read, unless it is nil.
+	snapshots map[int64]*fakeStore
 }
 
 func newFakeService(t *testing.T) (*Service, *fakeBackend) {
@@ -169,8 +171,25 @@ func (b *fakeBackend) Execute(_ context.Context, operation *cutlinev1.Operation)
 		response = namespace.Apply(&b.store, operation.Key, operation.Value)
 	} else {
 		response, _ = namespace.Read(&b.store, operation.Key, operation.Value)
+		if b.snapshots != nil {
+			b.snapshots[b.store.revision] = &fakeStore{rows: slices.Clone(b.store.rows)}
+		}
 	}
-	return &cutlinev1.Result{Row: &cutlinev1.Row{Value: response}}, nil
+	return &cutlinev1.Result{Revision: b.store.revision, Row: &cutlinev1.Row{Value: response}}, nil
+}
+
+// ReadSnapshot returns pages of two rows.
+func (b *fakeBackend) ReadSnapshot(_ context.Context, keys keyspace.Range, cellRevision int64) (rows []*cutlinev1.Row, _ []byte, _ error) {
+	if b.snapshots[cellRevision] == nil {
+		return nil, nil, &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_EXPIRED}
+	}
+	for row := range b.snapshots[cellRevision].ScanRows(keys) {
+		if len(rows) == 2 {
+			return rows, row.Key, nil
+		}
+		rows = append(rows, &cutlinev1.Row{Key: row.Key, Value: row.Value, Revision: row.Revision})
+	}
+	return rows, nil, nil
 }
 
 // fakeWatchServer receives requests until ctx ends.

@@ -148,12 +148,16 @@ func (s *Service) readLeasePages(
 		return nil, nil, err
 	}
 	defer started.releaseHeldBytes()
+	readPage := started.continueRequest
+	if read.Kind == namespace.KindListLeases {
+		readPage = started.continueFromSnapshot // No event records a grant, or the end of a lease without keys.
+	}
 	for handlePage(page); len(page.NextKey) > 0; handlePage(page) {
 		if err := started.setHeldBytes(started.heldBytes + namespace.PageBytes); err != nil {
 			return nil, nil, err
 		}
 		read.Scan.Keys.Start = page.NextKey
-		if page, err = started.continueRequest(read); err != nil {
+		if page, err = readPage(read); err != nil {
 			return nil, nil, err
 		}
 	}

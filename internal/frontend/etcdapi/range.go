@@ -3,10 +3,12 @@ package etcdapi
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -126,13 +128,25 @@ func (c *call) readPages(result *rangeResult, page *namespace.Page, finishPage f
 		if isKeyOrder(result.request) && result.hasMore() {
 			page.Remainder.RowLimit = 0
 		}
-		response, err := c.continueRequest(&namespace.Request{Kind: namespace.KindScan, Scan: *page.Remainder})
+		response, err := c.readRemainder(page.Remainder)
 		if err != nil {
 			return err
 		}
 		page = &response.Results[0].Page
 	}
 	return nil
+}
+
+// readRemainder outlasts a compaction for the retention of the namespace.
+func (c *call) readRemainder(remainder *namespace.Scan) (*namespace.Response, error) {
+	request := &namespace.Request{Kind: namespace.KindScan, Scan: *remainder}
+	response, err := c.continueRequest(request)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		if retained, snapshotErr := c.continueFromSnapshot(request); snapshotErr == nil {
+			return retained, nil
+		}
+	}
+	return response, err
 }
 
 // collectRange returns the response of request, whose rows start with page. It has no header.

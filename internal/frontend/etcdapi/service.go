@@ -17,6 +17,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // Member describes the node that serves a request.
@@ -52,6 +53,8 @@ type Backend interface {
 	Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error)
 	// ReadApplied evaluates a read on the replica of this node without asking a majority. It returns nil without one.
 	ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Result
+	// ReadSnapshot returns the first native rows of keys as of cellRevision, and the start of the others or nil. It checks no rights.
+	ReadSnapshot(ctx context.Context, keys keyspace.Range, cellRevision int64) (rows []*cutlinev1.Row, nextKey []byte, _ error)
 	// WatchNamespace reports the changes of the namespace with prefix to listener, until ctx ends.
 	WatchNamespace(ctx context.Context, prefix []byte, listener Listener)
 }

@@ -9,8 +9,10 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -139,6 +141,27 @@ func (b etcdBackend) ReadApplied(operation *cutlinev1.Operation) *cutlinev1.Resu
 		}
 	}
 	return nil
+}
+
+func (b etcdBackend) ReadSnapshot(ctx context.Context, keys keyspace.Range, cellRevision int64) ([]*cutlinev1.Row, []byte, error) {
+	request := &cutlinev1.ScanRequest{
+		Range:    &cutlinev1.KeyRange{Start: keys.Start, End: keys.End},
+		Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: cellRevision}}, TimeoutMs: uint32(getTimeout(ctx).Milliseconds()),
+	}
+	page, err := awaitRead(ctx, b.server, func(backend *storeBackend, done func(*replica.Page, error)) {
+		backend.cells.OpenScan(request, false, func(scan *gateway.Scan, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			scan.UseCurrentDeadlines(true) // They only order the leases.
+			scan.ReadNext(done)
+		})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return page.Rows, page.NextKey, nil
 }
 
 // WatchNamespace also follows the state row through the feed, for a node whose replica is absent, behind or isolated.

@@ -74,8 +74,8 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 // NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
 	s := &Server{guard: guard, health: health.NewServer(), unaryMethods: map[string]bool{}}
-	watchOptions := []grpc.ServerOption{grpc.ChainStreamInterceptor(endUnreadEtcdWatch)}
-	s.grpcServer = grpc.NewServer(append(slices.Concat(watchOptions, s.listClusterCheckOptions(), s.listGuardOptions()),
+	etcdOptions := []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.refuseEarlyEtcdCall), grpc.ChainStreamInterceptor(endUnreadEtcdWatch)}
+	s.grpcServer = grpc.NewServer(append(slices.Concat(etcdOptions, s.listClusterCheckOptions(), s.listGuardOptions()),
 		grpc.ForceServerCodecV2(accountingCodec{}),
 		grpc.Creds(callerCredentials{insecure.NewCredentials(), s}),
 		grpc.InTapHandle(s.openAccountedCall),

@@ -66,3 +66,26 @@ func ExcludeNamespaces(keys Range) []Range {
 
 // NamespaceLeaseSection follows the prefix of a namespace in the key of each of its leases, which ends with the big-endian ID.
 const NamespaceLeaseSection = "l/"
+
+// These follow the prefix of a namespace in the keys of its metadata, its replaced versions and its events.
+const (
+	NamespaceMetadataSection = "m/"
+	NamespaceHistorySection  = "h/"
+	NamespaceEventSection    = "e/"
+)
+
+// IsNamespaceHistory reports whether the row with key and value is one that a compaction of its namespace removes.
+func IsNamespaceHistory(key, value []byte) bool {
+	prefix := FindNamespacePrefix(key)
+	if prefix == nil || len(key) < len(prefix)+len(NamespaceEventSection) {
+		return false
+	}
+	switch string(key[len(prefix):][:len(NamespaceEventSection)]) {
+	case NamespaceHistorySection, NamespaceEventSection:
+		return true
+	case NamespaceMetadataSection:
+		// The metadata of a deletion ends with a create revision, a version and a lease of 0.
+		return bytes.HasSuffix(value, []byte{0, 0, 0})
+	}
+	return false
+}

@@ -65,6 +65,8 @@ type recordStore struct {
 	heapSlabs         [][]byte
 	unusedHeapIndexes []uint32
 	slabBytes         int64
+	// historyBytes is the size of the slots with the history of etcd namespaces.
+	historyBytes int64
 }
 
 func newRecordStore(memory *arena.Arena) recordStore {
@@ -114,16 +116,19 @@ func (s *recordStore) addRecord(row *record.Record) recordID {
 	id := s.allocateID()
 	*s.getLocation(id) = address
 	encodeSlot(s.getSlotAt(address), id, row)
+	s.historyBytes += s.measureHistory(address)
 	return id
 }
 
 func (s *recordStore) replaceRecord(id recordID, row *record.Record) {
 	address := s.getLocation(id)
+	s.historyBytes -= s.measureHistory(*address)
 	if classIndex := getClassIndex(getEncodedSize(row)); classIndex != address.classIndex {
 		s.freeSlot(*address)
 		*address = s.allocateSlot(classIndex)
 	}
 	encodeSlot(s.getSlotAt(*address), id, row)
+	s.historyBytes += s.measureHistory(*address)
 }
 
 func (s *recordStore) getLastID() recordID { return recordID(s.locations.GetLength()) }
@@ -139,6 +144,7 @@ func (s *recordStore) allocateID() recordID {
 }
 
 func (s *recordStore) removeRecord(id recordID) {
+	s.historyBytes -= s.measureHistory(*s.getLocation(id))
 	s.freeSlot(*s.getLocation(id))
 	*s.getLocation(id) = location{}
 	s.unusedIDs = append(s.unusedIDs, id)

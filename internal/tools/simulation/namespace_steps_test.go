@@ -9,7 +9,10 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -33,9 +36,9 @@ func newNamespaceScenario(s *scenario, quotaBytes int64) *namespaceScenario {
 }
 
 func (s *namespaceScenario) executeRequest(request *namespace.Request) *namespace.Response {
-	var result *cutlinev1.Result
-	startUnrecorded(s.Nodes[0], request.BuildOperation(&s.target), 20*time.Second, func(finished *cutlinev1.Result) { result = finished.Clone() })
-	s.WaitUntil(time.Minute, "the request has ended", func() bool { return result != nil })
+	result := Await(s.Cluster, func(done func(*cutlinev1.Result)) {
+		startUnrecorded(s.Nodes[0], request.BuildOperation(&s.target), 20*time.Second, done)
+	})
 	response, err := namespace.DecodeResponse(result)
 	s.requireSuccess(err)
 	s.require(response.Status == namespace.StatusOK, "request %+v has status %d", request, response.Status)
@@ -104,5 +107,31 @@ func TestLeaderBoundsHistoryOfExpiredNamespaceKeys(t *testing.T) {
 		}
 		described := s.describeAfter(20 * time.Second)
 		s.require(described.HistoryBytes <= quotaBytes, "the history has %d bytes", described.HistoryBytes)
+	})
+}
+
+// A namespace is one key group, so a snapshot must have all of its deletion or none.
+func TestKnownBugCutHoldsPartOfEtcdDeletion(t *testing.T) {
+	const keyCount = 5
+	runSeeds(t, scenarioOptions{seedCount: 1}, func(base *scenario) {
+		// Without a record, no leader continues the deletion before the cut.
+		s := &namespaceScenario{scenario: base, target: namespace.Target{
+			Prefix: keyspace.BuildNamespacePrefix("r00", 1), QuotaBytes: 1 << 20, CreatedAt: base.GetTrueTime(),
+		}}
+		s.waitForHealth()
+		s.startDeletion(keyCount)
+		s.Scheduler.RunFor(3 * time.Second)
+		keys := keyspace.NewPrefixRange([]byte(string(s.target.Prefix) + namespace.KeySection))
+		request := &cutlinev1.ScanRequest{Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}}
+		page := Await(s.Cluster, func(done func(*replica.Page)) {
+			s.Nodes[0].running.Gateway.OpenScan(request, false, func(scan *gateway.Scan, err error) {
+				s.requireSuccess(err)
+				scan.ReadNext(func(page *replica.Page, err error) {
+					s.requireSuccess(err)
+					done(page)
+				})
+			})
+		})
+		s.require(len(page.Rows) == keyCount-1, "the latest cut has %d of %d keys, so the bug no longer shows", len(page.Rows), keyCount)
 	})
 }

@@ -1,0 +1,92 @@
+package etcdapi
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// continueFromSnapshot is continueRequest for a page that the cell no longer has in memory: one of leases, or of a purged
+// revision. It evaluates request on the native history of the namespace, as of the first response of the call.
+func (c *call) continueFromSnapshot(request *namespace.Request) (*namespace.Response, error) {
+	c.service.backend.WaitForLimit(c.ctx)
+	rows := &snapshotRows{call: c, cellRevision: c.first.CellRevision}
+	encoded, _ := namespace.Read(rows, c.target.Prefix, request.BuildOperation(&c.target).Value)
+	if rows.failure != nil {
+		return nil, convertError(rows.failure)
+	}
+	c.service.backend.ChargeBytes(c.ctx, len(encoded))
+	response, err := namespace.DecodeResponse(&cutlinev1.Result{Row: &cutlinev1.Row{Value: encoded}})
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Status != namespace.StatusOK || response.Revision != c.first.Revision:
+		// A recovery has lost that state, or it is that of a write that was still pending.
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	return response, c.checkAccess(readLevel)
+}
+
+// snapshotRows implements namespace.Rows as of one revision of the cell. After a failure, it has no rows.
+type snapshotRows struct {
+	call         *call
+	cellRevision int64
+	failure      error
+	// cached holds all rows of cachedKeys, unless it is nil. A page of a range finds its values in ascending order.
+	cached     []*cutlinev1.Row
+	cachedKeys keyspace.Range
+}
+
+func (s *snapshotRows) readPage(keys keyspace.Range) (rows []*cutlinev1.Row, nextKey []byte) {
+	if s.failure == nil {
+		rows, nextKey, s.failure = s.call.service.backend.ReadSnapshot(s.call.ctx, keys, s.cellRevision)
+	}
+	return rows, nextKey
+}
+
+func convertRow(row *cutlinev1.Row) record.Record {
+	return record.Record{Key: row.Key, Value: row.Value, Revision: row.Revision, Expiry: record.Expiry{ExpiresAt: row.ExpiresAt}}
+}
+
+func (s *snapshotRows) FindRow(key []byte, found *record.Record) bool {
+	for s.failure == nil && (s.cached == nil || !s.cachedKeys.Contains(key)) {
+		s.cachedKeys = keyspace.Range{Start: bytes.Clone(key), End: keyspace.NewPrefixRange(s.call.target.Prefix).End}
+		rows, nextKey := s.readPage(s.cachedKeys)
+		if s.cached = append([]*cutlinev1.Row{}, rows...); len(nextKey) > 0 {
+			s.cachedKeys.End = nextKey
+		}
+	}
+	index, exists := slices.BinarySearchFunc(s.cached, key, func(row *cutlinev1.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+	if exists {
+		*found = convertRow(s.cached[index])
+	}
+	return exists
+}
+
+func (s *snapshotRows) ScanRows(keys keyspace.Range) iter.Seq[*record.Record] {
+	return func(yield func(*record.Record) bool) {
+		for remaining := keys; len(remaining.Start) > 0; {
+			var rows []*cutlinev1.Row
+			rows, remaining.Start = s.readPage(remaining)
+			for _, row := range rows {
+				if !yield(new(convertRow(row))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// CountRows exceeds every budget, so that a count reads its rows.
+func (*snapshotRows) CountRows(keyspace.Range) int         { return math.MaxInt32 }
+func (*snapshotRows) GetDeadline(row *record.Record) int64 { return row.Expiry.ExpiresAt }
+func (*snapshotRows) GetLostThrough() int64                { return 0 }
+func (*snapshotRows) IsBeforeLoss(int64) bool              { return false }
