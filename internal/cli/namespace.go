@@ -113,7 +113,7 @@ func requireNamespaceRows(ctx context.Context, store *client.Client, prefix stri
 
 // waitForNamespaceRegion waits until the cell of created is in its region, which then serves it without the others.
 func (o *globalOptions) waitForNamespaceRegion(ctx context.Context, store *client.Client, created *client.Namespace) error {
-	err := o.waitForPlacement(ctx, store, "cells to move", func(status *cutlinev1.Status) (int, bool) {
+	err := o.waitForPlacement(ctx, store, "cells to move", matchCellsOfPrefix(string(created.Prefix)), func(status *cutlinev1.Status) (int, bool) {
 		movingCount := countUnplacedCells(status, string(created.Prefix))
 		isInRegion := func(cell *cutlinev1.CellStatus) bool {
 			return cell.Region == created.Region && keyspace.Range{Start: cell.Start, End: cell.End}.Contains(created.Prefix)

@@ -54,7 +54,8 @@ would be left without enough zones, or without a node in a mirror region.`,
 }
 
 func (o *globalOptions) waitForRemoval(ctx context.Context, store *client.Client, name string) error {
-	return o.waitForPlacement(ctx, store, "replicas on node "+formatText(name), func(status *cutlinev1.Status) (int, bool) {
+	isAwaited := func(cell *cutlinev1.CellStatus) bool { return hasReplicaOn(cell, name) }
+	return o.waitForPlacement(ctx, store, "replicas on node "+formatText(name), isAwaited, func(status *cutlinev1.Status) (int, bool) {
 		index := slices.IndexFunc(status.Nodes, func(node *cutlinev1.NodeStatus) bool { return node.Name == name })
 		if index < 0 {
 			return 0, true
@@ -64,11 +65,13 @@ func (o *globalOptions) waitForRemoval(ctx context.Context, store *client.Client
 }
 
 // waitForPlacement polls the status until measure reports the end. It fails if the remaining
-// count of subject does not fall while no replica is being copied.
+// count of subject takes no new value while the copies of the awaited cells do not advance.
 func (o *globalOptions) waitForPlacement(
-	ctx context.Context, store *client.Client, subject string, measure func(*cutlinev1.Status) (remainingCount int, isDone bool),
+	ctx context.Context, store *client.Client, subject string, isAwaited func(*cutlinev1.CellStatus) bool,
+	measure func(*cutlinev1.Status) (remainingCount int, isDone bool),
 ) error {
 	timeout, previousCount, progressAt := max(o.timeout, minProgressTimeout), -1, time.Now()
+	copies, seenCounts := copyProgress{isAwaited: isAwaited, highestBytes: make(map[copyKey]uint64)}, make(map[int]bool)
 	for {
 		// A failure is not a refusal of the change, so it must not set the exit code.
 		status, err := store.GetStatus(ctx)
@@ -76,15 +79,16 @@ func (o *globalOptions) waitForPlacement(
 			return fmt.Errorf("the change goes on in the background, but its progress is unknown: %s", err.Error())
 		}
 		remainingCount, isDone := measure(status)
-		switch {
-		case isDone:
+		if isDone {
 			return nil
-		case remainingCount != previousCount:
+		}
+		if remainingCount != previousCount {
 			fmt.Fprintf(o.stderr, "%s: %d\n", subject, remainingCount)
-			previousCount, progressAt = remainingCount, time.Now()
-		case slices.ContainsFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return len(cell.Learners) > 0 }):
-			progressAt = time.Now()
-		case time.Since(progressAt) > timeout:
+			previousCount = remainingCount
+		}
+		if copies.observeStatus(status) || !seenCounts[remainingCount] {
+			seenCounts[remainingCount], progressAt = true, time.Now()
+		} else if time.Since(progressAt) > timeout {
 			return fmt.Errorf("no progress for %v (%s: %d); the change goes on in the background\n%s", timeout, subject, remainingCount, strings.Join(status.Warnings, "\n"))
 		}
 		time.Sleep(placementPollInterval)

@@ -78,7 +78,7 @@ majority of those regions. Three regions and five replicas give 2+2+1 voters.
 		}
 		rule, err := store.SetRule(ctx, arguments[0], settings)
 		if err == nil && *isWaiting {
-			err = options.waitForPlacement(ctx, store, "cells to move", func(status *cutlinev1.Status) (int, bool) {
+			err = options.waitForPlacement(ctx, store, "cells to move", matchCellsOfPrefix(rule.Prefix), func(status *cutlinev1.Status) (int, bool) {
 				movingCount := countUnplacedCells(status, rule.Prefix)
 				return movingCount, movingCount == 0 && isFirstCellPlaced(status, rule)
 			})
@@ -110,13 +110,21 @@ func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
 	return true
 }
 
+// matchCellsOfPrefix returns a predicate for the cells that have keys of prefix.
+func matchCellsOfPrefix(prefix string) func(*cutlinev1.CellStatus) bool {
+	keys := keyspace.NewPrefixRange([]byte(prefix))
+	return func(cell *cutlinev1.CellStatus) bool {
+		return keys.Overlaps(keyspace.Range{Start: cell.Start, End: cell.End})
+	}
+}
+
 // countUnplacedCells counts the cells with keys of prefix that are not where their rules put them, or whose
 // leader or mirrors have not confirmed that.
 func countUnplacedCells(status *cutlinev1.Status, prefix string) (count int) {
 	for _, cell := range status.Cells {
 		isUnconfirmed := cell.Leader == "" ||
 			slices.ContainsFunc(cell.Mirrors, func(mirror *cutlinev1.MirrorStatus) bool { return mirror.LagMs == nil })
-		if (cell.Misplaced || isUnconfirmed) && keyspace.NewPrefixRange([]byte(prefix)).Overlaps(keyspace.Range{Start: cell.Start, End: cell.End}) {
+		if (cell.Misplaced || isUnconfirmed) && matchCellsOfPrefix(prefix)(cell) {
 			count++
 		}
 	}

@@ -41,6 +41,22 @@ func (d *Disk) LoadNode() (*directory.Node, error) {
 	return saved.FindNodeByDisk(d.GetID()), nil
 }
 
+// ListEndpointsForLevelQuery returns the saved client addresses of the other members, if the node with identity has moved
+// and its saved directory does not permit that yet. Otherwise isNeeded is false. The disk must be initialized.
+func (d *Disk) ListEndpointsForLevelQuery(identity *cutlinev1.NodeIdentity) (endpoints []string, isNeeded bool) {
+	saved, err := d.loadDirectory()
+	if err != nil || saved.FeatureLevel >= directory.FeatureLevelChangedAddresses {
+		return nil, false // Start reports the error.
+	}
+	self := saved.FindNodeByDisk(d.GetID())
+	for _, other := range saved.Nodes {
+		if other.DiskID != d.GetID() && !other.Retired {
+			endpoints = append(endpoints, other.ClientAddress)
+		}
+	}
+	return endpoints, self != nil && HasMoved(self, identity)
+}
+
 func (n *Node) newGossipNetwork() transport.Network {
 	config := &n.config
 	n.addresses.gossip = addresses.NewGossip(addresses.Config{

@@ -37,7 +37,7 @@ func (d *Disk) listConfirmations() []confirmation {
 
 // getConfirmationName returns the name under which the file with name confirms this copy.
 func (d *Disk) getConfirmationName(kind confirmation, name string) (string, error) {
-	fileIdentity, err := d.config.GetFileIdentity(d.getPath(name))
+	fileIdentity, err := d.getCopyIdentity(name)
 	return kind.markerPrefix + hex.EncodeToString([]byte(fileIdentity)), err
 }
 

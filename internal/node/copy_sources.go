@@ -29,7 +29,7 @@ func (c *copySources) hasSource(group directory.GroupID, epoch directory.Epoch) 
 
 // getSourceName returns the name under which the file with name records key on this copy.
 func (d *Disk) getSourceName(name string, key sourceKey) (string, error) {
-	fileIdentity, err := d.config.GetFileIdentity(d.getPath(name))
+	fileIdentity, err := d.getCopyIdentity(name)
 	return fmt.Sprintf(sourceNameFormat, key.group, key.epoch) + hex.EncodeToString([]byte(fileIdentity)), err
 }
 

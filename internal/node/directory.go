@@ -95,6 +95,14 @@ func (n *Node) updateDiskLazily() {
 	n.reportLostChanges()
 	n.checkConfirmation()
 	n.freeAbandonedData()
+	n.upgradeLogManifest()
+}
+
+// upgradeLogManifest waits until no operator can go back to release 0.4.
+func (n *Node) upgradeLogManifest() {
+	if n.GetDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply {
+		n.log.PadManifest()
+	}
 }
 
 func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool) {
@@ -104,7 +112,8 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 		if err = n.replaceSavedDirectory(current); err == nil {
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
 			n.directoryOnDisk.Store(current)
-			err = errors.Join(disk.removeReplacedData(current), disk.upgradeIdentity(current))
+			removable, moveErr := disk.preserveDivergedData(current)
+			err = errors.Join(moveErr, disk.removeReplacedData(removable), disk.upgradeIdentity(current))
 		} else if filesystem.IsNoSpace(err) {
 			// The next attempt may need the space of the replaced data.
 			err = errors.Join(err, disk.removeReplacedStores(current))

@@ -29,8 +29,10 @@ type DiskConfig struct {
 	Path string
 	// GetFileIdentity returns text that differs between a file and any copy of it.
 	GetFileIdentity func(path string) (string, error)
-	Random          *rand.Rand
-	Logger          *slog.Logger
+	// GetFileOrigin, if set, adds to that where the file system alone cannot tell.
+	GetFileOrigin func(path string) (FileOrigin, error)
+	Random        *rand.Rand
+	Logger        *slog.Logger
 }
 
 // Disk is the data directory of a node. Its identity file names a subdirectory
@@ -44,6 +46,8 @@ type Disk struct {
 	// isRestored is set if the directory is a copy, or the identity file is older
 	// than the marker file.
 	isRestored bool
+	// copyTag names this copy if its FileOrigin reveals it, because its file identities may be those of another copy.
+	copyTag string
 	// isConfirmed is set once an operator has stated that the copy is current, and isLossAccepted that it may be older.
 	isConfirmed, isLossAccepted bool
 	sources                     copySources
@@ -54,8 +58,9 @@ type Disk struct {
 type identity struct {
 	DiskID string `json:"disk_id"`
 	// Each start creates a marker file, and records its name and file identity.
-	MarkerName     string `json:"marker_name"`
-	MarkerIdentity string `json:"marker_identity"`
+	MarkerName     string     `json:"marker_name"`
+	MarkerIdentity string     `json:"marker_identity"`
+	MarkerOrigin   FileOrigin `json:"marker_origin,omitzero"`
 	// WasRestored is set once a copy of the directory has been accepted.
 	WasRestored bool `json:"was_restored,omitempty"`
 	// FirstDirectory is the encoded directory with which the node entered its
@@ -65,6 +70,8 @@ type identity struct {
 	JoinEndpoints []string `json:"join_endpoints,omitempty"`
 	// JoinClusterID is the cluster of the abandoned data.
 	JoinClusterID string `json:"join_cluster_id,omitempty"`
+	// DivergedDiskIDs name the abandoned data that AbandonAfter keeps.
+	DivergedDiskIDs []string `json:"diverged_disk_ids,omitempty"`
 }
 
 // OpenDisk opens or creates a data directory, which the caller has locked.
@@ -90,10 +97,13 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 		return nil, err
 	}
 	markerIdentity, err := config.GetFileIdentity(d.getPath(d.identity.MarkerName))
+	if err == nil {
+		err = d.checkMarkerOrigin()
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	d.isRestored = markerIdentity != d.identity.MarkerIdentity
+	d.isRestored = markerIdentity != d.identity.MarkerIdentity || d.copyTag != ""
 	switch {
 	case d.isRestored && !d.IsInitialized():
 		// The original may have entered a cluster under this disk ID.
@@ -131,7 +141,7 @@ func (d *Disk) GetJoinClusterID() string { return d.identity.JoinClusterID }
 // on the disk until its replicas have been replaced.
 func (d *Disk) Abandon() error {
 	next := identity{DiskID: fmt.Sprintf("%016x%016x", d.config.Random.Uint64(), d.config.Random.Uint64()), JoinEndpoints: d.identity.JoinEndpoints}
-	next.JoinClusterID = d.identity.JoinClusterID
+	next.JoinClusterID, next.DivergedDiskIDs = d.identity.JoinClusterID, d.identity.DivergedDiskIDs
 	if d.IsInitialized() {
 		known, err := d.loadDirectory()
 		if err != nil {
@@ -153,6 +163,9 @@ func (d *Disk) saveIdentity(next identity) error {
 		return err
 	}
 	if next.MarkerIdentity, err = d.config.GetFileIdentity(d.getPath(next.MarkerName)); err != nil {
+		return err
+	}
+	if next.MarkerOrigin, err = d.getFileOrigin(next.MarkerName); err != nil {
 		return err
 	}
 	if err := d.writeIdentity(next, d.isUpgraded); err != nil {

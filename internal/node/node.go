@@ -87,6 +87,9 @@ type Config struct {
 	Disk *Disk
 	// Identity must match the directory's description of the node, except in its feature level and addresses.
 	Identity *cutlinev1.NodeIdentity
+	// RunningFeatureLevel is the lowest level that the running members support, or 0 if it is unknown. It only permits
+	// new addresses.
+	RunningFeatureLevel directory.FeatureLevel
 	// JoinEndpoints and ExchangeAddresses are addresses.Config.JoinEndpoints and addresses.Config.Exchange.
 	JoinEndpoints     []string
 	ExchangeAddresses func(endpoint string, announced []directory.Address, done func([]directory.Address))
@@ -191,6 +194,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.upgradeLogManifest()
 	// No message may carry the new start ID before that is durable.
 	n.log.Append([]wal.Record{n.record.encodeRecord()}, func() { n.controlLoop.Post(n.startComponents) })
 	return n, nil
@@ -203,7 +207,10 @@ func (n *Node) recoverState() error {
 		return err
 	}
 	self := current.FindNodeByDisk(disk.GetID())
-	if err := CheckIdentity(current, disk.GetID(), config.Identity); err != nil {
+	// The saved directory may precede the end of an upgrade.
+	upgraded := current.Clone()
+	upgraded.FeatureLevel = max(current.FeatureLevel, config.RunningFeatureLevel)
+	if err := CheckIdentity(upgraded, disk.GetID(), config.Identity); err != nil {
 		return err
 	}
 	if err := n.checkFeatureLevel(current); err != nil {
@@ -395,7 +402,7 @@ func CheckIdentity(current *directory.Directory, diskID string, identity *cutlin
 	}
 	if HasMoved(described, identity) && current.FeatureLevel < directory.FeatureLevelChangedAddresses {
 		return cutlinev1.Errorf(code, "the data directory belongs to a node with client address %q and peer address %q, "+
-			"which can change only once all nodes have been upgraded", described.ClientAddress, described.PeerAddress)
+			"which can change only once all nodes have been upgraded; if they are, --join must name one that is running", described.ClientAddress, described.PeerAddress)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ var warningChecks = []struct {
 	{health.KindMirrorLag, (*Node).describeMirrorLag},
 	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
 	{health.KindDamagedFiles, (*Node).describeDamagedFiles},
+	{health.KindFailingFlushes, (*Node).describeFailingFlushes},
 	{health.KindTxnInDoubt, (*Node).describeTxnsInDoubt},
 }
 
@@ -119,6 +120,19 @@ func (n *Node) describeDamagedFiles() string {
 		return ""
 	}
 	return "has corrupt or unreadable files in " + strings.Join(parts, " and ") + ", and waits for an intact copy from a peer"
+}
+
+func (n *Node) describeFailingFlushes() string {
+	groupCount := 0
+	for _, group := range n.Host.ListGroups() {
+		if group.HasFailingCheckpoints() {
+			groupCount++
+		}
+	}
+	if groupCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("cannot flush %d replicas; its log names the error of the disk", groupCount)
 }
 
 func (n *Node) describeClockOffset() string {

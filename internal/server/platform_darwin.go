@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/muralto/cutline/internal/node"
 )
 
 // getFileIdentity returns the inode number and the birth time of the file at path.
@@ -15,6 +17,9 @@ func getFileIdentity(path string) (string, error) {
 	}
 	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btim.Sec, status.Btim.Nsec), nil
 }
+
+// getFileOrigin adds nothing: the file systems of macOS record birth times, and it has no sysfs.
+func getFileOrigin(string) (node.FileOrigin, error) { return node.FileOrigin{}, nil }
 
 // getMemoryBytes returns the memory of the machine.
 func getMemoryBytes() (int64, error) {

@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	}
 	disk, err := node.OpenDisk(node.DiskConfig{
 		FS: volume.New(filesystem.System, options.DataDirectory), Path: options.DataDirectory,
-		GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
+		GetFileIdentity: getFileIdentity, GetFileOrigin: getFileOrigin, Random: newRandom(), Logger: options.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data directory: %w", err)
@@ -116,7 +116,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 			return err
 		}
 		options.Logger.Error("joining the cluster as a new node; the old data is kept until its replicas are replaced", "reason", err)
-		if err := disk.Abandon(); err != nil {
+		if err := disk.AbandonAfter(err); err != nil {
 			return fmt.Errorf("write a new identity: %w", err)
 		}
 	}
@@ -216,7 +216,7 @@ func (i *instance) runNode(
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
 		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
-		UsesTLS: i.guard != nil,
+		UsesTLS: i.guard != nil, RunningFeatureLevel: enrollment.findRunningFeatureLevel(ctx),
 		Tuning: node.Tuning{
 			Splits:   replica.SplitPolicy{MaxCellBytes: i.options.SplitBytes, MergeDelay: i.options.MergeDelay},
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),

@@ -378,7 +378,9 @@ type CellStatus struct {
 	// The names of the retired nodes that have a voting replica. replicas omits them.
 	RetiredReplicas []string `protobuf:"bytes,17,rep,name=retired_replicas,json=retiredReplicas,proto3" json:"retired_replicas,omitempty"`
 	// The region of each voter, retired or not, in the order of preference for leadership. region is the first.
-	VoterRegions  []string `protobuf:"bytes,18,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	VoterRegions []string `protobuf:"bytes,18,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
+	// The bytes that the learners have copied so far. It is absent if one of them runs release 0.4 or an earlier one.
+	CopiedBytes   *uint64 `protobuf:"varint,19,opt,name=copied_bytes,json=copiedBytes,proto3,oneof" json:"copied_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *CellStatus) GetVoterRegions() []string {
 		return x.VoterRegions
 	}
 	return nil
+}
+
+func (x *CellStatus) GetCopiedBytes() uint64 {
+	if x != nil && x.CopiedBytes != nil {
+		return *x.CopiedBytes
+	}
+	return 0
 }
 
 // MirrorStatus describes a non-voting replica in another region.
@@ -1193,7 +1202,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
-	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xde\x03\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\x97\x04\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1213,7 +1222,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\x122\n" +
 	"\amirrors\x18\x10 \x03(\v2\x18.cutline.v1.MirrorStatusR\amirrors\x12)\n" +
 	"\x10retired_replicas\x18\x11 \x03(\tR\x0fretiredReplicas\x12#\n" +
-	"\rvoter_regions\x18\x12 \x03(\tR\fvoterRegions\"a\n" +
+	"\rvoter_regions\x18\x12 \x03(\tR\fvoterRegions\x12&\n" +
+	"\fcopied_bytes\x18\x13 \x01(\x04H\x00R\vcopiedBytes\x88\x01\x01B\x0f\n" +
+	"\r_copied_bytes\"a\n" +
 	"\fMirrorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
@@ -1337,6 +1348,7 @@ func file_cutline_v1_cluster_proto_init() {
 	if File_cutline_v1_cluster_proto != nil {
 		return
 	}
+	file_cutline_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	file_cutline_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -137,6 +137,10 @@ func (m *CellStatus) CloneVT() *CellStatus {
 		copy(tmpContainer, rhs)
 		r.VoterRegions = tmpContainer
 	}
+	if rhs := m.CopiedBytes; rhs != nil {
+		tmpVal := *rhs
+		r.CopiedBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -656,6 +660,13 @@ func (m *CellStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopiedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.VoterRegions) > 0 {
 		for iNdEx := len(m.VoterRegions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1540,6 +1551,9 @@ func (m *CellStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CopiedBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2857,6 +2871,26 @@ func (m *CellStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VoterRegions = append(m.VoterRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopiedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5426,6 +5460,26 @@ func (m *CellStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VoterRegions = append(m.VoterRegions, stringValue)
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopiedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,11 +76,12 @@ type Config struct {
 
 // Manager holds all cell replicas of a node.
 type Manager struct {
-	config    Config
-	memory    *arena.Arena
-	readAhead history.ChangeReadAhead
-	retention atomic.Pointer[cut.Retention]
-	keyGroups atomic.Pointer[keyspace.KeyGroups]
+	config     Config
+	memory     *arena.Arena
+	readAhead  history.ChangeReadAhead
+	indexCache history.IndexCache
+	retention  atomic.Pointer[cut.Retention]
+	keyGroups  atomic.Pointer[keyspace.KeyGroups]
 	// positionListener is nil unless the node is idle.
 	positionListener atomic.Pointer[func()]
 	// pageCost is the total cost of the page reads that are queued or running.
@@ -135,6 +136,7 @@ func NewManager(config Config) *Manager {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Splits = config.Splits.addDefaults()
 	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
+	manager.indexCache.LimitBytes = max(minIndexCacheBytes, config.MemoryBudget/indexCacheBudgetDivisor)
 	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
 	// The zero Retention retains everything.
 	manager.retention.Store(&cut.Retention{})

@@ -14,6 +14,9 @@ const (
 	// Memory pressure starts no flush while the unflushed history of the node is below 1/minReclaimDivisor of
 	// its budget. A node whose tables fill the budget would otherwise write a file in each tick.
 	minReclaimDivisor = 128
+	// The cached indexes of history files take at most 1/indexCacheBudgetDivisor of the budget, or minIndexCacheBytes.
+	indexCacheBudgetDivisor = 16
+	minIndexCacheBytes      = 64 << 20
 )
 
 // memoryAccount holds sums over the started replicas of a node.
@@ -51,6 +54,11 @@ func (r *replica) publishUnflushedBytes(unflushedBytes int) {
 func (r *replica) HasFlushBacklog() bool {
 	return r.history.GetUnflushedBytes() > max(minBacklogBytes, pauseBacklogFactor*r.getBacklogLimit()) ||
 		r.HasBacklogAboveBudget(multiraft.BacklogBudgetPercent, 0)
+}
+
+// IsRefusingForBacklog implements multiraft.PausableMachine.
+func (r *replica) IsRefusingForBacklog() bool {
+	return r.history.GetUnflushedBytes() > r.getBacklogLimit()
 }
 
 // HasBacklogAboveBudget implements multiraft.PausableMachine.

@@ -148,6 +148,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
 		ReadAhead:           &m.readAhead,
+		IndexCache:          &m.indexCache,
 		SkipsCompression:    m.config.UsesTLS,
 		GetDiskPressure:     m.config.GetDiskPressure,
 		IsSpaceLow:          func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const (
@@ -68,7 +67,7 @@ func (r *replica) startMaintenance(now time.Duration) {
 
 func (r *replica) recordMaintenanceResult(err error) {
 	r.maintenance.ioErrorCount++
-	if !errors.Is(err, syscall.EIO) {
+	if !filesystem.IsUnreadable(err) {
 		r.maintenance.ioErrorCount = 0
 	}
 	// The group of a closed replica may have another Machine.

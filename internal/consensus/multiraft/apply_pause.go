@@ -14,7 +14,7 @@ const (
 	failedBacklogBudgetPercent = 100
 )
 
-var errFlushBacklog = errors.New("the unapplied entries exceed the memory budget, and a checkpoint has failed or stalled")
+var errFlushBacklog = errors.New("the unflushed state is at its limit, and a checkpoint has failed or stalled")
 
 // PausableMachine is a Machine whose entries produce state that stays in memory until a checkpoint. That state can be
 // thousands of times as large as the entries, so the limits on the log do not bound it.
@@ -25,6 +25,8 @@ type PausableMachine interface {
 	// HasBacklogAboveBudget reports whether that state exceeds percent of the memory budget of the node by more
 	// than allowanceBytes. It implies HasFlushBacklog, and may run wherever that does.
 	HasBacklogAboveBudget(percent, allowanceBytes int) bool
+	// IsRefusingForBacklog reports whether a leader refuses proposals until its next checkpoint. It runs on the loop.
+	IsRefusingForBacklog() bool
 	// CancelPrefetch drops the entries that Prefetch has announced on this loop, and that are unapplied. The next
 	// batch would otherwise read the state of a paused Machine while a worker of parallelApplier changes it.
 	CancelPrefetch()
@@ -44,7 +46,7 @@ func (m urgentMachine) HasFlushBacklog() bool {
 
 // flushWait tracks whether checkpoints end the pauses of apply. A successful checkpoint resets it.
 type flushWait struct {
-	// deadline is 0 while apply is not paused.
+	// deadline is 0 while neither apply nor proposals wait for a checkpoint.
 	deadline time.Duration
 	// hasFailed is set once a checkpoint has failed, or a pause has lasted until deadline.
 	hasFailed bool
@@ -63,12 +65,17 @@ func (w *flushWait) handleTick(isPaused bool, now time.Duration) {
 
 // checkFlushWait runs in each tick. A leader that must wait for a failing disk gives its role to another voter.
 func (g *Group) checkFlushWait(now time.Duration) {
-	isPaused := g.hasUnappliedEntries() && !g.canApply()
-	g.truncation.flushWait.handleTick(isPaused, now)
-	if isPaused && g.truncation.flushWait.hasFailed {
+	pausable, isPausable := g.machine.(PausableMachine)
+	// An established leader refuses proposals instead of pausing.
+	isWaiting := g.hasUnappliedEntries() && !g.canApply() || isPausable && g.IsLeader() && pausable.IsRefusingForBacklog()
+	g.truncation.flushWait.handleTick(isWaiting, now)
+	if isWaiting && g.truncation.flushWait.hasFailed {
 		g.YieldLeadership(errFlushBacklog)
 	}
 }
+
+// HasFailingCheckpoints reports whether the last checkpoint has failed. It is safe for concurrent use.
+func (g *Group) HasFailingCheckpoints() bool { return g.hasFailingCheckpoints.Load() }
 
 // drainBacklog is drainUntilApplyPauses for a step that needs all committed entries applied, and reports whether they
 // are. The caller repeats it. It has the limit of a leader once the flushWait has failed, because a removal frees a

@@ -29,6 +29,8 @@ func (*backlogMachine) FinishApply([]byte)      {}
 func (m *backlogMachine) HasFlushBacklog() bool { return len(m.calls)-m.flushedCallCount >= 2 }
 func (m *backlogMachine) NeedsCheckpoint() bool { return m.HasFlushBacklog() }
 
+func (*backlogMachine) IsRefusingForBacklog() bool { return false }
+
 func (m *backlogMachine) HasBacklogAboveBudget(percent, allowanceBytes int) bool {
 	budgetBytes := backlogEntryBytes
 	if percent == 100 {

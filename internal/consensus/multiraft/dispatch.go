@@ -122,6 +122,9 @@ func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 	if g.getRole() == roleLeaderless && !g.isLive(directory.ReplicaID(m.From)) {
 		return false
 	}
+	if m.Type == raftpb.MsgApp && !g.checkDivergence(m) {
+		return false
+	}
 	if len(m.Entries) > 0 {
 		return !g.hasAppendBacklog() && !g.appendPause.shouldDropEntries(g, m)
 	}

@@ -79,6 +79,7 @@ func (f *fence) observeMembership(membership directory.Membership) {
 	switch {
 	case !isNewest || epoch <= g.replicaID.GetEpoch():
 	case f.state == fenceAbsent && !membership.Contains(g.replicaID):
+		g.logger.Warn("fenced the replica, because its group was recovered without it", "epoch", f.newestEpoch)
 		f.fenceReplica()
 	case f.state == fenceIntact && membership.Contains(g.replicaID):
 		// The source of the previous epoch was lost too, and this replica is the next one.
@@ -89,7 +90,6 @@ func (f *fence) observeMembership(membership directory.Membership) {
 
 func (f *fence) fenceReplica() {
 	g := f.group
-	g.logger.Warn("fenced the replica, because its group was recovered without it", "epoch", f.newestEpoch)
 	g.drainUntilApplyPauses()
 	if g.IsLeader() {
 		g.leadership.stepDown()

@@ -40,15 +40,18 @@ type Group struct {
 	storedEpoch directory.Epoch
 
 	// These fields are written on the loop, and read anywhere.
-	leaderNode    atomic.Uint32
-	membership    atomic.Pointer[directory.Membership]
-	needsCopy     atomic.Bool
-	lacksSpace    atomic.Bool
-	needsRepair   atomic.Bool
-	isVoter       atomic.Bool
-	isMirror      atomic.Bool
-	laggingVoters atomic.Pointer[[]directory.ReplicaID]
-	spansRegions  atomic.Bool
+	leaderNode atomic.Uint32
+	membership atomic.Pointer[directory.Membership]
+	// copiedBytes counts the bytes of checkpoints that this replica has fetched.
+	copiedBytes           atomic.Int64
+	hasFailingCheckpoints atomic.Bool
+	needsCopy             atomic.Bool
+	lacksSpace            atomic.Bool
+	needsRepair           atomic.Bool
+	isVoter               atomic.Bool
+	isMirror              atomic.Bool
+	laggingVoters         atomic.Pointer[[]directory.ReplicaID]
+	spansRegions          atomic.Bool
 	// laggingIndex is set by confirmers, and is 0 unless the replica lags (late_reads.go).
 	laggingIndex atomic.Uint64
 	// isSaved is set once a durable base record names a checkpoint.

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -232,8 +231,12 @@ func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 	}
 	names, err := fileSystem.List(h.config.Directory)
 	for _, name := range names {
-		if !usedStores[name] && !h.adoptPartialCopy(name) {
-			err = errors.Join(err, fileSystem.RemoveAll(filepath.Join(h.config.Directory, name)))
+		if usedStores[name] || h.adoptPartialCopy(name) {
+			continue
+		}
+		// A file with a damaged inode cannot be unlinked. Nothing reads it, so it only costs space.
+		if err := fileSystem.RemoveAll(filepath.Join(h.config.Directory, name)); err != nil {
+			h.config.Logger.Warn("could not remove an obsolete checkpoint", "error", err)
 		}
 	}
 	return err

@@ -105,6 +105,9 @@ func (l *leadership) shedLeadership(lagging directory.ReplicaID, now time.Durati
 // isCongested reports whether this replica should lead only if another one cannot.
 func (l *leadership) isCongested(now time.Duration) bool {
 	g := l.group
+	if g.isVoter.Load() && g.HasFailingCheckpoints() {
+		return true
+	}
 	return now < max(l.shedUntil, g.loop.links.congestedUntil) || g.host.config.Endpoint.GetReturnPenalty().CoversKey(uint64(g.id))
 }
 

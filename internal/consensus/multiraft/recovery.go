@@ -218,6 +218,7 @@ func (r *recovery) fetchCopy() {
 		Interrupted: r.partial.interrupted,
 		Class:       r.getCopyClass(),
 		IsCancelled: func() bool { return g.isDeleted() || isCancelled.Load() },
+		CopiedBytes: &g.copiedBytes,
 	}
 	if r.isDegraded() {
 		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
@@ -255,6 +256,10 @@ func (r *recovery) fetchCopy() {
 func (r *recovery) isCopyingSlowly() bool {
 	return r.runningCopy != nil && r.group.machine == nil && r.group.loop.getNow()-r.copyStartedAt >= slowCopyTime
 }
+
+// GetCopiedBytes returns the bytes of checkpoints that the replica has fetched since it was created or its node started.
+// It is safe for concurrent use.
+func (g *Group) GetCopiedBytes() int64 { return g.copiedBytes.Load() }
 
 // LacksSpace reports whether the last attempt to get a Machine has failed with checkpoint.ErrInsufficientSpace. It is
 // safe for concurrent use.

@@ -93,6 +93,7 @@ func (t *truncation) handleMachineClose() {
 	t.isCheckpointRunning = false
 	t.compactableIndex = 0
 	t.flushWait = flushWait{}
+	t.group.hasFailingCheckpoints.Store(false)
 }
 
 // scheduleLogRelease makes the group release its WAL records at a random point before
@@ -164,6 +165,7 @@ func (t *truncation) handleCheckpointFailure(index uint64, err error) {
 	g := t.group
 	g.logger.Warn("checkpoint failed", "index", index, "error", err)
 	t.flushWait.hasFailed = true
+	g.hasFailingCheckpoints.Store(true)
 	t.requestCheckpoint()
 	t.nextCheckpointAt = g.loop.getNow() + minCheckpointInterval
 	if errors.Is(err, codec.ErrCorrupt) {
@@ -176,6 +178,7 @@ func (t *truncation) finishCheckpoint(metadata checkpoint.Metadata, coveredBytes
 	g.splits.adoptBranchStore()
 	g.base = metadata
 	t.flushWait = flushWait{}
+	g.hasFailingCheckpoints.Store(false)
 	t.appendedBytes -= coveredBytes
 	if metadata.Index >= t.loadedIndex {
 		t.loadedBytes = 0

@@ -64,6 +64,8 @@ type Request struct {
 	Rebuild checkpoint.RebuildFunc
 	// IsCancelled is called on any goroutine, at least before each response is handled.
 	IsCancelled func() bool
+	// CopiedBytes, if set, is raised by the size of each chunk.
+	CopiedBytes *atomic.Int64
 }
 
 // Copy is the handle of a running copy. SetClass and GetByteCounts are safe for concurrent use.
@@ -357,6 +359,9 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 // handleChunk takes a chunk of imported, or the next part of one.
 func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
 	f.chunkBytes += int64(len(chunk))
+	if counter := f.CopiedBytes; counter != nil {
+		counter.Add(int64(len(chunk)))
+	}
 	if f.partialChunk != nil {
 		chunk, f.partialChunk = append(f.partialChunk, chunk...), nil
 	} else {

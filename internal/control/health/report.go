@@ -33,6 +33,7 @@ const (
 	KindThrottling      Kind = "throttling"
 	KindUnconfirmedCopy Kind = "unconfirmed_copy"
 	KindDamagedFiles    Kind = "damaged_files"
+	KindFailingFlushes  Kind = "failing_flushes"
 	KindTxnInDoubt      Kind = "transactions_in_doubt"
 )
 

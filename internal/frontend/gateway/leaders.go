@@ -65,6 +65,8 @@ type nodeAnswer struct {
 	Health health.Report `json:"health"`
 	// MirrorLags has an entry for each mirror on the node.
 	MirrorLags map[directory.GroupID]time.Duration `json:"mirror_lags,omitempty"`
+	// CopiedBytes has an entry for each replica that does not vote and has fetched a checkpoint. It is nil for release 0.4.
+	CopiedBytes map[directory.GroupID]int64 `json:"copied_bytes"`
 }
 
 type statusRequest struct {
@@ -83,10 +85,13 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 			func(answers leaderAnswers) { respond(json.Marshal(answers)) })
 		return
 	}
-	led := make(ledGroups)
+	led, copiedBytes := make(ledGroups), make(map[directory.GroupID]int64)
 	// A leader starts no move for an earlier rule than its own, so this precedes the memberships.
 	rules := g.GetRoutedDirectory().Rules
 	for _, group := range g.config.Host.ListGroups() {
+		if byteCount := group.GetCopiedBytes(); byteCount > 0 && !slices.Contains(directory.ListNodes(group.GetMembership().Voters), g.self) {
+			copiedBytes[group.GetID()] = byteCount
+		}
 		if group.IsLeader() {
 			described := ledGroup{MayHaveUnappliedChange: group.MayHaveUnappliedChange()}
 			described.Membership = group.GetMembership()
@@ -105,7 +110,7 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 		}
 	}
 	g.measureUsage(request.WithPins, func(usage nodeUsage) {
-		answer := nodeAnswer{Led: led, Usage: usage, Health: g.config.BuildHealthReport()}
+		answer := nodeAnswer{Led: led, Usage: usage, Health: g.config.BuildHealthReport(), CopiedBytes: copiedBytes}
 		answer.MirrorLags = g.config.Replicas.GetMirrorLags()
 		respond(json.Marshal(leaderAnswers{g.self: answer}))
 	})

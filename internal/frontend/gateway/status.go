@@ -87,6 +87,19 @@ func listNodeNames(current *directory.Directory, replicas []directory.ReplicaID,
 	return names
 }
 
+// sumCopiedBytes returns CellStatus.CopiedBytes for the learners of cell.
+func sumCopiedBytes(cell directory.GroupID, learners []directory.ReplicaID, answers leaderAnswers) *uint64 {
+	var totalBytes uint64
+	for _, node := range directory.ListNodes(learners) {
+		answer, hasAnswered := answers[node]
+		if hasAnswered && answer.CopiedBytes == nil {
+			return nil
+		}
+		totalBytes += uint64(answer.CopiedBytes[cell])
+	}
+	return &totalBytes
+}
+
 // buildStatus also returns each group as its leader has described it, or else as current does.
 func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev1.Status, ledGroups) {
 	status := &cutlinev1.Status{ClusterId: current.ClusterID}
@@ -123,6 +136,7 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev
 			VoterRegions:    voterRegions,
 			RetiredReplicas: listNodeNames(current, voters, true),
 			Mirrors:         describeMirrors(current, cell.ID, mirrors, answers),
+			CopiedBytes:     sumCopiedBytes(cell.ID, others, answers),
 		})
 	}
 	voters, others := getNewest(directory.RootGroupID, current.Root).divideReplicas()

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,6 +29,10 @@ const (
 	// challengeInterval limits the rate of challenges to one peer.
 	challengeInterval = 10 * time.Millisecond
 )
+
+// ErrUnknownStart is part of the cause of Config.OnRollback if the witness has seen a start that this disk lacks. That
+// start may have run on an older copy of this disk, which then has writes that the other history lacks.
+var ErrUnknownStart = errors.New("that start may have run on an older copy of this disk")
 
 // Stamp names a durable state of a disk.
 type Stamp struct {
@@ -140,8 +145,12 @@ func (e *Endpoint) handleChallenge(sender *peerState, payload []byte) {
 // checkStamp reports whether this disk covers what witness has seen, and calls OnRollback if not.
 func (e *Endpoint) checkStamp(witness directory.NodeID, seen Stamp) bool {
 	if !e.coversStamp(seen) {
-		e.config.OnRollback(fmt.Errorf("node %d has seen WAL sequence %d of start %d, which this disk does not hold",
-			witness, seen.Sequence, seen.StartID>>startNonceBits))
+		cause := fmt.Errorf("node %d has seen WAL sequence %d of start %d, which this disk does not hold",
+			witness, seen.Sequence, seen.StartID>>startNonceBits)
+		if !slices.ContainsFunc(e.config.Starts, func(start Stamp) bool { return start.StartID == seen.StartID }) {
+			cause = fmt.Errorf("%w; %w", cause, ErrUnknownStart)
+		}
+		e.config.OnRollback(cause)
 		return false
 	}
 	return true

@@ -74,6 +74,11 @@ func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// IsUnreadable reports whether err is caused by a bad block, or by metadata that the file system has found damaged.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedMetadata)
+}
+
 // DisableCopyOnWrite makes overwrites of the files that are later created in directory allocate no space,
 // if fileSystem has such a setting.
 func DisableCopyOnWrite(fileSystem FS, directory string) {

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// macOS has no separate error for damaged metadata.
+const errDamagedMetadata = unix.EIO
+
 type remover struct{}
 
 func (remover) removeFile(path string) error { return os.Remove(path) }

@@ -12,7 +12,12 @@ const (
 	// starts. Beyond largeFileBytes none may: such a file is a base or a copy, which no write waits for.
 	maxWritebackBytes = 1 << 20
 	largeFileBytes    = 16 << 20
+	// statBlockBytes is the unit of st_blocks.
+	statBlockBytes = 512
 )
+
+// errDamagedMetadata is EFSCORRUPTED of ext4, xfs and btrfs. Their EFSBADCRC is EBADMSG.
+const errDamagedMetadata = unix.EUCLEAN
 
 // These are FS_NOCOW_FL and FS_TOPDIR_FL of linux/fs.h.
 const (
@@ -41,9 +46,15 @@ func setInodeFlag(directory string, flag uint32) {
 func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 
 func (f *systemFile) Preallocate(offset, length int64) error {
-	return runSystemCall("fallocate", f.Name(), func() error {
+	err := runSystemCall("fallocate", f.Name(), func() error {
 		return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
+	// xfs first reserves free space for the whole range, even if all of it is allocated.
+	var status unix.Stat_t
+	if IsNoSpace(err) && unix.Fstat(int(f.Fd()), &status) == nil && status.Blocks*statBlockBytes >= offset+length {
+		return nil
+	}
+	return err
 }
 
 func (f *systemFile) SyncData() error {

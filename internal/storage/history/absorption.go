@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
@@ -39,8 +38,8 @@ type absorptions struct {
 }
 
 // Export visits versions from which Absorb can serve spans through position, each key in revision order. No floor of
-// spans may exceed position. It stops early and returns false if a revision has more versions than a page, or once
-// visit returns false.
+// spans may exceed position. It stops early and returns false if a revision has more versions than a page, if the
+// pinned versions of a key exceed maxPinnedKeyBytes, or once visit returns false.
 func (v *View) Export(spans []cut.Span, position int64, visit func(*record.Record) bool) (isComplete bool, err error) {
 	isComplete = true
 	visitVersion := func(version *record.Record) bool {
@@ -48,7 +47,7 @@ func (v *View) Export(spans []cut.Span, position int64, visit func(*record.Recor
 		return isComplete
 	}
 	for _, span := range spans {
-		if err := v.exportSnapshots(span, visitVersion); err != nil {
+		if isSpanComplete, err := v.exportSnapshots(span, visitVersion); !isSpanComplete {
 			return false, err
 		}
 		query := ChangeQuery{Range: span.Keys, After: span.Floor, MaxBytes: smallRevisionPartBytes}
@@ -64,30 +63,6 @@ func (v *View) Export(spans []cut.Span, position int64, visit func(*record.Recor
 		}
 	}
 	return isComplete, nil
-}
-
-// exportSnapshots visits how the rows of span differ from each pinned position to the next, and then to its floor. A
-// deleted row gets a tombstone at the later position, which no read of changes reaches.
-func (v *View) exportSnapshots(span cut.Span, visit func(*record.Record) bool) error {
-	var previousRevisions map[string]int64
-	for _, position := range append(slices.Clip(span.Pinned), span.Floor) {
-		revisions, shouldContinue := make(map[string]int64), true
-		err := v.Read(span.Keys, position, func(row *record.Record) bool {
-			revisions[string(row.Key)] = row.Revision
-			shouldContinue = previousRevisions[string(row.Key)] == row.Revision || visit(row)
-			return shouldContinue
-		})
-		if err != nil || !shouldContinue {
-			return err
-		}
-		for _, key := range slices.Sorted(maps.Keys(previousRevisions)) {
-			if revisions[key] == 0 && !visit(&record.Record{Key: []byte(key), Revision: position, Deleted: true}) {
-				return nil
-			}
-		}
-		previousRevisions = revisions
-	}
-	return nil
 }
 
 // Absorb extends the history by spans, which follow its keys, with the versions of View.Export. revision exceeds theirs

@@ -48,6 +48,8 @@ type Config struct {
 	Memory *arena.Arena
 	// ReadAhead, if set, is shared by the histories of a node.
 	ReadAhead *ChangeReadAhead
+	// IndexCache, if set, is shared likewise.
+	IndexCache *IndexCache
 	// Range holds the keys of the cell. Records outside it are never read or merged.
 	Range keyspace.Range
 	// MinBaseIntervalBytes is the least uncompressed size of the deltas between two consecutive
@@ -134,7 +136,7 @@ func Open(config Config) (*History, error) {
 	}
 	version := config.Store.Acquire()
 	defer version.Release()
-	files, err := decodeLayout(version.Manifest, &layout{})
+	files, err := decodeLayout(version.Manifest, &layout{indexCache: config.IndexCache})
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"sort"
+	"sync/atomic"
 
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -36,11 +37,13 @@ type blockHandle struct {
 	checksum        uint64
 }
 
-// tableIndex is the immutable index of a file.
+// tableIndex is the index of a file. All but isReused is immutable.
 type tableIndex struct {
 	encoded []byte
 	filter  keyFilter
 	blocks  []blockHandle
+	// isReused is set if a read has found the index since IndexCache last passed over it.
+	isReused atomic.Bool
 }
 
 func appendIndexEntry(buffer, key []byte, revision int64, size, savedBytes int, checksum uint64) []byte {

@@ -28,7 +28,8 @@ type tableFile struct {
 	description
 	number uint64
 	size   int64
-	// index is cached until a whole interval between manifest updates has no read.
+	// index is cached until a whole interval between manifest updates has no read, or indexCache evicts it.
+	indexCache     *IndexCache
 	index          atomic.Pointer[tableIndex]
 	isRecentlyRead atomic.Bool
 }
@@ -110,6 +111,7 @@ func (s *fileSource) loadIndex() (*tableIndex, error) {
 	}
 	s.file.isRecentlyRead.Store(true)
 	if index := s.file.index.Load(); index != nil {
+		index.isReused.Store(true)
 		return index, nil
 	}
 	blockBytes := s.file.size - s.file.indexBytes
@@ -127,7 +129,7 @@ func (s *fileSource) loadIndex() (*tableIndex, error) {
 	if err != nil {
 		return nil, fmt.Errorf("index of history file %d: %w", s.file.number, err)
 	}
-	s.file.index.Store(index)
+	s.file.indexCache.addIndex(s.file, index)
 	return index, nil
 }
 

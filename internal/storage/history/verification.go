@@ -2,10 +2,9 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"slices"
-	"syscall"
 
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -37,7 +36,7 @@ func (h *History) verifyRecentFiles(version *checkpoint.Version, files *layout) 
 
 // VerifyNextFile verifies one of the files that Open has skipped, and returns its size, or
 // 0 if none remains. The following calls then make a pass over all files.
-// Only one call may run at a time. Damage wraps codec.ErrCorrupt. After EIO, the next call verifies the same file.
+// Only one call may run at a time. Damage wraps codec.ErrCorrupt. After an unreadable block, the next call verifies the same file.
 func (h *History) VerifyNextFile() (int64, error) {
 	version := h.config.Store.Acquire()
 	defer version.Release()
@@ -45,7 +44,7 @@ func (h *History) VerifyNextFile() (int64, error) {
 		file, isListed := version.FindFile(h.unverified[0])
 		var err error
 		if isListed {
-			if err = version.VerifyFile(file.Number); errors.Is(err, syscall.EIO) {
+			if err = version.VerifyFile(file.Number); filesystem.IsUnreadable(err) {
 				return 0, err
 			}
 		}

@@ -74,15 +74,18 @@ func (v *Volume) RunWithBallast(directory string, task func() error) error {
 	return err
 }
 
-// loadBallast counts the files of an earlier process. A crash or a copy may have left one without its space.
+// loadBallast counts the files of an earlier process. A crash or a copy may have left one without its space. It counts
+// even if it gets none now, because the space of the later files could otherwise never be released.
 func (v *Volume) loadBallast() error {
 	for !v.isBallastLoaded {
 		_, err := v.Stat(v.getBallastPath(v.ballastFileCount))
-		if err == nil {
-			err = v.addBallastFile()
-		}
-		v.isBallastLoaded = errors.Is(err, fs.ErrNotExist) || isAllocationRefused(err)
-		if err != nil && !v.isBallastLoaded {
+		if errors.Is(err, fs.ErrNotExist) {
+			v.isBallastLoaded = true
+		} else if err != nil {
+			return err
+		} else if err = v.addBallastFile(); isAllocationRefused(err) {
+			v.ballastFileCount++
+		} else if err != nil {
 			return err
 		}
 	}

@@ -74,3 +74,17 @@ func TestResizeBallastRespectsTargetAndFreeSpace(t *testing.T) {
 		}
 	}
 }
+
+// xfs refuses fallocate on a full disk even for a range that is allocated.
+func TestBallastOfEarlierProcessIsReleasedIfAllocationFails(t *testing.T) {
+	disk, earlier := newTestVolume(t)
+	requireSuccess(t, earlier.ResizeBallast(3*ballastFileBytes, 0))
+	usedBytes := disk.GetUsedBytes()
+	disk.InjectFault(environment.Fault{Operations: environment.OperationWrite, PathSubstring: ballastName, Err: syscall.ENOSPC})
+	requireSuccess(t, New(disk.Mount(), "/data").RunWithBallast("/data/cell", func() error {
+		if freedBytes := usedBytes - disk.GetUsedBytes(); freedBytes < 3*ballastFileBytes {
+			t.Errorf("the ballast has released %d bytes; expected %d", freedBytes, 3*ballastFileBytes)
+		}
+		return nil
+	}))
+}

@@ -12,7 +12,8 @@
 //     of a torn batch can become part of a batch.
 //   - A segment has its full size and a durable name before the manifest covers it,
 //     and is reused or deleted only after the manifest has durably excluded it.
-//   - Writes to covered segments and to the manifest allocate no disk space.
+//   - Writes to covered segments and to the manifest allocate no disk space. On btrfs
+//     that needs Log.PadManifest.
 //
 // The disk must write a sector atomically. A partly written sector is reported as
 // corruption.
@@ -86,6 +87,8 @@ type Log struct {
 	// running or waiting for disk space. It reads a prefix of records without mutex, and only it removes elements.
 	calls   []appendCall
 	records []Record
+
+	isManifestPadded atomic.Bool
 
 	// The remaining fields belong to Config.Executor.
 	segments *segmentSet
@@ -169,6 +172,23 @@ func (l *Log) GetSizeBytes() int64 { return l.sizeBytes.Load() }
 // The remaining space is needed for base records: once other records have filled
 // it, all appends stall until something else frees disk space.
 func (l *Log) IsDiskFull() bool { return l.isDiskFull.Load() }
+
+// PadManifest changes the manifest to a format that release 0.4 cannot read, and whose overwrites need no space on
+// btrfs either. It does nothing on a full disk, so the caller repeats it.
+func (l *Log) PadManifest() {
+	if l.isManifestPadded.Load() {
+		return
+	}
+	l.config.Executor.Post(func() {
+		if l.hasFailed.Load() {
+			return
+		}
+		if err := l.segments.padManifest(); err != nil {
+			l.recordFailure(err)
+		}
+		l.isManifestPadded.Store(l.segments.manifest.isPadded)
+	})
+}
 
 // Close releases the files. The executor must have stopped.
 func (l *Log) Close() error { return l.writer.closeFiles() }

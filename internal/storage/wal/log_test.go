@@ -138,7 +138,7 @@ func TestCreateRejectsInvalidSegmentBytes(t *testing.T) {
 
 func TestOpenRejectsNewerFormat(t *testing.T) {
 	f := newFixture(t, 1).createLog()
-	f.overwriteBytes(f.log.segments.getManifestPath(), 0, codec.Seal(formatVersion+1, f.log.segments.manifest.encodePayload()))
+	f.overwriteBytes(f.log.segments.getManifestPath(), 0, codec.Seal(paddedFormatVersion+1, f.log.segments.manifest.encodePayload()))
 	if err := f.tryOpenLog(); !errors.Is(err, codec.ErrNewerFormat) || errors.Is(err, codec.ErrCorrupt) {
 		t.Fatalf("Open returns %v, expected ErrNewerFormat", err)
 	}

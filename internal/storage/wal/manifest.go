@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
@@ -15,12 +16,16 @@ const (
 	formatVersion = 1
 	manifestName  = "manifest"
 	manifestBytes = 36
+	// A manifest of paddedFormatVersion starts with manifestPaddingBytes zeros, with which its file fills a block. btrfs
+	// stores a smaller file in its metadata, where each overwrite needs free space.
+	paddedFormatVersion  = 2
+	manifestPaddingBytes = filesystem.BlockBytes - 1 - manifestBytes - 8
 	// maxPosition keeps all byte offsets within an int64.
 	maxPosition = math.MaxInt64 / sectorBytes
 )
 
-// manifest describes the extent of the log. It has a fixed size of less than a
-// sector and is overwritten in place, which is atomic and works on a full disk.
+// manifest describes the extent of the log. Its fields and its checksum lie within
+// one sector and are overwritten in place, which is atomic and works on a full disk.
 type manifest struct {
 	sectorsPerSegment uint64
 	// start is the first batch that recovery reads.
@@ -30,10 +35,38 @@ type manifest struct {
 	lastSegment uint64
 	// epoch is the number of calls of Open since Create.
 	epoch uint32
+	// isPadded selects paddedFormatVersion.
+	isPadded bool
+}
+
+func (m manifest) getFormatVersion() byte {
+	if m.isPadded {
+		return paddedFormatVersion
+	}
+	return formatVersion
+}
+
+// readManifest reads the file at path in either format.
+func readManifest(fileSystem filesystem.FS, path string) (manifest, error) {
+	payload, err := durable.ReadFile(fileSystem, path, formatVersion)
+	isPadded := errors.Is(err, codec.ErrNewerFormat)
+	if isPadded {
+		payload, err = durable.ReadFile(fileSystem, path, paddedFormatVersion)
+		payload = payload[min(len(payload), manifestPaddingBytes):]
+	}
+	if err != nil {
+		return manifest{}, classifyMissing(err)
+	}
+	decoded, err := decodeManifest(payload)
+	decoded.isPadded = isPadded
+	return decoded, err
 }
 
 func (m manifest) encodePayload() []byte {
-	buffer := make([]byte, 0, manifestBytes)
+	var buffer []byte
+	if m.isPadded {
+		buffer = make([]byte, manifestPaddingBytes, filesystem.BlockBytes)
+	}
 	for _, value := range []uint64{m.sectorsPerSegment, m.start.position, m.start.sequence, m.lastSegment} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
@@ -66,7 +99,7 @@ func (m manifest) overwriteFile(fileSystem filesystem.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(codec.Seal(formatVersion, m.encodePayload()), 0); err == nil {
+	if _, err = file.WriteAt(codec.Seal(m.getFormatVersion(), m.encodePayload()), 0); err == nil {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())

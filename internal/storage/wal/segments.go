@@ -76,11 +76,8 @@ func createSegmentSet(fileSystem filesystem.FS, directory string, sectorsPerSegm
 // full size. It changes no file.
 func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, error) {
 	s := &segmentSet{segmentFiles: segmentFiles{fileSystem: fileSystem, directory: directory}}
-	payload, err := durable.ReadFile(fileSystem, s.getManifestPath(), formatVersion)
-	if err != nil {
-		return nil, classifyMissing(err)
-	}
-	if s.manifest, err = decodeManifest(payload); err != nil {
+	var err error
+	if s.manifest, err = readManifest(fileSystem, s.getManifestPath()); err != nil {
 		return nil, err
 	}
 	s.sectorsPerSegment = s.manifest.sectorsPerSegment
@@ -126,6 +123,26 @@ func (s *segmentSet) storeManifest(next manifest) error {
 	}
 	s.manifest = next
 	return nil
+}
+
+// padManifest replaces the manifest with a padded one, unless it is padded or the disk is full.
+func (s *segmentSet) padManifest() error {
+	if s.manifest.isPadded {
+		return nil
+	}
+	padded := s.manifest
+	padded.isPadded = true
+	err := durable.WriteFile(s.fileSystem, s.getManifestPath(), paddedFormatVersion, padded.encodePayload())
+	if filesystem.IsNoSpace(err) {
+		// The error may have followed the rename.
+		if padded, err = readManifest(s.fileSystem, s.getManifestPath()); err == nil && padded.isPadded {
+			err = durable.SyncDirectory(s.fileSystem, s.directory)
+		}
+	}
+	if err == nil {
+		s.manifest = padded
+	}
+	return err
 }
 
 // allocateFile durably gives the unused segment with number its full size and

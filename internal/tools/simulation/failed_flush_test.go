@@ -45,3 +45,24 @@ func TestElectedFollowerWithFailingFlushesKeepsBudgetAndYields(t *testing.T) {
 		s.requireValue(last, victim)
 	})
 }
+
+func TestEstablishedLeaderWithFailingFlushesYields(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		leader.InjectDiskFault(environment.Fault{
+			Operations: environment.OperationMetadata, PathSubstring: formatGroupPath(s.cell.ID), Err: syscall.ENOSPC,
+		})
+		for range 24 {
+			s.WaitUntil(failoverTimeout, "a large put is acknowledged", func() bool {
+				return isAcknowledgedWrite(s.putRandomValue(formatKey(s.cell, "large"), 256<<10, followers...))
+			})
+			s.Scheduler.RunFor(200 * time.Millisecond)
+		}
+		s.waitForWarnings(followers[0], leader.Identity.Name+" cannot flush")
+		hasReturned := s.Scheduler.RunUntil(70*time.Second, func() bool { return isLeader(leader, s.cell.ID) })
+		s.require(!hasReturned, "the replica whose flushes fail leads again")
+		leader.ClearDiskFaults()
+		s.waitForNoWarning(followers[0])
+	})
+}

@@ -276,7 +276,7 @@ func (n *Node) handleFailure(process *environment.Process, disk *node.Disk, err 
 		n.cluster.Failf("node %s stopped without an injected cause: %v", n.Identity.Name, err)
 	}
 	// If the new identity cannot be written, the next start finds the loss again.
-	if isDataLost && disk.Abandon() == nil {
+	if isDataLost && disk.AbandonAfter(err) == nil {
 		n.AbandonCount++
 	}
 	process.Kill()

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -272,4 +274,28 @@ func TestCopiesOfRetiredDisksAreReinstated(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The other nodes have seen a start on an older image, so the intact disk looks like a rolled-back one.
+func TestDiskWithDivergedHistoryIsKept(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		victim := followers[0]
+		olderImage := stopNodes(victim)[victim]
+		victim.MayLoseData = true
+		victim.Start()
+		s.waitForHealth()
+		s.Scheduler.RunFor(witnessDelay)
+		victim.Kill()
+		victim.Machine.GetDisk().RestoreBlocks(olderImage)
+		victim.Start()
+		s.WaitUntil(RecoveryTimeout, "the disk is replaced", func() bool { return victim.AbandonCount == 1 && s.IsHealthy() })
+		s.Scheduler.RunFor(5 * time.Second)
+		for _, pattern := range []string{fmt.Sprintf(`/fenced/\w+/%d-\d+/manifest$`, s.cell.ID), `/fenced/\w+/log/manifest$`} {
+			isKept := slices.ContainsFunc(victim.Machine.GetDisk().ListFiles(), func(file environment.FileEntry) bool {
+				return regexp.MustCompile(pattern).MatchString(file.Path)
+			})
+			s.require(isKept, "no file matches %s", pattern)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"path"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,5 +78,22 @@ func TestUnreadableHistoryOfAllReplicasIsKept(t *testing.T) {
 		s.waitForHealth()
 		s.requireValue(write, s.Nodes...)
 		s.requireCollectedFiles(s.Nodes...)
+	})
+}
+
+// ext4 answers EBADMSG for an inode with a wrong checksum, also to unlink.
+func TestDamagedInodeIsRepairedAndEndsNoLaterStart(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: shortRetention, meanDelay: 100 * time.Millisecond}, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		damaged := followers[0]
+		storePath := path.Dir(listFiles(damaged, formatGroupPath(s.cell.ID))[0].Path)
+		damaged.InjectDiskFault(environment.Fault{Operations: environment.OperationRead, PathSubstring: storePath + "/0", Err: syscall.EBADMSG})
+		s.stepUntil(RecoveryTimeout, "a repair has begun", func() bool {
+			return len(listFiles(damaged, formatGroupPath(s.cell.ID))) > len(listFiles(damaged, storePath+"/"))
+		})
+		damaged.InjectDiskFault(environment.Fault{Operations: environment.OperationMetadata, PathSubstring: storePath, Err: syscall.EBADMSG})
+		s.WaitUntil(RecoveryTimeout, "the removal has failed", func() bool { return s.countLogLines("could not remove an obsolete checkpoint") > 0 })
+		restartNodes(damaged)
+		s.WaitUntil(failoverTimeout, "the node has started", func() bool { return damaged.GetRunning() != nil && s.IsHealthy() })
 	})
 }
