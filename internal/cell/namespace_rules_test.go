@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // runWithBothRules also runs test with the commands of a stored log, which must keep their results.
@@ -197,5 +199,54 @@ func TestHistoryOfNamespaceCountsAgainstNoPrefixQuota(t *testing.T) {
 		if h.cell.OnlyReplacesNamespaceValues(newEtcdTxn(put).BuildOperation(&h.target)) != expected {
 			t.Errorf("OnlyReplacesNamespaceValues of %.40v is not %v", put, expected)
 		}
+	}
+}
+
+func TestNamespaceReturnsNoDiscardedValue(t *testing.T) {
+	const keyCount, valueBytes = 10, 5000
+	runWithBothRules(t, 1<<30, func(t *testing.T, h *namespaceHarness) {
+		for index := range keyCount {
+			h.execute(newEtcdTxn(newEtcdPut(fmt.Sprint("k", index), strings.Repeat("v", valueBytes), 0)))
+		}
+		h.target.StepKeyCount, h.target.DiscardsValues = 5, true
+		deletion := h.execute(newEtcdTxn(newEtcdDelete("k")))
+		comparison := newEtcdTxn()
+		comparison.Txn.Compare = []*pb.Compare{{Key: []byte("k0"), Target: pb.Compare_VALUE}}
+		for _, read := range []*namespace.Request{newEtcdRange(0), comparison} {
+			h.requireStatus(h.selectStatus(namespace.StatusOK, namespace.StatusPending), read)
+		}
+		for h.describe().IsPending {
+			h.execute(&namespace.Request{Kind: namespace.KindPurge})
+		}
+		if historyBytes := h.describe().HistoryBytes; (historyBytes < valueBytes*keyCount/2) != h.hasCorrectedRules {
+			t.Errorf("the history has %d bytes", historyBytes)
+		}
+		count := &namespace.Request{Kind: namespace.KindScan, Scan: *deletion.Results[0].Page.Remainder}
+		if actual := h.execute(count).Results[0].Page.KeyCount; actual != keyCount {
+			t.Errorf("the deletion counts %d keys", actual)
+		}
+		count.Scan.RowLimit, count.Scan.WithValues = keyCount, true
+		for _, read := range []*namespace.Request{count, newEtcdRange(deletion.Revision), newEventRead(deletion.Revision)} {
+			h.requireStatus(h.selectStatus(namespace.StatusOK, namespace.StatusCompacted), read)
+		}
+		eventRead := newEventRead(deletion.Revision + 1)
+		eventRead.Scan.WithValues = true
+		events := h.execute(eventRead).DecodeEvents()
+		if len(events) != keyCount || (events[0].PrevKv == nil) != h.hasCorrectedRules {
+			t.Errorf("the deletion has the events %.200v", events)
+		}
+	})
+}
+
+// The command of an expiry cannot carry Target.DiscardsValues, so on full disks it needs as much space as it deletes.
+func TestKnownBugExpiryOfEtcdLeaseCopiesValues(t *testing.T) {
+	const valueBytes = 100_000
+	h := newNamespaceHarness(t, 1<<30)
+	h.hasCorrectedRules, h.target.DiscardsValues = true, true
+	h.execute(newEtcdGrant(1, 2))
+	h.execute(newEtcdTxn(newEtcdPut("a", strings.Repeat("v", valueBytes), 1)))
+	h.cell.expireNamespaceLease(binary.BigEndian.AppendUint64(append(slices.Clone(h.target.Prefix), keyspace.NamespaceLeaseSection...), 1), h)
+	if historyBytes := h.describe().HistoryBytes; historyBytes < valueBytes {
+		t.Errorf("the history has %d bytes, so the bug no longer shows", historyBytes)
 	}
 }

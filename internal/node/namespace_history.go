@@ -145,6 +145,7 @@ func (n *Node) purgeHistories(targets []namespace.Target, done func()) {
 
 // sendNamespaceRequest calls done on controlLoop, with nil after a failure.
 func (n *Node) sendNamespaceRequest(kind namespace.Kind, target *namespace.Target, done func(*namespace.Response)) {
+	target.DiscardsValues = kind == namespace.KindPurge && n.Gateway.ShouldDiscardValues(target.Prefix)
 	operation := (&namespace.Request{Kind: kind}).BuildOperation(target)
 	n.Gateway.Execute([]*cutlinev1.Operation{operation}, func(borrowed *cutlinev1.Result) {
 		var response *namespace.Response

@@ -7,6 +7,9 @@ import (
 // rowOverheadBytes approximates the memory of a row beyond its key and its value.
 const rowOverheadBytes = 64
 
+// maxUndiscardedBytes is the size of a value whose copy takes no more space than the other rows of its deletion.
+const maxUndiscardedBytes = 256
+
 func measureRow(key, value []byte) int64 { return int64(len(key) + len(value) + rowOverheadBytes) }
 
 // measureVersion returns the size of the rows that hold stored as the current version of key.
@@ -58,7 +61,13 @@ func (e *editor) changeKey(key []byte, current, next *version) {
 	if current.exists() {
 		e.loadValue(key, current)
 		e.state.keyBytes -= e.measureVersion(key, current)
-		e.value = append(current.appendMetadata(e.value[:0]), current.value...)
+		isEarlier := current.position.Revision < next.position.Revision
+		if e.discardsValues && isEarlier && !next.exists() && len(current.value) > maxUndiscardedBytes {
+			e.state.floor = max(e.state.floor, next.position.Revision)
+			e.value = current.appendDiscardedVersion(e.value[:0])
+		} else {
+			e.value = append(current.appendMetadata(e.value[:0]), current.value...)
+		}
 		e.putHistoryRow(e.buildHistoryKey(key, next.position), e.value)
 	}
 	e.putHistoryRow(e.buildEventKey(next.position), key)

@@ -39,6 +39,9 @@ func (v *view) appendEvent(buffer, key []byte, position Position, withPrevious b
 	if withPrevious && written.createRevision != position.Revision {
 		previous = v.selectPreviousVersion(key, current, position)
 	}
+	if previous.isDiscarded {
+		previous = version{} // etcd also omits a previous row that is compacted.
+	}
 	buffer = codec.AppendBool(written.appendKeyValue(buffer, key), previous.exists())
 	if previous.exists() {
 		buffer = previous.appendKeyValue(buffer, nil)

@@ -16,6 +16,12 @@ func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCou
 	if response.Status == StatusOK {
 		response.Status = v.executeRead(&request, &response)
 	}
+	switch {
+	case v.lacksValue && v.isPending() && request.Kind == KindTxn:
+		response.Status = StatusPending
+	case v.lacksValue:
+		response.Status = StatusCompacted
+	}
 	return v.encodeResponse(&response), v.visitedCount
 }
 

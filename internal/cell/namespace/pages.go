@@ -180,7 +180,7 @@ func (v *view) addToPage(page *Page, scan *Scan, key []byte, current version) bo
 		} else {
 			selected.value = nil
 		}
-		if !v.takeBytes(int(measureRow(key, selected.value))) {
+		if scan.WithValues && selected.isDiscarded || !v.takeBytes(int(measureRow(key, selected.value))) {
 			return false
 		}
 		v.encodedRows = selected.appendKeyValue(v.encodedRows, key)

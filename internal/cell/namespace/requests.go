@@ -68,6 +68,25 @@ type Target struct {
 	StepKeyCount int
 	// IsConverted is set if the namespace starts with KindLoad, and not empty.
 	IsConverted bool
+	// DiscardsValues makes a deletion keep no large value in the history, because the disks have no space for the copies.
+	// It needs directory.FeatureLevelCorrectedApply.
+	DiscardsValues bool
+}
+
+// These flags of a Target share one field, in which earlier levels have only the first.
+const (
+	isConvertedFlag = 1 << iota
+	discardsValuesFlag
+)
+
+func (t *Target) getFlags() (flags uint64) {
+	if t.IsConverted {
+		flags |= isConvertedFlag
+	}
+	if t.DiscardsValues {
+		flags |= discardsValuesFlag
+	}
+	return flags
 }
 
 // NewTarget returns the Target of the namespace with record.
@@ -108,6 +127,12 @@ func (r *Request) ChangesKeys() bool {
 	return r.Kind == KindRevokeLease || r.Kind == KindTxn && r.GetOperationType().IsWrite()
 }
 
+// MayDiscardValues reports whether r is a deletion, or a step of one, whose response needs no deleted value.
+func (r *Request) MayDiscardValues() bool {
+	returnsRows := func(operation *pb.RequestOp) bool { return newOperationScan(operation, Position{}) != nil }
+	return r.GetOperationType() == cutlinev1.OperationShrinkNamespace && !hasOperation(r.Txn, returnsRows)
+}
+
 func isPut(operation *pb.RequestOp) bool    { return operation.GetRequestPut() != nil }
 func isDelete(operation *pb.RequestOp) bool { return operation.GetRequestDeleteRange() != nil }
 
@@ -124,7 +149,7 @@ func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 	const fixedBytes = 64
 	buffer := append(make([]byte, 0, fixedBytes+proto.Size(r.Txn)), byte(r.Kind))
 	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, target.QuotaBytes), target.CreatedAt), uint64(target.StepKeyCount))
-	buffer = codec.AppendBool(buffer, target.IsConverted)
+	buffer = codec.AppendUint(buffer, target.getFlags())
 	buffer = appendLeases(r.Scan.appendTo(codec.AppendInt(buffer, r.Revision)), r.Leases)
 	buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
 	for _, row := range r.Rows {
@@ -161,7 +186,8 @@ func decodeRequest(prefix, encoded []byte) (request Request, target Target, isVa
 	request.Kind = Kind(reader.ReadUint())
 	target = Target{Prefix: prefix, QuotaBytes: reader.ReadInt(), CreatedAt: reader.ReadInt()}
 	target.StepKeyCount = int(min(reader.ReadUint(), MaxAtomicKeyCount))
-	target.IsConverted = reader.ReadBool()
+	flags := reader.ReadUint()
+	target.IsConverted, target.DiscardsValues = flags&^discardsValuesFlag != 0, flags&discardsValuesFlag != 0
 	request.Revision = reader.ReadInt()
 	request.Scan = readScan(reader)
 	request.Leases = readLeases(reader)

@@ -56,8 +56,6 @@ type Response struct {
 	NextKey  []byte
 	// NextEvent is the position of the first change that the response does not cover.
 	NextEvent Position
-	// CellRevision is that of the cell after the request. It is taken from the result, and not encoded.
-	CellRevision int64
 
 	encodedEvents []byte
 }
@@ -91,7 +89,7 @@ func (r *Response) encode(capacity int) []byte {
 // DecodeResponse returns the response in result, which has no error. The response aliases result.
 func DecodeResponse(result *cutlinev1.Result) (*Response, error) {
 	reader := codec.NewReader(result.GetRow().GetValue())
-	response := &Response{Status: Status(reader.ReadUint()), CellRevision: result.Revision}
+	response := &Response{Status: Status(reader.ReadUint())}
 	for _, field := range response.listIntegers() {
 		*field = reader.ReadInt()
 	}

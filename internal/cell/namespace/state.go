@@ -84,6 +84,8 @@ type view struct {
 	isStored bool
 	// hasCorrectedRules is unset only for a write of an earlier feature level, which must keep its result.
 	hasCorrectedRules bool
+	// lacksValue is set once the request has needed a discarded value.
+	lacksValue bool
 	// encodedRows holds the rows of all pages, or the events, of the request.
 	encodedRows []byte
 	// found is scratch space.
@@ -140,6 +142,8 @@ type editor struct {
 	store      Store
 	quotaBytes int64
 	step       stepBudget
+	// discardsValues is that of the Target.
+	discardsValues bool
 	// hasChanges is set once the next revision has changed a key.
 	hasChanges bool
 	// hasPendingRow is set in a later step of a transaction.
@@ -178,6 +182,7 @@ func newEditor(store Store, target *Target) *editor {
 	created.store = store
 	created.hasCorrectedRules = store.HasCorrectedRules()
 	created.quotaBytes = target.QuotaBytes
+	created.discardsValues = target.DiscardsValues && created.hasCorrectedRules
 	created.loadState(target)
 	created.isEmptied = created.state.phase == phaseDiscontinued && !created.isStored && store.HasCorrectedRules() &&
 		max(target.CreatedAt, -target.CreatedAt) < store.GetEmptiedThrough()

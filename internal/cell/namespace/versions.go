@@ -56,6 +56,8 @@ type version struct {
 	value      []byte
 	// isReplaced is set for a version from the history, which holds its value. A current one needs loadValue.
 	isReplaced bool
+	// isDiscarded is set for a replaced version without its value; see Target.DiscardsValues.
+	isDiscarded bool
 }
 
 func (v *version) exists() bool { return v.writeCount > 0 }
@@ -69,6 +71,13 @@ func readMetadata(reader *codec.Reader) version {
 	return version{
 		position: readPosition(reader), createRevision: reader.ReadInt(), writeCount: reader.ReadInt(), lease: reader.ReadInt(),
 	}
+}
+
+// appendDiscardedVersion appends the value of a history row without v.value. A negative create revision marks it.
+func (v *version) appendDiscardedVersion(buffer []byte) []byte {
+	marked := *v
+	marked.createRevision = -v.createRevision
+	return marked.appendMetadata(buffer)
 }
 
 // appendKeyValue appends the input of readKeyValue.
@@ -95,8 +104,9 @@ func (v *view) findCurrentVersion(key []byte) version {
 	return readMetadata(codec.NewReader(v.found.Value))
 }
 
-// loadValue completes selected, which exists. The value aliases the cell.
+// loadValue completes selected, which exists. The value aliases the cell. It sets lacksValue if that was discarded.
 func (v *view) loadValue(key []byte, selected *version) {
+	v.lacksValue = v.lacksValue || selected.isDiscarded
 	if !selected.isReplaced && v.rows.FindRow(v.buildKey(KeySection, key), &v.found) {
 		selected.value = v.found.Value
 	}
@@ -127,6 +137,9 @@ func decodeReplacedVersion(value []byte) version {
 	replaced := readMetadata(reader)
 	replaced.value = reader.ReadRest()
 	replaced.isReplaced = true
+	if replaced.isDiscarded = replaced.createRevision < 0; replaced.isDiscarded {
+		replaced.createRevision = -replaced.createRevision
+	}
 	return replaced
 }
 

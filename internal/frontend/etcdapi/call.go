@@ -41,8 +41,9 @@ type call struct {
 	selected *directory.Namespace
 	target   namespace.Target
 	memberID directory.NodeID
-	// first is the response of executeOnce.
-	first *namespace.Response
+	// lastCellRevision is the revision of the cell in the last response. firstCellRevision is its value after
+	// executeOnce, and firstRevision that of the namespace then.
+	lastCellRevision, firstCellRevision, firstRevision int64
 	// heldBytes is the share of this call in Service.heldBytes.
 	heldBytes int64
 	// budgetPrincipal is nil until the first reservation. It keeps the ID with which that is released.
@@ -120,7 +121,9 @@ func (c *call) newHeader(revision int64) *pb.ResponseHeader {
 // sendRequest executes request within the time of ctx, and checks no rights. If only the status of the response is an
 // error, it also returns the response. sizeBytes is the size of the response.
 func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *namespace.Response, sizeBytes int, _ error) {
-	operation := request.BuildOperation(&c.target)
+	target := c.target
+	target.DiscardsValues = request.MayDiscardValues() && c.service.backend.ShouldDiscardValues(target.Prefix)
+	operation := request.BuildOperation(&target)
 	result, err := c.executeWithBackoff(ctx, operation)
 	if err != nil {
 		return nil, 0, convertError(err)
@@ -129,6 +132,7 @@ func (c *call) sendRequest(ctx context.Context, request *namespace.Request) (_ *
 	if err != nil {
 		return nil, 0, err
 	}
+	c.lastCellRevision = result.Revision
 	if response.IsPending && request.Kind != namespace.KindPurge {
 		// Every call does so, because the node of that write may have failed.
 		c.startSteps()
@@ -218,8 +222,11 @@ func (s *Service) executeOnce(
 	if err != nil {
 		return nil, nil, err
 	}
-	started.first, err = started.executeRequest(request)
-	return started, started.first, err
+	response, err := started.executeRequest(request)
+	if err == nil {
+		started.firstCellRevision, started.firstRevision = started.lastCellRevision, response.Revision
+	}
+	return started, response, err
 }
 
 // setHeldBytes fails if the calls of the node or of the caller hold too much. A call that uses it must finally set 0.

@@ -89,6 +89,7 @@ type fakeBackend struct {
 	intercept func(namespace.Kind) error
 	// isRevoked denies every caller, and isNameReused reports another open namespace with the name.
 	isRevoked, isNameReused atomic.Bool
+	isDiskFull              bool
 	// quotaBytes is 1 GiB by default.
 	quotaBytes int64
 	cluster    *directory.Directory
@@ -124,6 +125,8 @@ func (*fakeBackend) DescribeCaller(ctx context.Context) (principalID uint32, has
 	principalID, _ = ctx.Value(principalKey{}).(uint32)
 	return principalID, principalID == 1
 }
+
+func (b *fakeBackend) ShouldDiscardValues([]byte) bool { return b.isDiskFull }
 
 func (b *fakeBackend) IsNameClosed(context.Context, string) (bool, error) {
 	return !b.isNameReused.Load(), nil

@@ -35,6 +35,8 @@ type Backend interface {
 	ListFullNodes() []directory.NodeID
 	// MayReachLeader returns false if the node is known to be disconnected from the cell that owns key.
 	MayReachLeader(key []byte) bool
+	// ShouldDiscardValues returns namespace.Target.DiscardsValues for the namespace with prefix.
+	ShouldDiscardValues(prefix []byte) bool
 	SelectNamespace(ctx context.Context) (*directory.Namespace, error)
 	// IsNameClosed reports whether the root has no open namespace with name.
 	IsNameClosed(ctx context.Context, name string) (bool, error)

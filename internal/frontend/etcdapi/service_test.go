@@ -204,3 +204,22 @@ func TestNestedOperationsHaveCommonLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOnFullDisksKeepsOnlyValuesThatItReturns(t *testing.T) {
+	const valueBytes = 100_000
+	service, backend := newFakeService(t)
+	putKeys(t, service, 4, valueBytes)
+	backend.isDiskFull = true
+	popped, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: formatKey(0), PrevKv: true})
+	if err != nil || len(popped.PrevKvs[0].Value) != valueBytes {
+		t.Fatalf("the deletion with prev_kv ended with %v", err)
+	}
+	deleted, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
+	if err != nil || deleted.Deleted != 3 {
+		t.Fatalf("the deletion of the others has the count %d and the error %v", deleted.GetDeleted(), err)
+	}
+	_, described, err := service.executeOnce(t.Context(), readLevel, nil, &namespace.Request{Kind: namespace.KindDescribe})
+	if err != nil || described.HistoryBytes > 2*valueBytes {
+		t.Errorf("the namespace has the state %+v, and the error is %v", described, err)
+	}
+}

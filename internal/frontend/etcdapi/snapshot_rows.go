@@ -18,7 +18,7 @@ import (
 // revision. It evaluates request on the native history of the namespace, as of the first response of the call.
 func (c *call) continueFromSnapshot(request *namespace.Request) (*namespace.Response, error) {
 	c.service.backend.WaitForLimit(c.ctx)
-	rows := &snapshotRows{call: c, cellRevision: c.first.CellRevision}
+	rows := &snapshotRows{call: c, cellRevision: c.firstCellRevision}
 	encoded, _ := namespace.Read(rows, c.target.Prefix, request.BuildOperation(&c.target).Value)
 	if rows.failure != nil {
 		return nil, convertError(rows.failure)
@@ -28,8 +28,8 @@ func (c *call) continueFromSnapshot(request *namespace.Request) (*namespace.Resp
 	switch {
 	case err != nil:
 		return nil, err
-	case response.Status != namespace.StatusOK || response.Revision != c.first.Revision:
-		// A recovery has lost that state, or it is that of a write that was still pending.
+	case response.Status != namespace.StatusOK || response.Revision != c.firstRevision:
+		// A recovery has lost that state, or another write has followed the last step of this one.
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	return response, c.checkAccess(readLevel)

@@ -1,5 +1,12 @@
 package gateway
 
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+)
+
 // ListenToNamespace calls the method of replica.Manager with that name.
 func (g *Gateway) ListenToNamespace(prefix []byte, notify func()) (stop func()) {
 	return g.config.Replicas.ListenToNamespace(prefix, notify)
@@ -11,4 +18,19 @@ func (g *Gateway) ReadAppliedNamespace(prefix, request []byte) (response []byte)
 		return g.config.Replicas.ReadAppliedNamespace(cell, prefix, request)
 	}
 	return nil
+}
+
+// ShouldDiscardValues returns namespace.Target.DiscardsValues for the namespace with prefix: whether each majority of its
+// cell has a full disk.
+func (g *Gateway) ShouldDiscardValues(prefix []byte) bool {
+	routes := g.routes.Load()
+	hasSpace := func(voter directory.ReplicaID) bool {
+		return g.config.Endpoint.GetShortage(voter.GetNode()) != peer.ShortageDisk
+	}
+	isUsable := func(voter directory.ReplicaID) bool {
+		return g.config.Endpoint.IsLive(voter.GetNode()) && hasSpace(voter)
+	}
+	membership := routes.findRoute(prefix).cell.Membership
+	hasFullVoter := slices.ContainsFunc(membership.Voters, func(voter directory.ReplicaID) bool { return !hasSpace(voter) })
+	return !membership.HasQuorum(isUsable) && hasFullVoter && routes.directory.FeatureLevel >= directory.FeatureLevelCorrectedApply
 }

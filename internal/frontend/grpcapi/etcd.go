@@ -47,6 +47,11 @@ func (b etcdBackend) MayReachLeader(key []byte) bool {
 	return err == nil && backend.cells.MayReachLeader(key)
 }
 
+func (b etcdBackend) ShouldDiscardValues(prefix []byte) bool {
+	backend, err := b.server.getBackend()
+	return err == nil && backend.cells.ShouldDiscardValues(prefix)
+}
+
 func (b etcdBackend) SelectNamespace(ctx context.Context) (*directory.Namespace, error) {
 	return b.server.selectNamespace(ctx)
 }

@@ -1,0 +1,15 @@
+# On full disks, a large etcd deletion blocked all deletes of its cell (partly open)
+
+**Found by.** Independent testing of the etcd API at a6f3282a.
+
+**Symptom.** A `DeleteRange` of 290 MB with a reserve of 32 MiB never ended. Its unflushed history then refused every write that would free space.
+
+**Cause.** A deletion copies each value to the history of the namespace, and so needs as much disk as it deletes.
+
+**Fix.** While no majority of the cell has disk space, the node that sends a deletion or a step sets `Target.DiscardsValues`. The history then keeps only the metadata, so counts and events stay right, and the floor rises. A read that needs such a value waits or fails as compacted. This needs `FeatureLevelCorrectedApply`.
+
+**Open.** The expiry of a lease still copies, because its command has no free flag. So does a request that returns rows, which would otherwise lose them.
+
+**Cost.** On full disks, earlier revisions and `prev_kv` are lost at once.
+
+**Test.** `cell.TestNamespaceReturnsNoDiscardedValue`, `etcdapi.TestDeletionOnFullDisksKeepsOnlyValuesThatItReturns`, `cell.TestKnownBugExpiryOfEtcdLeaseCopiesValues`.
