@@ -196,6 +196,15 @@ func findRule(rules []Rule, prefix string) Rule {
 	return Rule{Prefix: []byte(prefix)}
 }
 
+// mergeEnclosingRules returns the settings that rules give to prefix.
+func mergeEnclosingRules(rules []Rule, prefix string) Rule {
+	merged := Rule{Prefix: []byte(prefix)}
+	for length := range len(prefix) + 1 {
+		merged.addInnerRule(findRule(rules, prefix[:length]))
+	}
+	return merged
+}
+
 // planRules returns the settings of backedUp that the rules of existing with the same prefixes lack, and the
 // prefixes at which the two conflict. If keys is the range of a prefix, the rules that enclose it become one rule
 // of that prefix, so that no other key changes its region, retention, key group or mirrors.
@@ -217,6 +226,14 @@ func planRules(backedUp, existing []Rule, keys client.Range) (planned []Rule, co
 		}
 		if target.removeSettings(existingRule) {
 			conflictingPrefixes = append(conflictingPrefixes, prefix)
+		}
+	}
+	if len(conflictingPrefixes) == 0 && client.Prefix(keys.Start) == keys {
+		// An outer rule of existing may have a setting of backedUp that an inner one overrides.
+		expected, kept := mergeEnclosingRules(backedUp, keys.Start), mergeEnclosingRules(existing, keys.Start)
+		kept.removeSettings(planned[0])
+		if expected.removeSettings(kept) {
+			conflictingPrefixes = append(conflictingPrefixes, keys.Start)
 		}
 	}
 	isEmpty := func(rule Rule) bool { return rule.buildSettings() == client.RuleSettings{} }
@@ -354,6 +371,13 @@ func (r *settingsRestorer) clearRegionalRules(existing, backedUp []Rule) ([]Rule
 		existing[index].Region = ""
 		existing[index].ReplicaCount = 0
 		source.clearsVoters = true
+		if strings.HasPrefix(r.keys.Start, string(rule.Prefix)) {
+			// Other keys may need the rule, so those of the backup get the inherited voters as their own.
+			inherited := mergeEnclosingRules(backedUp, string(rule.Prefix))
+			source.Region = inherited.Region
+			source.VoterRegions = inherited.VoterRegions
+			source.ReplicaCount = inherited.ReplicaCount
+		}
 		backedUp = append(slices.DeleteFunc(backedUp, hasPrefix), source)
 	}
 	return backedUp, nil

@@ -91,3 +91,20 @@ func TestBackupReplacesDefaultsOfInit(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefixBelowDeletedRegionalRuleKeepsItsRegion(t *testing.T) {
+	listed := []client.Rule{{Region: "r00"}, {Prefix: "r01/", Region: "r01"}}
+	for _, prefix := range []string{"r01/", "r01/a/"} {
+		for _, isLive := range []bool{false, true} {
+			restorer := settingsRestorer{keys: client.Prefix(prefix), isLive: isLive, result: new(RestoreResult)}
+			restorer.hasRows = func(client.Range) (bool, error) { return true, nil }
+			existing := selectRules(listed, restorer.keys)
+			rules, err := restorer.clearRegionalRules(existing, []Rule{{Region: "r00"}})
+			requireNoError(t, err)
+			planned, conflicts := planRules(rules, existing, restorer.keys)
+			if isMoved := findRule(planned, prefix).Region == "r00"; isMoved == isLive || (len(conflicts) > 0) != isLive {
+				t.Errorf("prefix %q with isLive %t has the rules %+v, and conflicts at %q", prefix, isLive, planned, conflicts)
+			}
+		}
+	}
+}
