@@ -61,9 +61,11 @@ func TestOwnWritesCoverEachKeyAndNoOtherPrefix(t *testing.T) {
 
 func TestRevocationRaisesOnlyLeasedKeys(t *testing.T) {
 	c := new(Client)
-	c.ownWrites.recordTxn((&cutlinev1.PutRequest{Key: []byte("lock"), Lease: 1}).BuildTxn(), 10)
+	c.ownWrites.recordAttachments((&cutlinev1.PutRequest{Key: []byte("lock"), Lease: 1}).BuildTxn())
+	c.ownWrites.recordAttachments((&cutlinev1.PutRequest{Key: []byte("policy"), Lease: 2}).BuildTxn())
+	c.ownWrites.recordAttachments((&cutlinev1.PutRequest{Key: []byte("policy"), FenceLease: 1}).BuildTxn())
 	c.ownWrites.recordRange(keyspace.NewKeyRange([]byte("policy")), 11)
-	c.ownWrites.recordRevocation(20)
+	c.ownWrites.recordRevocation(1, 20)
 	if leased, other := findKeyRevision(c, "lock"), findKeyRevision(c, "policy"); leased != 20 || other != 11 {
 		t.Fatalf("the leased key has revision %d, and the other one %d; expected 20 and 11", leased, other)
 	}
@@ -174,7 +176,7 @@ func TestRevocationCoversLeasedWriteWithUnknownOutcome(t *testing.T) {
 	}}))
 	_, err := c.Put(ctx, "key", nil, WithLease(1))
 	checkError(t, err, ErrOutcomeUnknown)
-	c.ownWrites.recordRevocation(20)
+	c.ownWrites.recordRevocation(1, 20)
 	if revision := findKeyRevision(c, "key"); revision != 20 {
 		t.Errorf("a read of the key requires revision %d; expected 20", revision)
 	}
@@ -189,5 +191,29 @@ func TestResumedRevertCoversKeyThatItOnlyReads(t *testing.T) {
 	}}})
 	if revision := findKeyRevision(c, "key"); revision != 20 {
 		t.Errorf("a read of the key requires revision %d; expected 20", revision)
+	}
+}
+
+func TestWritesAroundReadKeyDoNotRaiseItsRevision(t *testing.T) {
+	for name, readsFirst := range map[string]bool{"read before the join": true, "read after the join": false} {
+		t.Run(name, func(t *testing.T) {
+			const readKey = "services/policy/alice"
+			c, random := new(Client), rand.New(rand.NewPCG(1, 1))
+			writeKeys := func(revision int64) {
+				for range 4 * maxWrittenRangeCount {
+					for _, key := range []string{"services/health/web", "services/status/web", fmt.Sprint("r01/", random.Uint64())} {
+						c.ownWrites.recordRange(keyspace.NewKeyRange([]byte(key)), revision)
+					}
+				}
+			}
+			if !readsFirst {
+				writeKeys(10)
+			}
+			expected := findKeyRevision(c, readKey)
+			writeKeys(20)
+			if actual, written := findKeyRevision(c, readKey), findKeyRevision(c, "services/health/web"); actual != expected || written != 20 {
+				t.Errorf("the read key has revision %d, and a written one %d; expected %d and 20", actual, written, expected)
+			}
+		})
 	}
 }

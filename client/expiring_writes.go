@@ -130,8 +130,7 @@ func (c *Client) ExecuteTxn(ctx context.Context, request *cutlinev1.TxnRequest) 
 	if request.UsesLeases() {
 		sent := request.CloneVT()
 		sent.Options = &cutlinev1.WriteOptions{AfterRevision: operation.AfterRevision}
-		// A revocation also deletes the keys of a write whose outcome is unknown.
-		c.ownWrites.recordTxn(sent, 0)
+		c.ownWrites.recordAttachments(sent)
 		response, err := callWrite[cutlinev1.TxnResponse](ctx, c, cutlinev1.Store_Txn_FullMethodName, sent)
 		c.observeRevision(response.GetRevision())
 		c.ownWrites.recordTxn(sent, response.GetRevision())

@@ -77,7 +77,7 @@ func (c *Client) RevokeLease(ctx context.Context, id LeaseID) (revision int64, e
 	request := &cutlinev1.RevokeLeaseRequest{Id: int64(id), Options: new(cutlinev1.WriteOptions)}
 	response, err := callWrite[cutlinev1.WriteResponse](ctx, c, cutlinev1.Leases_RevokeLease_FullMethodName, request)
 	c.observeRevision(response.GetRevision())
-	c.ownWrites.recordRevocation(response.GetRevision())
+	c.ownWrites.recordRevocation(id, response.GetRevision())
 	return response.GetRevision(), err
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sort"
 	"sync"
@@ -31,15 +32,33 @@ type ownWrites struct {
 	// floor covers the writes before start, to any keys.
 	floor int64
 	// ranges are disjoint, and in key order.
-	ranges []writtenRange
+	ranges    []writtenRange
+	joinCount int
+	// Each of readSamples is replaced at most once between two joins, so most reads allocate nothing.
+	readSamples [readSampleCount]atomic.Pointer[readSample]
 }
 
 type writtenRange struct {
 	keys     keyspace.Range
 	revision int64
-	// hasLease is set if the Client may have attached one of keys to a lease.
-	hasLease bool
+	// leases holds those to which the Client may have attached one of keys. anyLease stands for all leases.
+	leases []LeaseID
+	// isJoined is set if keys includes keys that the Client has not written.
+	isJoined bool
 }
+
+// readSample is the keys of a recent read. The keys of writtenRange stay outside them, as far as possible.
+type readSample struct {
+	keys      keyspace.Range
+	joinCount int
+}
+
+const (
+	readSampleCount = 32
+	// Above maxRangeLeaseCount, the leases of a writtenRange become anyLease.
+	maxRangeLeaseCount         = 8
+	anyLease           LeaseID = -1
+)
 
 // trackOwnWrites starts the tracking. Each write raises Client.highestRevision and sets hasWritten before it checks
 // isTracking, so floor or ranges covers it.
@@ -69,6 +88,14 @@ func (c *Client) findOwnRevision(read *cutlinev1.Operation) int64 {
 	defer w.mutex.RUnlock()
 	revision := w.floor
 	isList := read.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST
+	slot := &w.readSamples[crc32.ChecksumIEEE(read.Key)%readSampleCount]
+	if sample := slot.Load(); sample == nil || sample.joinCount != w.joinCount {
+		keys := keyspace.NewKeyRange(bytes.Clone(read.Key))
+		if isList {
+			keys.End = bytes.Clone(read.End)
+		}
+		slot.Store(&readSample{keys: keys, joinCount: w.joinCount})
+	}
 	for _, written := range w.ranges[w.findFirstIndex(read.Key):] {
 		isListed := isList && keyspace.Range{End: read.End}.EndsAfter(written.keys.Start)
 		if !isListed && !written.keys.Contains(read.Key) {
@@ -113,13 +140,27 @@ func (w *ownWrites) findFirstIndex(key []byte) int {
 	return sort.Search(len(w.ranges), func(index int) bool { return w.ranges[index].keys.EndsAfter(key) })
 }
 
-// recordRevocation takes the revision of the end of a lease.
-func (w *ownWrites) recordRevocation(revision int64) {
+// isRead reports whether keys overlaps a sampled read.
+func (w *ownWrites) isRead(keys keyspace.Range) bool {
+	for index := range w.readSamples {
+		if sample := w.readSamples[index].Load(); sample != nil && sample.keys.Overlaps(keys) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordRevocation takes the revision of the end of lease, or 0 if the revocation has failed.
+func (w *ownWrites) recordRevocation(lease LeaseID, revision int64) {
+	if revision == 0 {
+		return
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index := range w.ranges {
-		if written := &w.ranges[index]; written.hasLease {
+		if written := &w.ranges[index]; slices.Contains(written.leases, lease) || slices.Contains(written.leases, anyLease) {
 			written.revision = max(written.revision, revision)
+			written.leases = slices.DeleteFunc(slices.Clone(written.leases), func(other LeaseID) bool { return other == lease })
 		}
 	}
 }
@@ -144,15 +185,24 @@ func (w *ownWrites) recordOperation(write *cutlinev1.PreparedOperation, revision
 	}
 }
 
-// recordTxn does not wait for the start of the tracking, because a lease may be revoked after that.
 func (w *ownWrites) recordTxn(request *cutlinev1.TxnRequest, revision int64) {
-	hasLease := request.UsesLeases()
 	for _, access := range request.ListAccesses() {
 		keys := keyspace.Range{Start: access.Key, End: access.End}
 		if len(access.End) == 0 {
 			keys = keyspace.NewKeyRange(access.Key)
 		}
-		w.addRange(writtenRange{keys: keys, revision: revision, hasLease: hasLease})
+		w.addRange(writtenRange{keys: keys, revision: revision})
+	}
+}
+
+// recordAttachments precedes the sending of request, because a revocation also deletes the keys of a write whose outcome
+// is unknown. It does not wait for the start of the tracking, because a lease may be revoked after that.
+func (w *ownWrites) recordAttachments(request *cutlinev1.TxnRequest) {
+	for _, operation := range slices.Concat(request.GetSuccess(), request.GetFailure()) {
+		if put := operation.GetPut(); put.GetLease() != 0 {
+			w.addRange(writtenRange{keys: keyspace.NewKeyRange(put.Key), leases: []LeaseID{LeaseID(put.Lease)}})
+		}
+		w.recordAttachments(operation.GetTxn())
 	}
 }
 
@@ -180,12 +230,20 @@ func (w *ownWrites) recordRange(keys keyspace.Range, revision int64) {
 func (r *writtenRange) includeRange(other writtenRange) {
 	r.keys = r.keys.Extend(other.keys)
 	r.revision = max(r.revision, other.revision)
-	r.hasLease = r.hasLease || other.hasLease
+	r.isJoined = r.isJoined || other.isJoined
+	for _, lease := range other.leases {
+		if !slices.Contains(r.leases, lease) {
+			r.leases = append(slices.Clip(r.leases), lease)
+		}
+	}
+	if len(r.leases) > maxRangeLeaseCount {
+		r.leases = []LeaseID{anyLease}
+	}
 }
 
 // addRange joins added with the ranges that it overlaps. It does not retain the keys of added.
 func (w *ownWrites) addRange(added writtenRange) {
-	if added.revision == 0 && !added.hasLease || added.keys.IsEmpty() {
+	if added.revision == 0 && len(added.leases) == 0 || added.keys.IsEmpty() {
 		return
 	}
 	w.mutex.Lock()
@@ -194,7 +252,11 @@ func (w *ownWrites) addRange(added writtenRange) {
 	endIndex := firstIndex
 	for ; endIndex < len(w.ranges) && added.keys.EndsAfter(w.ranges[endIndex].keys.Start); endIndex++ {
 		if overlapping := &w.ranges[endIndex]; overlapping.keys.Includes(added.keys) {
-			overlapping.includeRange(added)
+			if overlapping.isJoined && w.isRead(overlapping.keys) && !w.isRead(added.keys) {
+				w.divideRange(endIndex, added)
+			} else {
+				overlapping.includeRange(added)
+			}
 			return
 		}
 		added.includeRange(w.ranges[endIndex])
@@ -206,14 +268,37 @@ func (w *ownWrites) addRange(added writtenRange) {
 	}
 }
 
-// joinNearestRanges halves the number of ranges. It joins the neighbours with the longest common prefix, so the writes
-// to one prefix do not affect the reads of another.
+// divideRange records added, which the range at index includes, without raising the revision of its other keys.
+func (w *ownWrites) divideRange(index int, added writtenRange) {
+	before, middle, after := w.ranges[index], w.ranges[index], w.ranges[index]
+	middle.includeRange(added)
+	middle.keys = keyspace.Range{Start: bytes.Clone(added.keys.Start), End: bytes.Clone(added.keys.End)}
+	middle.isJoined = false
+	before.keys.End, after.keys.Start = middle.keys.Start, middle.keys.End
+	parts := []writtenRange{middle}
+	if !bytes.Equal(before.keys.Start, middle.keys.Start) {
+		parts = slices.Insert(parts, 0, before)
+	}
+	if !bytes.Equal(after.keys.End, middle.keys.End) {
+		parts = append(parts, after)
+	}
+	if w.ranges = slices.Replace(w.ranges, index, index+1, parts...); len(w.ranges) > maxWrittenRangeCount {
+		w.joinNearestRanges()
+	}
+}
+
+// joinNearestRanges halves the number of ranges. It joins the neighbours with the longest common prefix, and those
+// around a read last, so the writes to one prefix do not affect the reads of another.
 func (w *ownWrites) joinNearestRanges() {
+	w.joinCount++
 	// prefixLengths[i] belongs to the ranges i and i+1.
 	prefixLengths := make([]int, len(w.ranges)-1)
 	gapIndexes := make([]int, len(prefixLengths))
 	for index := range prefixLengths {
 		prefixLengths[index] = countCommonBytes(w.ranges[index].keys.End, w.ranges[index+1].keys.Start)
+		if w.isRead(w.ranges[index].keys.Extend(w.ranges[index+1].keys)) {
+			prefixLengths[index] -= cutlinev1.MaxKeyBytes + 1
+		}
 		gapIndexes[index] = index
 	}
 	slices.SortStableFunc(gapIndexes, func(a, b int) int { return cmp.Compare(prefixLengths[b], prefixLengths[a]) })
@@ -224,6 +309,7 @@ func (w *ownWrites) joinNearestRanges() {
 	joined := w.ranges[:1]
 	for index, next := range w.ranges[1:] {
 		if isClosed[index] {
+			next.isJoined = true
 			joined[len(joined)-1].includeRange(next)
 		} else {
 			joined = append(joined, next)

@@ -224,4 +224,12 @@ func TestSQLiteExampleIsExactAcrossKills(t *testing.T) {
 		requireNoError(t, loader.Wait())
 	}
 	requireEqual(t, "the loaded writes", fmt.Sprint(listLoaded()), fmt.Sprint(expected))
+
+	runLoader := func(fromCut string) error {
+		return c.newClientProcess("python3", "../examples/sqlite/load_changes.py", databasePath, "e/",
+			"--partition", "0/3", "--from-cut", fromCut, "--to-cut", lastCut).Run()
+	}
+	requireEqual(t, "the end of another count from an earlier cut", fmt.Sprint(runLoader("1")), "exit status 1")
+	requireNoError(t, runLoader(lastCut))
+	requireEqual(t, "the writes after the change of the count", fmt.Sprint(listLoaded()), fmt.Sprint(expected))
 }

@@ -50,6 +50,7 @@ func TestNodeServesAndExitsWithUnreadLog(t *testing.T) {
 
 			command := startNode()
 			c.waitForHTTPStatus(node.Name, "/readyz?replicas", http.StatusOK)
+			requireNoError(t, command.Process.Signal(unix.SIGHUP))
 			_, err := c.newClient(node.Name).Put(newContext(t, waitTimeout), "a", []byte("1"))
 			requireNoError(t, err)
 			if pipeState == "closed" {
@@ -107,6 +108,8 @@ func TestCrashedNodeExitsWithUnreadLog(t *testing.T) {
 			requireNoError(t, command.Process.Signal(unix.SIGABRT))
 			select {
 			case <-exited:
+				// The systemd unit does not restart a node that has exited 2.
+				requireEqual(t, "whether the crashed node has an exit code", command.ProcessState.Exited(), false)
 			case <-time.After(30 * time.Second):
 				t.Fatal("the node has not exited 30 s after SIGABRT")
 			}

@@ -57,6 +57,8 @@ func TestPlacementExampleBillsWholeTransfers(t *testing.T) {
 		}
 	}
 	requireResult(true, "init")
+	// The first steps of the README leave this key.
+	c.runCommand("put", "quota/a", "3").requireExitCode(t, 0)
 	for index := range vmCount {
 		requireResult(true, "create", fmt.Sprint("vm-", index), fmt.Sprint("owner-", index%ownerCount), "16")
 	}
@@ -94,7 +96,7 @@ func TestPlacementExampleBillsWholeTransfers(t *testing.T) {
 	}
 	c.runCommand("verify").requireExitCode(t, 0)
 	c.runCommand("verify", "--as-reported").requireExitCode(t, 0)
-	c.runCommand("rule", "delete", "vm/").requireExitCode(t, 2)
+	c.runCommand("rule", "delete", "placement/vm/").requireExitCode(t, 2)
 
 	backupDirectory := c.createBackup()
 	isStopped.Store(true)
@@ -102,5 +104,5 @@ func TestPlacementExampleBillsWholeTransfers(t *testing.T) {
 	restored.runCommand("restore", backupDirectory).requireExitCode(t, 0)
 	restored.waitForCompleteCut()
 	example.requireBill(restored, coreCount)
-	requireEqual(t, "the restored declaration", restored.getEffectiveRule("vm/").CrossCell, true)
+	requireEqual(t, "the restored declaration", restored.getEffectiveRule("placement/vm/").CrossCell, true)
 }

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	vmPrefix    = "vm/"    // vm/NAME holds a machine.
-	indexPrefix = "owner/" // owner/OWNER/NAME is empty.
-	quotaPrefix = "quota/" // quota/OWNER counts the cores in use.
+	vmPrefix    = "placement/vm/"    // Each NAME holds a machine.
+	indexPrefix = "placement/owner/" // Each OWNER/NAME is empty.
+	quotaPrefix = "placement/quota/" // Each OWNER counts the cores in use.
 
 	maxCoresPerOwner = 64
 )

@@ -28,13 +28,13 @@ CREATE TEMPORARY TABLE pending AS SELECT * FROM changes LIMIT 0;
 """
 
 
-def parse_partition(text):
+def parse_partition(text: str) -> str:
     """Returns the one spelling under which the table progress stores a partition."""
     index, count = map(int, text.split("/"))
     return f"{index}/{count}"
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("database")
     parser.add_argument("prefix")
@@ -44,20 +44,34 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def get_text_or_bytes(change, name):
+def get_text_or_bytes(change: dict, name: str) -> "str | bytes":
     return change[name] if name in change else base64.b64decode(change[name + "_base64"])
 
 
-def load_progress(database, arguments):
+def load_progress(database: sqlite3.Connection, arguments: argparse.Namespace) -> int:
     """Returns the last committed cut of the partition, or --from-cut before its first commit."""
     cuts = dict(database.execute("SELECT partition, cut FROM progress WHERE prefix = ?", (arguments.prefix,)))
     cuts.setdefault(arguments.partition, arguments.from_cut)
     if len({partition.partition("/")[2] for partition in cuts}) > 1:
-        sys.exit(f"the partitions {sorted(cuts)} have different counts, so they would repeat writes")
+        sys.exit(f"the partitions {sorted(cuts)} have different counts, so they would repeat writes; "
+                 "end all of the stored count with one --to-cut, and pass that as --from-cut")
     return cuts[arguments.partition]
 
 
-def commit_cuts(database, arguments, committed_cut, last_cut):
+def change_partition_count(database: sqlite3.Connection, arguments: argparse.Namespace) -> None:
+    """Replaces the progress of another partition count, if all its partitions have ended at --from-cut."""
+    count = int(arguments.partition.partition("/")[2])
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        cuts = dict(database.execute("SELECT partition, cut FROM progress WHERE prefix = ?", (arguments.prefix,)))
+        ended = {f"{index}/{len(cuts)}": arguments.from_cut for index in range(len(cuts))}
+        if cuts and len(cuts) != count and cuts == ended:
+            database.execute("DELETE FROM progress WHERE prefix = ?", (arguments.prefix,))
+            rows = [(arguments.prefix, f"{index}/{count}", arguments.from_cut) for index in range(count)]
+            database.executemany("INSERT INTO progress VALUES (?, ?, ?)", rows)
+
+
+def commit_cuts(database: sqlite3.Connection, arguments: argparse.Namespace, committed_cut: int, last_cut: int) -> None:
     """Moves the pending writes through last_cut to the table changes."""
     feed = (arguments.prefix, arguments.partition)
     with database:
@@ -70,10 +84,11 @@ def commit_cuts(database, arguments, committed_cut, last_cut):
         database.execute("DELETE FROM pending")
 
 
-def main():
+def main() -> int:
     arguments = parse_arguments()
     database = sqlite3.connect(arguments.database, timeout=60)
     database.executescript(SCHEMA)
+    change_partition_count(database, arguments)
     committed_cut = completed_cut = load_progress(database, arguments)
     command = ["cutline", "changes", "--output=json", f"--partition={arguments.partition}", f"--from-cut={committed_cut}"]
     if arguments.to_cut is not None:

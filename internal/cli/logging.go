@@ -36,6 +36,10 @@ func (o *globalOptions) startLogQueue(isServer bool) {
 	}
 	// By default, the Go runtime ends a process that writes to a closed standard error.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if isServer {
+		// A shell passes SIGHUP to its jobs when its terminal closes.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	redirectLibraryLogs(o.logQueue)
 }
 

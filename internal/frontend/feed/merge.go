@@ -9,8 +9,12 @@ import (
 )
 
 // maxRevisionBytes is the size beyond which the changes of one revision are divided between
-// responses. It keeps a response within the default limit of gRPC clients.
-const maxRevisionBytes = 2<<20 + 128<<10
+// responses. A change can have 2 MiB, so none is added that would take them above maxDividedRevisionBytes. With the
+// earlier revisions, that keeps a response within the default limit of gRPC clients.
+const (
+	maxRevisionBytes        = 2<<20 + 128<<10
+	maxDividedRevisionBytes = 3<<20 + 256<<10
+)
 
 // mergeItem is the next revision of the cursor at index.
 type mergeItem struct {
@@ -74,10 +78,11 @@ func (s *subscription) takeChanges(changes []*cutlinev1.Change, frontier int64, 
 		if next.revision != last.revision {
 			revisionBytes = 0
 		}
-		if hasMore = *remainingBytes <= 0 && (next.revision != last.revision || revisionBytes >= maxRevisionBytes); hasMore {
+		c := s.cursors[next.index]
+		isRevisionFull := revisionBytes >= maxRevisionBytes || revisionBytes+getChangeBytes(c.queue[0]) > maxDividedRevisionBytes
+		if hasMore = *remainingBytes <= 0 && (next.revision != last.revision || isRevisionFull); hasMore {
 			break
 		}
-		c := s.cursors[next.index]
 		change := c.popChange()
 		changes, last = append(changes, change), next
 		revisionBytes += getChangeBytes(change)

@@ -108,11 +108,14 @@ func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 // getMaxTokenParts bounds a token of s, since a part of 8 bytes can become a cursor with a key of 4 KiB. A token
 // has a part for each cell, and one for each key within a revision at which a feed has stopped and not yet caught up.
 func (s *subscription) getMaxTokenParts() int {
-	const partsPerCell, sparePartCount = 4, 256
 	routes := s.consumer.hub.config.Gateway
-	// The token may precede merges.
-	cellCount := len(routes.ListBoundaries(s.keys)) + len(routes.GetRoutedDirectory().MergedCells)
-	return partsPerCell*cellCount + sparePartCount
+	return computeMaxTokenParts(routes.GetRoutedDirectory(), len(routes.ListBoundaries(s.keys)))
+}
+
+func computeMaxTokenParts(cluster *directory.Directory, boundaryCount int) int {
+	const partsPerRange, sparePartCount = 4, 256
+	// The token may precede merges. Within a cut, its position also changes at both ends of each cross-cell prefix.
+	return partsPerRange*(boundaryCount+len(cluster.MergedCells)+len(cluster.ListCrossCellKeys())) + sparePartCount
 }
 
 func (t *tokenCodec) decodeToken(token []byte, maxPartCount int) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {
