@@ -2,6 +2,7 @@ package tests
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -45,6 +47,7 @@ var frozenFixtureChecksums = map[string]string{
 	"a30d092.tar.gz":        "c7050bb1eb9178ef886c9aa8041e3cc637fee11031d23695f792f558f40700ba",
 	"14cca3b.tar.gz":        "f3fcb89bb25c4ac2ff5af1f4030a00ec91cde3cc54023dc35de62c98af3b7a21",
 	"v0.4.tar.gz":           "e0b2dd3d98923e6e7325a87b4f2592679296d2d17d6a2c0e20f7e737640cdd22",
+	"a6f3282a.tar.gz":       "1a7b3a23c56a4b19f16a525edbce738392bc876d018abccbeb25a171a92cde7e",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
@@ -204,7 +207,9 @@ func requireFields(t *testing.T, result commandResult, expectedLines []jsonObjec
 func requireBackupRestores(t *testing.T, backupDirectory string, source observation) {
 	t.Helper()
 	expectedRows := commandResult{stdout: source.Output}.parseLines(t)
+	var lastRevision int64
 	for _, row := range expectedRows {
+		lastRevision = max(lastRevision, getInteger(t, row, "revision"))
 		if row["source_revision"] == nil {
 			row["source_revision"] = row["revision"]
 		}
@@ -214,10 +219,45 @@ func requireBackupRestores(t *testing.T, backupDirectory string, source observat
 	}
 	cluster := startRestoreTarget(t, devcluster.Config{RegionCount: 2, NoDelay: true})
 	cluster.runCommand("restore", backupDirectory).requireExitCode(t, 0)
-	requireFields(t, cluster.runCommand("list", ""), expectedRows)
+	result := cluster.runCommand("list", "")
+	rows := result.parseLines(t)
+	for index := range min(len(rows), len(expectedRows)) {
+		acceptSuspendedLease(t, rows[index], expectedRows[index], lastRevision)
+	}
+	requireFields(t, result, expectedRows)
 	rules := cluster.runCommand("rule", "list").parseLines(t)
 	index := slices.IndexFunc(rules, func(rule jsonObject) bool { return rule["prefix"] == "tenant/" })
 	if index < 0 || getInteger(t, rules[index], "group_depth") != 2 {
 		t.Fatalf("the restored rules are %v; expected group_depth 2 for prefix tenant/", rules)
 	}
+}
+
+// acceptSuspendedLease requires that row, if expected is a lease of an etcd namespace, has no deadline but the time that
+// remained in the snapshot. That snapshot follows lastRevision by less than a minute.
+func acceptSuspendedLease(t *testing.T, row, expected jsonObject, lastRevision int64) {
+	t.Helper()
+	key := decodeBytes(t, expected, "key")
+	if !namespace.IsLeaseKey(key) {
+		return
+	}
+	deadline := getInteger(t, expected, "expires_at")
+	original := namespace.SuspendLease(key, decodeBytes(t, expected, "value"), deadline, lastRevision)
+	restored := namespace.SuspendLease(key, decodeBytes(t, row, "value"), 0, 0)
+	snapshotDelay := time.Duration(original.RemainingMicroseconds-restored.RemainingMicroseconds) * time.Microsecond
+	if row["expires_at"] != nil || restored.TTLSeconds != original.TTLSeconds || snapshotDelay < 0 || snapshotDelay >= time.Minute {
+		t.Fatalf("the restored row %v has the lease %+v; expected %+v without a deadline", row, restored, original)
+	}
+	delete(expected, "expires_at")
+	delete(expected, "value_base64")
+}
+
+// decodeBytes returns the field name of row, which is text or, with the suffix _base64, binary.
+func decodeBytes(t *testing.T, row jsonObject, name string) []byte {
+	t.Helper()
+	if text, isText := row[name].(string); isText {
+		return []byte(text)
+	}
+	decoded, err := base64.StdEncoding.DecodeString(getField[string](t, row, name+"_base64"))
+	requireNoError(t, err)
+	return decoded
 }
