@@ -32,6 +32,7 @@ type epochState struct {
 	isPendingCheckScheduled, isPendingQueryRunning bool
 	// The remaining fields are safe for concurrent use.
 	pendingRecoveries                                    pendingRecoveries
+	rootKnowledge                                        rootKnowledge
 	isolationWarning, pendingWarning, pendingRootWarning sync.Once
 }
 
@@ -43,7 +44,7 @@ func (n *Node) startRecoveryService() {
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
-		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins,
+		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins, KnowsRootRecoveries: n.knowsRootRecoveries,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
@@ -103,9 +104,13 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 // mayBeSuperseded is multiraft.Config.MayBeSuperseded.
 func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
 	awaited := newest.ListReplicas()
-	if group.GetID() != directory.RootGroupID && !newest.IsJoint() && n.GetDirectory().SpansRegions(newest.Voters) {
+	if group.GetID() == directory.RootGroupID {
+		// A superseded root refuses changes instead (checkRootRecoveries).
+		return false
+	}
+	if len(newest.ListMirrors()) == 0 && !newest.IsJoint() && n.GetDirectory().SpansRegions(newest.Voters) {
 		// Like the root, a majority of such voters must restart without the region of the others.
-		awaited = newest.ListMirrors()
+		awaited = nil
 	}
 	// This includes a mirror that a move is promoting.
 	hasMirrors := slices.ContainsFunc(awaited, func(replica directory.ReplicaID) bool {
@@ -115,7 +120,7 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
 		hasMirrors && n.endpoint.KnowsRecoveriesOf(awaited)
 	current := n.GetDirectory()
-	if group.GetID() == directory.RootGroupID || knowsRecoveries && current.RecoveryVersion == 0 {
+	if knowsRecoveries && current.RecoveryVersion == 0 {
 		return false
 	}
 	owner := n.findOwner(current, group.GetID())

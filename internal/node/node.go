@@ -287,6 +287,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 		FloorWorkers:    executors.NewExecutor(FloorExecutor, 1),
 		GetMajorityTime: n.clock.GetMajorityTime,
+		CheckRecoveries: n.checkRootRecoveries,
 		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})
 	n.Root = root.NewClient(root.ClientConfig{

@@ -137,6 +137,8 @@ func (n *Node) encodePendingRecoveries() (encoded []byte) {
 // even if each write of this node outlasts the call.
 func (n *Node) storePendingRecovery(pending recovery.Pending, done func()) {
 	entry := n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), true)
+	// The operator has confirmed that the silent nodes are stopped.
+	n.rootKnowledge.isConfirmed.Store(true)
 	if entry.isDurable.Load() {
 		done()
 		return

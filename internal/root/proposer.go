@@ -103,7 +103,7 @@ func (m *machine) Flush() {
 // servePrepare completes change with what its entry needs from the state and the cut
 // log. Whether the change succeeds is decided only when the entry is applied.
 func (m *machine) servePrepare(incoming *request, change *state.Change) {
-	if m.refuseWithoutLeader(incoming) {
+	if m.refuseWithoutLeader(incoming) || m.refuseUnsafeChange(incoming, change) {
 		return
 	}
 	finish := func() {
@@ -159,6 +159,9 @@ func (m *machine) proposeChange(incoming *request, change *state.Change) {
 	if m.isStalled() {
 		incoming.sendError(newUnavailable("the root leader on node %d has committed no entry for over %v",
 			m.service.config.Endpoint.GetNodeID(), maxSilence))
+		return
+	}
+	if m.group.IsLeader() && m.refuseUnsafeChange(incoming, change) {
 		return
 	}
 	if change.Access != nil {

@@ -67,6 +67,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnLeaderChange, if set, runs on any goroutine after the result of GetLeader may have changed.
 	OnLeaderChange func()
+	// CheckRecoveries, if set, returns an error while a recovery may have superseded epoch, that of the local replica.
+	CheckRecoveries func(epoch directory.Epoch) *cutlinev1.Error
 	// GetMajorityTime is clock.Cluster.GetMajorityTime; nil selects the time of Clock.
 	GetMajorityTime func() (now int64, isConfirmed bool)
 	// SegmentCutCount bounds the cuts in a segment of the cut log; 0 selects the default.

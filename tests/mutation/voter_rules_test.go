@@ -43,7 +43,7 @@ var voterRuleMutations = []mutation{
 	{
 		name: "await_lost_region_after_restart", path: "internal/node/epochs.go",
 		scenario:    "TestMajorityOfSpanningCellRestartsWithoutLostRegion",
-		original:    "awaited = newest.ListMirrors()",
+		original:    "awaited = nil",
 		replacement: "awaited = newest.ListReplicas()",
 	},
 	{

@@ -128,7 +128,7 @@ func (o *Observation) checkCells() (warnings []string) {
 // checkSingleVoters names the groups that have a leader, and have added no voter since their recovery.
 func (o *Observation) checkSingleVoters() (warnings []string) {
 	if o.Status.Root.Leader != "" && o.Groups[directory.RootGroupID].VoterCount == 1 {
-		warnings = append(warnings, "the root has one voter, so new cuts, pins, rules and grants are on one disk")
+		warnings = append(warnings, "the root has one voter, so new cuts are on one disk, and pins, rules and grants cannot be changed")
 	}
 	var ids []string
 	for _, cell := range o.Status.Cells {

@@ -42,32 +42,51 @@ type call struct {
 
 type savedVersion struct {
 	RecoveryVersion uint64 `json:"saved_recovery_version"`
+	// NewestRootEpoch is nil unless Config.KnowsRootRecoveries is true.
+	NewestRootEpoch *directory.Epoch `json:"newest_root_epoch,omitempty"`
+}
+
+func (s *Service) buildSavedVersion() savedVersion {
+	saved := savedVersion{RecoveryVersion: s.config.GetSavedRecoveryVersion()}
+	if s.config.KnowsRootRecoveries() {
+		saved.NewestRootEpoch = new(s.config.GetDirectory().Root.GetEpoch())
+	}
+	return saved
+}
+
+// ConfirmRootEpoch calls onConfirmed, on Config.Loop, if node knows that the root has no later epoch than epoch.
+func (s *Service) ConfirmRootEpoch(node directory.NodeID, epoch directory.Epoch, onConfirmed func()) {
+	s.fetchSavedVersion(node, func(saved savedVersion) {
+		if saved.NewestRootEpoch != nil && *saved.NewestRootEpoch <= epoch {
+			onConfirmed()
+		}
+	})
 }
 
 // CheckSavedVersion calls onSaved, on Config.Loop, if node has saved a directory with at least recoveryVersion.
 func (s *Service) CheckSavedVersion(node directory.NodeID, recoveryVersion uint64, onSaved func()) {
-	s.fetchSavedVersion(node, func(saved uint64) {
-		if saved >= recoveryVersion {
+	s.fetchSavedVersion(node, func(saved savedVersion) {
+		if saved.RecoveryVersion >= recoveryVersion {
 			onSaved()
 		}
 	})
 }
 
-// fetchSavedVersion passes savedVersion.RecoveryVersion to onResponse, unless the call fails.
-func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(uint64)) {
+// fetchSavedVersion passes the savedVersion of node to onResponse, unless the call fails.
+func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(savedVersion)) {
 	s.callNodes([]directory.NodeID{node}, &call{GetSavedVersion: true}, func(responses map[directory.NodeID][]byte) {
 		var saved savedVersion
 		// The missing response of a failed call does not decode.
 		if json.Unmarshal(responses[node], &saved) == nil {
-			onResponse(saved.RecoveryVersion)
+			onResponse(saved)
 		}
 	})
 }
 
 // FetchRecoveredDirectory adopts the directory of node if that has saved a recovery which this node lacks.
 func (s *Service) FetchRecoveredDirectory(node directory.NodeID) {
-	s.fetchSavedVersion(node, func(saved uint64) {
-		if saved <= s.config.GetDirectory().Version {
+	s.fetchSavedVersion(node, func(saved savedVersion) {
+		if saved.RecoveryVersion <= s.config.GetDirectory().Version {
 			return
 		}
 		s.callNodes([]directory.NodeID{node}, &call{GetDirectory: true}, func(responses map[directory.NodeID][]byte) {
@@ -107,7 +126,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		case len(request.ListPartsOf) > 0:
 			respond(json.Marshal(s.buildPartReport(request.ListPartsOf)))
 		case request.GetSavedVersion:
-			respond(json.Marshal(savedVersion{RecoveryVersion: s.config.GetSavedRecoveryVersion()}))
+			respond(json.Marshal(s.buildSavedVersion()))
 		case request.StorePending != nil:
 			since := s.config.Clock.GetElapsed() - request.StartInterval
 			s.config.StorePending(*request.StorePending, func() {

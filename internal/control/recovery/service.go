@@ -48,6 +48,8 @@ type Config struct {
 	StorePending func(pending Pending, done func())
 	// ListPending returns the stored and received recoveries that are unresolved.
 	ListPending func() []Pending
+	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.
+	KnowsRootRecoveries func() bool
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
 	// PrepareEpoch is root.Service.PrepareEpoch.

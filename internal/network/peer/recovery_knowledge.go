@@ -13,7 +13,7 @@ import (
 // started node therefore knows all recoveries only once it has the directory that its replies name, and these come
 //
 //   - from a node of another region that knows all recoveries, or
-//   - from the nodes of all root replicas, because each recovery needs one of them, and from another region.
+//   - from the nodes of all root replicas, because each recovery needs one of them, and from each other region.
 
 // recoveryQueryTickCount is the number of ticks between two rounds of queries.
 const recoveryQueryTickCount = 2
@@ -23,8 +23,8 @@ type recoveryKnowledge struct {
 	isComplete atomic.Bool
 	// reportedVersion is the highest directory.Directory.RecoveryVersion of any reply.
 	reportedVersion atomic.Uint64
-	// hasRemoteReply is set by a reply from another region, and hasCompleteReply if its sender knew all recoveries.
-	hasRemoteReply, hasCompleteReply bool
+	// hasCompleteReply is set by a reply from another region whose sender knew all recoveries.
+	hasCompleteReply bool
 	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
 	encodePending    func() []byte
@@ -76,22 +76,49 @@ func (e *Endpoint) getRecoveryVersion() uint64 {
 func (e *Endpoint) KnowsAllRecoveries() bool { return e.recoveries.isComplete.Load() }
 
 // KnowsRecoveriesOf reports whether the directory has every recovery of the group with replicas that preceded the
-// start of this node, as far as a dead zone permits. The silence of one replica is excused if a majority of the root
-// and the other zones of its region have replied, because a recovered cell needs a second zone there for a write.
+// start of this node, as far as a dead zone permits. It needs the replies of a majority of the root, because a cell can
+// also be recovered without any of its replicas. The silence of a replica is excused if the other zones of its region have
+// replied, because a recovered group needs a second zone there for a write.
 func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
 	cluster := e.directory.Load()
-	silentNodes := e.querySilentNodes(directory.ListNodes(replicas))
-	if len(silentNodes) == 1 && cluster.GetNode(silentNodes[0]) != nil && e.hasRootMajorityReplied(cluster) {
-		excused := cluster.GetNode(silentNodes[0])
-		witnesses := slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(excused.Region)), func(node directory.NodeID) bool {
-			return cluster.GetNode(node).Zone == excused.Zone || e.IsRetired(node)
-		})
-		// A region of one zone may have got its second one since this directory.
-		if len(witnesses) > 0 {
-			silentNodes = e.querySilentNodes(witnesses)
+	hasReplies := e.hasRootMajorityReplied(cluster)
+	for _, silent := range e.querySilentNodes(directory.ListNodes(replicas)) {
+		hasReplies = e.haveOtherZonesReplied(cluster, cluster.GetNode(silent)) && hasReplies
+	}
+	return hasReplies && e.hasReportedRecoveries()
+}
+
+// KnowsRootRecoveries is KnowsRecoveriesOf for the root. An operator excuses a silent node by decommissioning it.
+func (e *Endpoint) KnowsRootRecoveries() bool {
+	cluster := e.directory.Load()
+	awaited := slices.DeleteFunc(slices.Clone(cluster.Root.ListReplicas()), func(replica directory.ReplicaID) bool {
+		return !cluster.GetNode(replica.GetNode()).IsActive()
+	})
+	return e.KnowsAllRecoveries() || e.KnowsRecoveriesOf(awaited) && e.haveAllRegionsReplied(cluster)
+}
+
+// haveOtherZonesReplied is false if silent is nil.
+func (e *Endpoint) haveOtherZonesReplied(cluster *directory.Directory, silent *directory.Node) bool {
+	if silent == nil {
+		return false
+	}
+	witnesses := slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(silent.Region)), func(node directory.NodeID) bool {
+		return cluster.GetNode(node).Zone == silent.Zone || e.IsRetired(node)
+	})
+	// A region of one zone may have got its second one since this directory.
+	return len(witnesses) > 0 && len(e.querySilentNodes(witnesses)) == 0
+}
+
+// haveAllRegionsReplied reports whether each region with an active node has sent a reply. The replies of the root
+// replicas do not imply that, because a superseded root replaces its silent replicas like any other.
+func (e *Endpoint) haveAllRegionsReplied(cluster *directory.Directory) bool {
+	hasReplied := map[string]bool{cluster.GetNode(e.config.Self).Region: true}
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; !hasReplied[node.Region] && !node.Retired {
+			hasReplied[node.Region] = e.getPeer(node.ID).hasRecoveryReply.Load()
 		}
 	}
-	return len(silentNodes) == 0 && e.hasReportedRecoveries()
+	return !slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool { return node.IsActive() && !hasReplied[node.Region] })
 }
 
 func (e *Endpoint) hasRootMajorityReplied(cluster *directory.Directory) bool {
@@ -124,7 +151,6 @@ func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64
 	knowledge.reportedVersion.Store(max(knowledge.reportedVersion.Load(), recoveryVersion))
 	sender.hasRecoveryReply.Store(true)
 	if !e.IsRegional(sender.id) {
-		knowledge.hasRemoteReply = true
 		knowledge.hasCompleteReply = knowledge.hasCompleteReply || knowsAllRecoveries
 	}
 }
@@ -140,7 +166,7 @@ func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 		return node.Region == ownRegion || node.Retired
 	})
 	hasRootReplies := len(e.querySilentNodes(directory.ListNodes(cluster.Root.ListReplicas()))) == 0
-	hasReplies := knowledge.hasCompleteReply || hasRootReplies && (knowledge.hasRemoteReply || len(remoteNodes) == 0)
+	hasReplies := knowledge.hasCompleteReply || hasRootReplies && e.haveAllRegionsReplied(cluster)
 	if hasReplies && e.hasReportedRecoveries() {
 		knowledge.isComplete.Store(true)
 		return

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// A majority of the root that restarts in isolation may have been recovered elsewhere. It must still seal cuts and
+// repair itself, because the silent nodes may be lost, but the recovered root would drop the changes of its users.
+
+const rootEpochQueryInterval = 100 * time.Millisecond
+
+// rootKnowledge is safe for concurrent use.
+type rootKnowledge struct {
+	// isConfirmed is set once the directory has each recovery of the root that preceded the start of this node.
+	isConfirmed atomic.Bool
+	// nextQueryAt is an elapsed time.
+	nextQueryAt atomic.Int64
+}
+
+// knowsRootRecoveries is recovery.Config.KnowsRootRecoveries.
+func (n *Node) knowsRootRecoveries() bool {
+	if !n.rootKnowledge.isConfirmed.Load() && n.endpoint.KnowsRootRecoveries() {
+		n.rootKnowledge.isConfirmed.Store(true)
+	}
+	// A reply adds its pending recoveries before it counts.
+	return n.rootKnowledge.isConfirmed.Load() && !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
+}
+
+func (n *Node) getRootEpoch() directory.Epoch {
+	epoch := n.GetDirectory().Root.GetEpoch()
+	if group := n.Host.GetGroup(directory.RootGroupID); group != nil {
+		epoch = max(epoch, group.GetMembership().GetEpoch())
+	}
+	return epoch
+}
+
+// checkRootRecoveries is root.Config.CheckRecoveries.
+func (n *Node) checkRootRecoveries(epoch directory.Epoch) *cutlinev1.Error {
+	if n.knowsRootRecoveries() && n.GetDirectory().Root.GetEpoch() <= epoch {
+		return nil
+	}
+	n.queryRootEpoch(epoch)
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the root accepts no change of pins, rules, grants or namespaces, because it may have been recovered before node %s "+
+			"has started; connect the nodes that are down, or decommission them if they are lost", n.config.Identity.Name)
+}
+
+// queryRootEpoch asks the other root replicas to confirm epoch, so that a restart of one node at a time keeps the knowledge.
+func (n *Node) queryRootEpoch(epoch directory.Epoch) {
+	now, knowledge := int64(n.clock.GetElapsed()), &n.rootKnowledge
+	dueAt := knowledge.nextQueryAt.Load()
+	if now < dueAt || !knowledge.nextQueryAt.CompareAndSwap(dueAt, now+int64(rootEpochQueryInterval)) {
+		return
+	}
+	for _, other := range directory.ListNodes(n.GetDirectory().Root.ListReplicas()) {
+		if other != n.endpoint.GetNodeID() {
+			n.Recovery.ConfirmRootEpoch(other, epoch, func() { knowledge.isConfirmed.Store(true) })
+		}
+	}
+}

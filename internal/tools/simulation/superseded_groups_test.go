@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// sendRootChanges creates a pin and a rule with name through gateway, in one attempt each, and returns their errors.
+func (s *scenario) sendRootChanges(name string, gateway *Node) []error {
+	_, pinErr := awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+		snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: s.GetTrueTime() + time.Hour.Microseconds()}}
+		running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: name, Snapshot: snapshot}, attemptTimeout, respond)
+	})
+	_, ruleErr := awaitRequest(s, gateway, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+		request := &cutlinev1.SetRuleRequest{Prefix: []byte(name), RetentionMs: new(uint64(time.Hour.Milliseconds()))}
+		running.SetRule(request, attemptTimeout, respond)
+	})
+	return []error{pinErr, ruleErr}
+}
+
+func (s *scenario) requireRootRefusesChanges(name string, gateway *Node) {
+	for _, err := range s.sendRootChanges(name, gateway) {
+		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"a change of the root has returned %v; expected UNAVAILABLE", err)
+	}
+}
+
+func (s *scenario) requireRootAcceptsChanges(name string, gateway *Node) {
+	for _, err := range s.sendRootChanges(name, gateway) {
+		s.requireSuccess(err)
+	}
+}
+
+func TestRecoveredRootAcknowledgesNoChangeFromOneDisk(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		survivor := s.Nodes[2]
+		setGrant(s.Cluster, survivor, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		startLostNodes := cutPower(s.Nodes[:2])
+		s.RecoverGroups(newRootRecovery(), survivor)
+		s.requireRootRefusesChanges("refused", survivor)
+		setGrant(s.Cluster, survivor, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+		s.require(!hasGrant(survivor), "the root with one voter has not applied a revocation")
+		startLostNodes()
+		s.waitForHealth()
+		s.requireRootAcceptsChanges("accepted", survivor)
+	})
+}
+
+func TestRootThatReturnsInIsolationAcknowledgesNoChange(t *testing.T) {
+	options := recoveryOptions
+	options.RegionCount = 2
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		lostNodes, survivors := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		startLostNodes := cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.WaitUntil(RecoveryTimeout, "the root has three voters", func() bool {
+			membership := survivors[0].GetRunning().GetDirectory().Root
+			return len(membership.Voters) == 3 && membership.GetEpoch() == 1 && !membership.IsChanging()
+		})
+		s.requireRootAcceptsChanges("survivor", survivors[0])
+		s.partitionNodes(lostNodes...)
+		startLostNodes()
+		s.waitForLeader(RecoveryTimeout, rootID, lostNodes...)
+		s.requireRootRefusesChanges("refused", lostNodes[0])
+		// The superseded root replaces its silent voter, which must not end the refusal.
+		s.WaitUntil(2*RecoveryTimeout, "the superseded root has no replica in the other region", func() bool {
+			cluster := lostNodes[0].GetRunning().GetDirectory()
+			return !cluster.HasReplicaInRegion(cluster.Root, "r01")
+		})
+		s.requireRootRefusesChanges("refused", lostNodes[0])
+	})
+}
+
+func TestRootAcceptsChangesAfterRestartsWithoutOneNode(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		s.Nodes[2].PowerLoss()
+		restartNodes(s.Nodes[:2]...)
+		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), s.Nodes[:2]...)
+		s.requireRootAcceptsChanges("accepted", s.Nodes[0])
+	})
+}
+
+func TestRestartedRootAcceptsChangesOnceLostRegionIsDecommissioned(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		lostNodes := s.ListRegionNodes(2)
+		survivors := excludeNodes(s.Nodes, lostNodes...)
+		cutPower(s.Nodes)
+		restartNodes(survivors...)
+		s.waitForLeader(RecoveryTimeout, rootID, survivors...)
+		s.requireRootRefusesChanges("refused", survivors[0])
+		operator := s.NewClient("operator", survivors...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
+		for _, lost := range lostNodes {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.DecommissionNode(lost, done) }))
+		}
+		s.requireRootAcceptsChanges("accepted", survivors[0])
+	})
+}
+
+func TestMirroredSpanningCellAwaitsSilentVoter(t *testing.T) {
+	runSeeds(t, newSpanningOptions(), func(s *scenario) {
+		s.spanFirstCell(3)
+		s.MirrorPrefix("", "r03")
+		s.StopLoad()
+		survivors := s.ListRegionNodes(2)
+		lostNodes := excludeNodes(s.Nodes, survivors...)
+		s.Scheduler.RunFor(time.Second)
+		startLostNodes := cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.RecoverGroups(newPrefixRecovery("r00"), survivors...)
+		s.partitionNodes(survivors...)
+		startLostNodes()
+		s.requireNoAdmission(10*time.Second, s.cell.ID, lostNodes)
+	})
+}
+
+// returnAfterEmptyRecovery restarts the voters and the mirror of s.cell in isolation, after a recovery without its keys.
+func (s *scenario) returnAfterEmptyRecovery() (returned []*Node) {
+	s.MirrorPrefix("r02", "r01")
+	s.StopLoad()
+	returned = append(append(returned, s.ListRegionNodes(1)...), s.ListRegionNodes(2)...)
+	survivors := excludeNodes(s.Nodes, returned...)
+	s.Scheduler.RunFor(time.Second)
+	startLostNodes := cutPower(returned)
+	s.runRecovery(newRootRecovery(), true, survivors)
+	request := newPrefixRecovery("r02")
+	request.AllowEmpty = true
+	s.RecoverGroups(request, survivors...)
+	s.partitionNodes(returned...)
+	startLostNodes()
+	return returned
+}
+
+func newEmptyRecoveryOptions(regionCount int) scenarioOptions {
+	options := recoveryOptions
+	options.RegionCount, options.seedCount = regionCount, 1
+	return options
+}
+
+func TestMirroredCellAwaitsMajorityOfRoot(t *testing.T) {
+	runSeeds(t, newEmptyRecoveryOptions(5), func(s *scenario) {
+		s.cell = s.Initial.Cells[s.Initial.FindCellIndex([]byte("r02/c0001"))]
+		s.requireNoAdmission(10*time.Second, s.cell.ID, s.returnAfterEmptyRecovery())
+	})
+}
+
+// This test passes while its entry in the README's known issues is true.
+func TestKnownBugEmptiedMirroredCellServesWithSupersededRoot(t *testing.T) {
+	runSeeds(t, newEmptyRecoveryOptions(3), func(s *scenario) {
+		s.waitForLeader(RecoveryTimeout, s.cell.ID, s.returnAfterEmptyRecovery()...)
+	})
+}
