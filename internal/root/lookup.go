@@ -99,10 +99,11 @@ func (m *machine) readCut(query cut.Query, done cutCallback) {
 
 // findByNumber requires that the cut with number is published.
 func (m *machine) findByNumber(number uint64, done cutCallback) {
-	if err := m.checkLostCuts(number); err != nil {
-		done(nil, err)
-	} else if pinned := m.state.FindPinnedCut(number); pinned != nil {
+	// A recovery of the root restores the pin of a lost cut with that cut.
+	if pinned := m.state.FindPinnedCut(number); pinned != nil && apimodel.CheckCutExisted(m.state.Directory, number) == nil {
 		done(pinned, nil)
+	} else if err := m.checkLostCuts(number); err != nil {
+		done(nil, err)
 	} else if number < m.state.Floor.Number {
 		done(nil, m.state.NewExpiredError(number))
 	} else {

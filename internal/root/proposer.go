@@ -193,9 +193,11 @@ func (m *machine) proposeChange(incoming *request, change *state.Change) {
 // finishCommits answers every attempt of the change that has result.
 func (m *machine) finishCommits(result *state.Result) {
 	m.proposer.commits = slices.DeleteFunc(m.proposer.commits, func(waiting commit) bool {
-		switch {
-		case waiting.change.ID != result.ID:
+		if waiting.change.ID != result.ID {
 			return false
+		}
+		waiting.request.response.rootIndex = m.state.Index
+		switch {
 		case result.Error != nil:
 			waiting.request.sendError(result.Error)
 		case result.Pin != nil:

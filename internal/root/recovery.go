@@ -52,11 +52,11 @@ func (*machine) MayKeepUncommitted(proposal []byte) bool { return state.IsIndepe
 func (m *machine) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
 ) [][]byte {
-	var heldPins []state.HeldPin
-	if stored := m.service.heldPins.Load(); stored != nil {
-		heldPins = *stored
+	var pins state.SurvivingPins
+	if stored := m.service.survivingPins.Load(); stored != nil {
+		pins = *stored
 	}
-	return m.state.BuildEpochEntries(first, cluster, heldPins, uncommitted, m.service.epochAuthorID.Load())
+	return m.state.BuildRecoveryEntries(first, cluster, pins, uncommitted, m.service.epochAuthorID.Load())
 }
 
 // GetDirectory returns the last directory that a local replica has applied, or nil.
@@ -64,8 +64,8 @@ func (s *Service) GetDirectory() *directory.Directory { return s.cluster.Load() 
 
 // PrepareEpoch passes the pins of the survivors, and the principal of the recovery, to the next epoch that the local
 // replica starts.
-func (s *Service) PrepareEpoch(held []state.HeldPin, authorID uint32) {
-	s.heldPins.Store(&held)
+func (s *Service) PrepareEpoch(pins state.SurvivingPins, authorID uint32) {
+	s.survivingPins.Store(&pins)
 	s.epochAuthorID.Store(authorID)
 }
 

@@ -85,7 +85,7 @@ type Service struct {
 	// cluster is the last directory of a local replica, or nil. It outlives the
 	// machine, so a node still relays summaries while it fetches a checkpoint.
 	cluster          atomic.Pointer[directory.Directory]
-	heldPins         atomic.Pointer[[]state.HeldPin]
+	survivingPins    atomic.Pointer[state.SurvivingPins]
 	epochAuthorID    atomic.Uint32
 	requestCount     atomic.Int64
 	directoryUpdates directory.UpdateIndex

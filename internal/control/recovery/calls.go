@@ -34,6 +34,8 @@ type call struct {
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
 	HeldPins     []state.HeldPin       `json:"held_pins,omitempty"`
+	// AcknowledgedPins also comes with StartEpoch. Release 0.4 ignores it.
+	AcknowledgedPins []state.AcknowledgedPinChange `json:"acknowledged_pins,omitempty"`
 	// AuthorID is the principal that requested StartEpoch, or 0. Releases without an audit log ignore it.
 	AuthorID uint32 `json:"author_id,omitempty"`
 	// AbandonEpoch succeeds if the root replica has not started that epoch, and makes it refuse a delayed StartEpoch.
@@ -179,7 +181,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		return
 	}
 	s.attemptedEpoch = epoch
-	s.config.PrepareEpoch(request.HeldPins, request.AuthorID)
+	s.config.PrepareEpoch(state.SurvivingPins{Held: request.HeldPins, Acknowledged: request.AcknowledgedPins}, request.AuthorID)
 	s.config.Clock.PermitStartAlone()
 	s.startRootEpoch(group, *request.StartEpoch, newest, done)
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"maps"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -83,6 +84,18 @@ func (s *survey) listSentPinChanges(sealedAt int64, epoch directory.Epoch) (chan
 		for _, sent := range report.Pins.Sent {
 			if sent.RootEpoch < epoch && (sent.EndedAt == 0 || sent.EndedAt+clock.MaxRegionOffset >= sealedAt) {
 				changes = append(changes, sent.PinChange)
+			}
+		}
+	}
+	return changes
+}
+
+// listAcknowledgedPinChanges returns the successful changes of the survivors that the root replica on source may lack.
+func (s *survey) listAcknowledgedPinChanges(source directory.NodeID) (changes []state.AcknowledgedPinChange) {
+	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, sent := range s.reports[node].Pins.Sent {
+			if sent.Acknowledged != nil && sent.Acknowledged.RootIndex > s.reports[source].Pins.Log.Index {
+				changes = append(changes, *sent.Acknowledged)
 			}
 		}
 	}

@@ -53,7 +53,7 @@ type Config struct {
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
 	// PrepareEpoch is root.Service.PrepareEpoch.
-	PrepareEpoch func(held []state.HeldPin, authorID uint32)
+	PrepareEpoch func(pins state.SurvivingPins, authorID uint32)
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -209,6 +209,7 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 		}
 		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
 		start.AuthorID = c.authorID
+		start.AcknowledgedPins = c.survey.listAcknowledgedPinChanges(planned.root.Voters[0].GetNode())
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {
 			c.done(planned.markStarting(), nil)

@@ -34,9 +34,8 @@ func (s *State) recreatePin(name string) (entries [][]byte, isApplied bool) {
 		{CreatePin: &PinRequest{Name: copyName, SourcePin: name, IsTemporary: true, TTL: time.Minute}}, {DeletePin: &name},
 		{CreatePin: &PinRequest{Name: name, SourcePin: copyName}}, {DeletePin: &copyName},
 	} {
-		change.ID, change.PinChangeCount = RequestID{0, s.Index}, s.PinChangeCount
-		entry := EncodeChangeEntry(0, &change)
-		if outcome, err := s.Apply(entry); err != nil || outcome.Result.Error != nil {
+		entry, isApplied := s.applyRecoveryChange(change)
+		if !isApplied {
 			return nil, false
 		}
 		entries = append(entries, entry)

@@ -115,7 +115,9 @@ func TestKnownBugFirstCutsOfRecoveredRootAreExpiredForReturningRegion(t *testing
 
 // recoverRootThatMissedPin creates the pin "audit" while one root voter is down, and recovers the root from that voter.
 // It returns a survivor, the write that the pin keeps, and the loss that the plan has reported.
-func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *checker.Operation, *cutlinev1.PinLoss) {
+func (s *scenario) recoverRootThatMissedPin(
+	pinAge time.Duration, isSenderLost bool,
+) (*Node, *checker.Operation, *cutlinev1.PinLoss) {
 	s.StopLoad()
 	rootNodes := s.ListReplicaNodes(rootID)
 	source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
@@ -123,7 +125,11 @@ func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *check
 	source.Kill()
 	write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivors...)
 	request := &cutlinev1.CreatePinRequest{Name: "audit", Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: write.Revision}}}
-	_, err := awaitRequest(s, survivors[0], func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+	sender := survivors[0]
+	if isSenderLost {
+		sender = lostNodes[0]
+	}
+	_, err := awaitRequest(s, sender, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
 		running.Root.CreatePin(request, attemptTimeout, respond)
 	})
 	s.requireSuccess(err)
@@ -143,9 +149,13 @@ func newMissedPinOptions() scenarioOptions {
 	return options
 }
 
-func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
+func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) { requireHeldPinIsKept(t, true) }
+
+func TestRecoveredRootKeepsPinThatSurvivorsHoldAndHaveSent(t *testing.T) { requireHeldPinIsKept(t, false) }
+
+func requireHeldPinIsKept(t *testing.T, isSenderLost bool) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
-		survivor, write, loss := s.recoverRootThatMissedPin(3 * shortRetention.Retention)
+		survivor, write, loss := s.recoverRootThatMissedPin(3*shortRetention.Retention, isSenderLost)
 		s.require(slices.Contains(loss.Pins, "audit"), "the plan reports {%v}; expected the pin audit", loss)
 		s.waitForCollection(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivor).Revision, s.ListReplicaNodes(s.cell.ID)...)
 		pin, err := awaitRequest(s, survivor, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
@@ -160,9 +170,8 @@ func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
 
 func TestRecoveryOfRootReportsLostPinWithinWindow(t *testing.T) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
-		survivor, write, loss := s.recoverRootThatMissedPin(0)
-		code := cutlinev1.ConvertError(s.getPinError("audit", survivor)).GetCode()
-		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the pin has the code %v; expected NOT_FOUND", code)
+		survivor, write, loss := s.recoverRootThatMissedPin(0, false)
+		s.requireSuccess(s.getPinError("audit", survivor))
 		isReported := slices.Equal(loss.Pins, []string{"audit"}) && 0 < loss.LostAfterTime && loss.LostAfterTime < write.Revision
 		s.require(isReported, "the plan reports {%v}; expected the pin audit, and a time before %d", loss, write.Revision)
 	})

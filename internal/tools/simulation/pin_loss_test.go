@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
 )
@@ -135,5 +137,67 @@ func TestRecoveryOfRootReportsRetainedPin(t *testing.T) {
 		source.Start()
 		loss := s.planPinLoss(survivors...)
 		s.require(slices.Contains(loss.Pins, "retained"), "the plan reports {%v}; expected the pin retained", loss)
+	})
+}
+
+// The source has missed these changes, and the retention of no survivor has their pins yet.
+func TestRecoveryOfRootRepeatsAcknowledgedPinChanges(t *testing.T) {
+	options := newMissedPinOptions()
+	options.Retention = time.Minute
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
+		rootNodes := s.ListReplicaNodes(rootID)
+		lostNodes, survivors := excludeNodes(rootNodes, source), excludeNodes(s.Nodes, rootNodes...)
+		sendChange := func(gateway *Node, send func(running *node.Node, done func(error))) {
+			_, err := awaitRequest(s, gateway, func(running *node.Node, respond func(struct{}, error)) {
+				send(running, func(err error) { respond(struct{}{}, err) })
+			})
+			s.requireSuccess(err)
+		}
+		s.createPinAndSchedule("reused", survivors[0])
+		s.createPinAndSchedule("deleted", survivors[0])
+		s.Scheduler.RunFor(3 * time.Second)
+		source.Kill()
+		for _, name := range []string{"reused", "deleted"} {
+			sendChange(survivors[1], func(running *node.Node, done func(error)) {
+				running.Root.DeletePin(name, nil, attemptTimeout, done)
+			})
+			sendChange(survivors[1], func(running *node.Node, done func(error)) {
+				running.Root.DeletePinSchedule(name, nil, attemptTimeout, done)
+			})
+		}
+		s.Scheduler.RunFor(2 * time.Second)
+		expected := []*cutlinev1.Pin{s.createPinAndSchedule("new", survivors[0]), s.createPinAndSchedule("reused", survivors[0])}
+		getCut := func(pin *cutlinev1.Pin) *cutlinev1.Cut {
+			found, err := awaitRequest(s, survivors[1], func(running *node.Node, respond func(*cutlinev1.Cut, error)) {
+				selector := &cutlinev1.GetCutRequest_Number{Number: pin.Snapshot.GetCut()}
+				running.Root.GetCut(&cutlinev1.GetCutRequest{Selector: selector, Ranges: new(cutlinev1.KeyRange)}, attemptTimeout, respond)
+			})
+			s.requireSuccess(err)
+			return found
+		}
+		expectedCut := getCut(expected[0])
+		s.Scheduler.RunFor(time.Second)
+		cutPower(lostNodes)
+		source.Start()
+		s.RecoverGroups(newRootRecovery(), survivors...)
+
+		for _, created := range expected {
+			restored, err := awaitRequest(s, survivors[0], func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+				running.Root.GetPin(created.Name, attemptTimeout, respond)
+			})
+			s.require(err == nil && proto.Equal(restored.Snapshot, created.Snapshot), "got {%v} and error %v; expected {%v}", restored, err, created)
+		}
+		restoredCut := getCut(expected[0])
+		s.require(proto.Equal(restoredCut, expectedCut), "the pinned cut is {%v}; expected {%v}", restoredCut, expectedCut)
+		s.require(cutlinev1.ConvertError(s.getPinError("deleted", survivors[0])).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"the recovery has undone the deletion of a pin")
+		listed, err := awaitRequest(s, survivors[0], func(running *node.Node, respond func(*cutlinev1.ListPinSchedulesResponse, error)) {
+			running.Root.ListPinSchedules(attemptTimeout, respond)
+		})
+		schedules := listed.GetSchedules()
+		s.require(err == nil && len(schedules) == 2 && schedules[0].Name == "new" && schedules[1].Name == "reused",
+			"the schedules are %v with error %v; expected new and reused", schedules, err)
 	})
 }
