@@ -158,3 +158,17 @@ func TestKnownBugEmptiedMirroredCellServesWithSupersededRoot(t *testing.T) {
 		s.waitForLeader(RecoveryTimeout, s.cell.ID, s.returnAfterEmptyRecovery()...)
 	})
 }
+
+// This test passes while its entry in the README's known issues is true.
+func TestKnownBugRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesChanges(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		survivor, majority := s.Nodes[2], s.Nodes[:2]
+		startMajority := cutPower(majority)
+		s.RecoverGroups(newRootRecovery(), survivor)
+		s.partitionNodes(survivor)
+		startMajority()
+		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), majority...)
+		s.requireRootAcceptsChanges("dropped", majority[0])
+	})
+}
