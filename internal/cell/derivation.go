@@ -40,3 +40,8 @@ func (c *Cell) DeriveState(
 	c.addLostInterval(lost)
 	return c.captureChildState(keys), nil
 }
+
+// MarkHistoryLost makes the lost interval of DeriveState include all revisions of c.
+func (c *Cell) MarkHistoryLost() {
+	c.lostIntervals = []directory.LostInterval{{Through: max(1, c.revision)}}
+}

@@ -90,6 +90,9 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 			{"start", string(group.Start)}, {"end", string(group.End)},
 			{"lost_after", group.LostAfter}, {"lost_through", group.LostThrough},
 		}
+		if len(group.Checkpoints) > 0 {
+			fields = append(fields, object{{"checkpoints", group.Checkpoints}}...)
+		}
 		if pinLoss != nil && index == len(groups)-1 {
 			fields = append(fields, object{
 				{"pins_lost_after", pinLoss.LostAfterTime},
@@ -109,7 +112,23 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 	if o.isJSON() {
 		return nil
 	}
-	return o.printResult(nil, formatTable(table)+formatPinLoss(pinLoss)+formatTransactions(response))
+	return o.printResult(nil, formatTable(table)+formatCheckpoints(groups)+formatPinLoss(pinLoss)+formatTransactions(response))
+}
+
+// formatCheckpoints returns the paragraph about the fenced and abandoned replicas of groups, if there are any.
+func formatCheckpoints(groups []*cutlinev1.GroupRecovery) string {
+	table := [][]string{{"GROUP", "IS SOURCE", "CHECKPOINT"}}
+	for _, group := range groups {
+		isSource := group.Source != "" && !group.Empty
+		for _, path := range group.Checkpoints {
+			table = append(table, []string{fmt.Sprintf("cell %d", group.Id), fmt.Sprint(isSource), formatText(path)})
+		}
+	}
+	if len(table) == 1 {
+		return ""
+	}
+	return "\n\nNo running replica has the keys of these cells, but a fenced or abandoned one has some; " +
+		"`cutline inspect` prints them:\n" + formatTable(table)
 }
 
 func describeTransaction(part *cutlinev1.TransactionInDoubt) object {

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,7 +13,9 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 // abandonedDataDelay is how long disk space must be short before abandoned data is freed. It exceeds cut.LagThreshold,
@@ -54,15 +55,73 @@ func (d *Disk) recoverJoinTarget() error {
 	return err
 }
 
+// removeReplacedData deletes abandoned data that no group of current counts on. The WAL stays with the fenced
+// checkpoints, because it has their last writes.
+func (d *Disk) removeReplacedData(current *directory.Directory) error {
+	return d.visitAbandonedData(current, func(former directory.NodeID, path string) error {
+		groupsPath := filepath.Join(path, groupsName)
+		if err := d.removeReplacedStoresOf(former, groupsPath, current); err != nil || current.HasReplicaOn(former) {
+			return err
+		}
+		fencedNames, err := d.config.FS.List(filepath.Join(path, multiraft.FencedDirectoryName))
+		switch {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return err
+		case len(fencedNames) > 0:
+			return d.config.FS.RemoveAll(groupsPath)
+		default:
+			return d.config.FS.RemoveAll(path)
+		}
+	})
+}
+
 // removeReplacedStores deletes each abandoned checkpoint whose group has replaced that replica. The copies
 // of the other groups may need its space.
 func (d *Disk) removeReplacedStores(current *directory.Directory) error {
+	return d.visitAbandonedData(current, func(former directory.NodeID, path string) error {
+		return d.removeReplacedStoresOf(former, filepath.Join(path, groupsName), current)
+	})
+}
+
+// visitAbandonedData calls visit for the data of each retired node, unless a recovery is still reading it.
+func (d *Disk) visitAbandonedData(current *directory.Directory, visit func(former directory.NodeID, path string) error) error {
 	names, err := d.config.FS.List(d.config.Path)
 	for _, name := range names {
 		diskID, isData := strings.CutPrefix(name, dataPrefix)
-		if former := current.FindNodeByDisk(diskID); isData && diskID != d.GetID() && former != nil && former.Retired {
-			err = errors.Join(err, d.removeReplacedStoresOf(former.ID, filepath.Join(d.getPath(name), groupsName), current))
+		isSource := func(cell directory.Cell) bool {
+			return cell.Recovery != nil && strings.HasPrefix(cell.Recovery.SourceCheckpoint, diskID+"/") &&
+				cell.Membership.Generation == cell.Membership.GetEpoch().GetFirstGeneration()
 		}
+		former := current.FindNodeByDisk(diskID)
+		if isData && diskID != d.GetID() && former != nil && former.Retired && !slices.ContainsFunc(current.Cells, isSource) {
+			err = errors.Join(err, visit(former.ID, d.getPath(name)))
+		}
+	}
+	return err
+}
+
+// discardStore deletes the abandoned checkpoint at path, whose cell is in epoch. If the checkpoint is of an earlier
+// epoch, it may have the only copy of acknowledged writes, and is kept like that of a fenced replica.
+func (d *Disk) discardStore(path string, epoch directory.Epoch) error {
+	if epoch == 0 {
+		return d.config.FS.RemoveAll(path)
+	}
+	store, err := checkpoint.Open(d.config.FS, path)
+	if err != nil && !errors.Is(err, codec.ErrCorrupt) {
+		return err
+	}
+	if err == nil {
+		version := store.Acquire()
+		isReplaced := version.Manifest.Metadata.Membership.GetEpoch() >= epoch
+		version.Release()
+		store.Close()
+		if isReplaced {
+			return d.config.FS.RemoveAll(path)
+		}
+	}
+	fencedPath, err := multiraft.MoveToFencedDirectory(d.config.FS, path)
+	if err == nil {
+		d.config.Logger.Warn("kept the data of an abandoned replica, because its cell was recovered", "path", fencedPath)
 	}
 	return err
 }
@@ -74,9 +133,8 @@ func (d *Disk) removeReplacedStoresOf(former directory.NodeID, groupsPath string
 	}
 	storeNames := map[directory.GroupID][]string{}
 	for _, name := range names {
-		digits, _, _ := strings.Cut(name, "-")
-		if id, err := strconv.ParseUint(digits, 10, 64); err == nil {
-			storeNames[directory.GroupID(id)] = append(storeNames[directory.GroupID(id)], name)
+		if id, isValid := parseStoreName(name); isValid {
+			storeNames[id] = append(storeNames[id], name)
 		}
 	}
 	// The rows of a cell without a checkpoint may be in that of its parent, which precedes it in key order.
@@ -85,7 +143,7 @@ func (d *Disk) removeReplacedStoresOf(former directory.NodeID, groupsPath string
 		isNeeded = isNeeded || cell.Membership.HasNode(former)
 		for _, name := range storeNames[cell.ID] {
 			if !isNeeded {
-				err = errors.Join(err, d.config.FS.RemoveAll(filepath.Join(groupsPath, name)))
+				err = errors.Join(err, d.discardStore(filepath.Join(groupsPath, name), cell.Membership.GetEpoch()))
 			}
 		}
 		isNeeded = isNeeded && len(storeNames[cell.ID]) == 0
@@ -132,7 +190,7 @@ func (n *Node) omitCommittingGroups(latest *cutlinev1.Cut) *directory.Directory 
 			return cell.Range.Overlaps(keyspace.Range{Start: lagging.Start, End: lagging.End})
 		})
 		if !isLagging && n.hasResponsiveMajority(cell.Membership) {
-			cell.Membership = directory.Membership{}
+			cell.Membership = directory.Membership{Generation: cell.Membership.Generation}
 		}
 	}
 	return remaining

@@ -175,16 +175,6 @@ func (d *Disk) saveIdentity(next identity) error {
 	return d.removeEntries(func(name string) bool { return strings.HasPrefix(name, markerPrefix) && name != next.MarkerName })
 }
 
-// removeReplacedData deletes abandoned data that no group of current counts on.
-func (d *Disk) removeReplacedData(current *directory.Directory) error {
-	err := d.removeEntries(func(name string) bool {
-		diskID, isData := strings.CutPrefix(name, dataPrefix)
-		former := current.FindNodeByDisk(diskID)
-		return isData && diskID != d.GetID() && former != nil && former.Retired && !current.HasReplicaOn(former.ID)
-	})
-	return errors.Join(err, d.removeReplacedStores(current))
-}
-
 func (d *Disk) removeEntries(matches func(name string) bool) error {
 	names, err := d.config.FS.List(d.config.Path)
 	for _, name := range names {

@@ -20,6 +20,9 @@ func (n *Node) createSource(cell *directory.Cell) {
 	case cell.Recovery.SourceCell == 0:
 		n.pendingSources[cell.ID] = true
 		n.Host.CreateEmptySource(cell.ID, cell.Membership, replica.NewInitialState(*cell), done)
+	case cell.Recovery.SourceCheckpoint != "":
+		n.pendingSources[cell.ID] = true
+		n.deriveKeptSource(cell, done)
 	case donor != nil:
 		n.pendingSources[cell.ID] = true
 		donor.DeriveSource(cell, n.GetDirectory().FeatureLevel, done)

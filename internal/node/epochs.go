@@ -32,6 +32,7 @@ type epochState struct {
 	isPendingCheckScheduled, isPendingQueryRunning bool
 	// The remaining fields are safe for concurrent use.
 	pendingRecoveries                                    pendingRecoveries
+	kept                                                 keptCheckpoints
 	rootKnowledge                                        rootKnowledge
 	isolationWarning, pendingWarning, pendingRootWarning sync.Once
 }
@@ -45,7 +46,10 @@ func (n *Node) startRecoveryService() {
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
 		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins, KnowsRootRecoveries: n.knowsRootRecoveries,
+		InspectCheckpoints: n.inspectKeptCheckpoints, ListCorruptCheckpoints: n.listCorruptCheckpoints,
 	})
+	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
+	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
 	n.endpoint.SetRecoverySource(n.getRootRecoveryVersion)

@@ -113,7 +113,7 @@ type Config struct {
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
 	OnFailure func(error)
-	// ObserveDerivation is multiraft.Config.ObserveDerivation.
+	// ObserveDerivation is multiraft.Config.ObserveDerivation. For a kept checkpoint, it follows the derivation, and donor is nil.
 	ObserveDerivation func(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)

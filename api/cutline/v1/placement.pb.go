@@ -1070,8 +1070,11 @@ type GroupRecovery struct {
 	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// The intervals of the earlier recoveries of these keys, in order.
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// NODE:PATH of the fenced or abandoned checkpoint from which a planned cell continues. For a cell without a
+	// source, or one that starts empty, each checkpoint that has some of its keys.
+	Checkpoints   []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
@@ -1163,6 +1166,13 @@ func (x *GroupRecovery) GetLostThrough() int64 {
 func (x *GroupRecovery) GetEarlierIntervals() []*RecoveryInterval {
 	if x != nil {
 		return x.EarlierIntervals
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetCheckpoints() []string {
+	if x != nil {
+		return x.Checkpoints
 	}
 	return nil
 }
@@ -1531,7 +1541,7 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"allowEmpty\x12%\n" +
 	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSource\x12#\n" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodesB\b\n" +
-	"\x06target\"\xb3\x02\n" +
+	"\x06target\"\xd5\x02\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1542,7 +1552,8 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"lost_after\x18\a \x01(\x03R\tlostAfter\x12!\n" +
 	"\flost_through\x18\b \x01(\x03R\vlostThrough\x12I\n" +
-	"\x11earlier_intervals\x18\t \x03(\v2\x1c.cutline.v1.RecoveryIntervalR\x10earlierIntervals\"T\n" +
+	"\x11earlier_intervals\x18\t \x03(\v2\x1c.cutline.v1.RecoveryIntervalR\x10earlierIntervals\x12 \n" +
+	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\"T\n" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +

@@ -27,11 +27,7 @@ func (r *replica) DeriveCheckpoint(request multiraft.Derivation, done func(error
 	}
 	state, hashSeed := r.cell.CaptureState(), r.random.Uint64()
 	r.config.FlushWorkers.Post(func() {
-		err := r.manager.writeDerivedCheckpoint(versions, state, hashSeed, request)
-		state.Release()
-		versions.Close()
-		store.Close()
-		store.ReleaseOrigin()
+		err := r.manager.deriveFromBranch(versions, store, state, nil, hashSeed, request)
 		if errors.Is(err, codec.ErrCorrupt) {
 			r.group.ReportCorruption(err)
 		}
@@ -39,10 +35,16 @@ func (r *replica) DeriveCheckpoint(request multiraft.Derivation, done func(error
 	})
 }
 
-// writeDerivedCheckpoint narrows versions, the branch of a donor with donorState, to request.Keys.
-func (m *Manager) writeDerivedCheckpoint(
-	versions *history.History, donorState *cell.State, hashSeed uint64, request multiraft.Derivation,
+// deriveFromBranch narrows versions, the branch of a donor with donorState, to request.Keys. committed holds the entries
+// between that state and request.Uncommitted. It releases versions, store and donorState.
+func (m *Manager) deriveFromBranch(
+	versions *history.History, store *checkpoint.Store, donorState *cell.State, committed [][]byte, hashSeed uint64,
+	request multiraft.Derivation,
 ) error {
+	defer store.ReleaseOrigin()
+	defer store.Close()
+	defer versions.Close()
+	defer donorState.Release()
 	donorCopy, err := cell.Restore(donorState.Encode(), hashSeed, m.memory)
 	if err != nil {
 		return err
@@ -58,6 +60,11 @@ func (m *Manager) writeDerivedCheckpoint(
 	}
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donorCopy}
+	for _, entry := range committed {
+		if err := donorCopy.Apply(entry, appender); err != nil {
+			return err
+		}
+	}
 	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
 	if err != nil {
 		return err

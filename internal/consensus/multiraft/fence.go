@@ -154,9 +154,8 @@ func (f *fence) moveCheckpoint() {
 	g.markStoreCorrupt()
 	g.recovery.closeMachine()
 	path := g.host.getStorePath(g.id, g.storeNumber)
-	fencedPath := filepath.Join(filepath.Dir(g.host.config.Directory), FencedDirectoryName, filepath.Base(path))
 	g.host.config.Workers.Post(func() {
-		err := moveDirectory(g.host.config.FS, path, fencedPath)
+		fencedPath, err := MoveToFencedDirectory(g.host.config.FS, path)
 		if err == nil {
 			g.logger.Warn("kept the data of the fenced replica", "path", fencedPath)
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -166,6 +165,12 @@ func (f *fence) moveCheckpoint() {
 		}
 		g.loop.executor.Post(func() { f.state = fencePreserved })
 	})
+}
+
+// MoveToFencedDirectory moves the checkpoint at path to FencedDirectoryName, beside its parent directory.
+func MoveToFencedDirectory(fileSystem filesystem.FS, path string) (fencedPath string, _ error) {
+	fencedPath = filepath.Join(filepath.Dir(filepath.Dir(path)), FencedDirectoryName, filepath.Base(path))
+	return fencedPath, moveDirectory(fileSystem, path, fencedPath)
 }
 
 // moveDirectory renames path to newPath durably.

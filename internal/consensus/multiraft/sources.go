@@ -35,7 +35,7 @@ type Derivation struct {
 // CreateEmptySource creates the voter of first, with state as its checkpoint, unless this node has a replica of
 // the group with id or has removed that voter. done runs on any goroutine. Calls for one group must not overlap.
 func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membership, state []byte, done func(error)) {
-	h.createSource(id, first, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
+	h.CreateSource(id, first, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
 		h.config.Workers.Post(func() {
 			store, err := checkpoint.Create(h.config.FS, path, checkpoint.Manifest{Metadata: metadata, State: state})
 			if err == nil {
@@ -49,7 +49,7 @@ func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membershi
 // DeriveSource is CreateEmptySource for the source of cell, which gets its keys from g. It fails until g has applied
 // its log.
 func (g *Group) DeriveSource(cell *directory.Cell, level directory.FeatureLevel, done func(error)) {
-	g.host.createSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
+	g.host.CreateSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
 		g.loop.executor.Post(func() {
 			isDrained := !g.isDeleted() && g.drainBacklog()
 			donor, isLoaded := g.machine.(Donor)
@@ -69,7 +69,8 @@ func (g *Group) DeriveSource(cell *directory.Cell, level directory.FeatureLevel,
 	})
 }
 
-func (h *Host) createSource(
+// CreateSource is CreateEmptySource with the checkpoint that writeCheckpoint writes.
+func (h *Host) CreateSource(
 	id directory.GroupID, first directory.Membership, done func(error),
 	writeCheckpoint func(path string, metadata checkpoint.Metadata, onWritten func(error)),
 ) {

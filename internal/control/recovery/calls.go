@@ -24,6 +24,8 @@ type call struct {
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// ListPartsOf asks for a partReport. Releases up to 0.4 respond with a nodeReport.
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
+	// WithCheckpoints adds Checkpoints to it. Release 0.4 ignores it.
+	WithCheckpoints bool `json:"with_checkpoints,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
 	StorePending    *Pending `json:"store_pending,omitempty"`
@@ -138,9 +140,18 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:
 			s.buildReport(func(report *nodeReport) {
-				if request.WithHeldPins {
+				switch {
+				case request.WithHeldPins:
 					s.addPins(report, func() { respond(json.Marshal(report)) })
-				} else {
+				case request.WithCheckpoints:
+					s.config.InspectCheckpoints(func(kept []*KeptCheckpoint, err error) {
+						if report.Checkpoints = kept; err != nil {
+							respond(nil, err)
+						} else {
+							respond(json.Marshal(report))
+						}
+					})
+				default:
 					respond(json.Marshal(report))
 				}
 			})

@@ -52,7 +52,7 @@ func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) lo
 	}
 	if hasUninspectedAncestor || lost.source.hasStagedKeys(cell.Range) {
 		// That replica may be more recent than the donor. The next command knows its keys.
-		return lostCell{Cell: cell}
+		return lostCell{Cell: cell, mayGetSource: true}
 	}
 	lost.isDerived = true
 	lost.err = s.checkDonor(cell, lost.source)

@@ -25,6 +25,8 @@ type plan struct {
 	// root is the first membership of a new epoch of the root, or nil.
 	root     *directory.Membership
 	response *cutlinev1.RecoverResponse
+	// lacksReplica is set if no running replica has the keys of a planned cell.
+	lacksReplica bool
 }
 
 func (p *plan) hasWork() bool { return len(p.cells) > 0 || p.root != nil }

@@ -20,6 +20,10 @@ type lostCell struct {
 	source *replicaReport
 	// isDerived is set if source is a donor: it gives its keys to a new replica, and is not the source of its own cell.
 	isDerived bool
+	// checkpoint is set if source only stands for that kept checkpoint.
+	checkpoint *KeptCheckpoint
+	// mayGetSource is set if source is nil, but the next command may find one.
+	mayGetSource bool
 	// err tells why the source cannot be selected yet.
 	err error
 }
@@ -43,16 +47,20 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		}
 		epoch = max(epoch, unused)
 	}
-	isListed := s.selectRecoveredCells(keys)
+	isListed, allowsCheckpoint := s.selectRecoveredCells(keys), true
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		described := &cutlinev1.GroupRecovery{Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End}
 		switch {
 		case len(lostCells) > 0 && lostCells[0].Cell == cell:
+			if lost := &lostCells[0]; lost.source == nil && !lost.mayGetSource && allowsCheckpoint {
+				planned.lacksReplica = true
+				s.selectCheckpoint(lost, described)
+			}
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty)
 			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {
 				// It may hold the keys of the following cells.
-				allowsEmpty = false
+				allowsEmpty, allowsCheckpoint = false, false
 			}
 			described.EarlierIntervals = convertIntervals(s.listLostIntervals(cell))
 			lostCells = lostCells[1:]
@@ -130,6 +138,9 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 	if own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
 		return own.Data == multiraft.DataAbsent
 	}
+	if cell.Recovery.SourceCheckpoint != "" {
+		return !s.canLoadCheckpoint(cell, own)
+	}
 	if cell.GetDonorID() != 0 {
 		return !s.canDeriveSource(cell, own)
 	}
@@ -197,6 +208,10 @@ func (s *survey) planCell(
 		described.LostAfter = cmp.Or(lost.source.ResolvedRevision, lost.source.Position)
 	}
 	recovery.Recovery.LostThrough = s.boundLostRevisions(lost)
+	if kept := lost.checkpoint; kept != nil {
+		recovery.Recovery.SourceCheckpoint, described.LostAfter = kept.Name, kept.ResolvedRevision
+		recovery.Recovery.LostThrough = max(recovery.Recovery.LostThrough, kept.Position+1)
+	}
 	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()

@@ -50,6 +50,10 @@ type Config struct {
 	ListPending func() []Pending
 	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.
 	KnowsRootRecoveries func() bool
+	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node.
+	InspectCheckpoints func(done func([]*KeptCheckpoint, error))
+	// ListCorruptCheckpoints returns nodeReport.CorruptCheckpoints.
+	ListCorruptCheckpoints func() []string
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
 	// PrepareEpoch is root.Service.PrepareEpoch.
@@ -88,6 +92,8 @@ type command struct {
 	survey   survey
 	// firstSurveyAt is the elapsed time at which the first survey has ended.
 	firstSurveyAt time.Duration
+	// needsCheckpoints is set once a plan has had a cell without a source. Only then do the nodes read their kept checkpoints.
+	needsCheckpoints bool
 }
 
 // Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
@@ -130,6 +136,11 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 			return
 		}
 		planned, err := c.survey.planRecovery(c.request)
+		if err == nil && planned.lacksReplica && !c.needsCheckpoints {
+			c.needsCheckpoints = true
+			c.surveyAndPlan(next)
+			return
+		}
 		isAccepted := err == nil && c.request.AcceptDataLoss && planned.hasWork()
 		if isAccepted {
 			err = c.survey.checkStoppedNodes(c.request.StoppedNodes, planned.response)

@@ -30,6 +30,9 @@ type nodeReport struct {
 	HeldPins       []state.HeldPin `json:"held_pins,omitempty"`
 	Pins           pinReport       `json:"pins,omitzero"`
 	Copy           copyReport      `json:"copy,omitzero"`
+	// CorruptCheckpoints holds the names of the kept checkpoints from which the node could derive no source.
+	Checkpoints        []*KeptCheckpoint `json:"checkpoints,omitempty"`
+	CorruptCheckpoints []string          `json:"corrupt_checkpoints,omitempty"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -83,6 +86,7 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
 				FeatureLevel: s.config.FeatureLevel, Copy: s.buildCopyReport(),
+				CorruptCheckpoints: s.config.ListCorruptCheckpoints(),
 			}
 			reading := s.config.Clock.GetReading()
 			report.WallTime = reading.WallTime
@@ -171,7 +175,8 @@ func (c *command) surveyNodes(done func()) {
 			asked = append(asked, node.ID)
 		}
 	}
-	c.callNodes(asked, &call{WithHeldPins: c.request.GetRoot()}, func(responses map[directory.NodeID][]byte) {
+	request := &call{WithHeldPins: c.request.GetRoot(), WithCheckpoints: c.needsCheckpoints}
+	c.callNodes(asked, request, func(responses map[directory.NodeID][]byte) {
 		newestNode, newestVersion := directory.NodeID(0), cluster.Version
 		for _, node := range asked {
 			report := new(nodeReport)

@@ -70,6 +70,9 @@ type Recovery struct {
 	// SourceCell and SourceEnd apply only to cells. SourceCell is the cell of the source. It is an ancestor if the
 	// source has not applied the split that created this cell, and 0 if the cell starts again without keys.
 	SourceCell GroupID `json:"source_cell,omitempty"`
+	// SourceCheckpoint, unless it is empty, names the kept checkpoint on SourceNode from which a new replica gets its keys.
+	// SourceCell is then this cell. It needs FeatureLevelCorrectedApply.
+	SourceCheckpoint string `json:"source_checkpoint,omitempty"`
 	// SourceEnd is the end of the keys of the source.
 	SourceEnd []byte `json:"source_end,omitempty"`
 	// LostThrough is at least every revision of the earlier epochs. For the root it is a time after the recovery,

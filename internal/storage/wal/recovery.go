@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const readBufferBytes = 1 << 20
@@ -34,6 +35,17 @@ func Open(config Config) (*Log, map[directory.GroupID][]Record, error) {
 	return log, groups, nil
 }
 
+// ReadRecords returns the records of Open for a log that nothing writes, and changes no file. With an error that wraps
+// codec.ErrCorrupt, it returns the records that precede the damage.
+func ReadRecords(fileSystem filesystem.FS, path string) (map[directory.GroupID][]Record, error) {
+	segments, err := openSegmentSet(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	groups, _, err := newLog(Config{FS: fileSystem, Directory: path}, segments).replayBatches()
+	return groups, err
+}
+
 // storedBatch is a batch that was read. first is the header of its first sector.
 type storedBatch struct {
 	first   sectorHeader
@@ -51,13 +63,13 @@ func (l *Log) replayBatches() (groups map[directory.GroupID][]Record, last store
 	for {
 		isComplete, err := reader.readBatch(l.tail.position, &batch)
 		if err != nil {
-			return nil, last, err
+			return groups, last, err
 		}
 		if !isComplete {
 			return groups, last, reader.verifyTail(l.tail.position)
 		}
 		if records, err = decodeRecords(records[:0], batch.payload); err != nil {
-			return nil, last, fmt.Errorf("batch at %s: %w", reader.formatPosition(l.tail.position), err)
+			return groups, last, fmt.Errorf("batch at %s: %w", reader.formatPosition(l.tail.position), err)
 		}
 		for _, record := range records {
 			if record.IsBase || record.IsRemoval {

@@ -9,8 +9,11 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/root/state"
 	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
 )
 
 // epochLog is what a referenceLog needs for recoveries. Each epoch of a group has its own log, which starts with a
@@ -72,6 +75,28 @@ func (i *invariants) recordDerivation(group directory.GroupID, donor *multiraft.
 		i.cluster.requireSuccess(err)
 		return copyCell(replayed, derived)
 	}
+	source := request.Metadata.Membership.Learners[0]
+	i.derivedLogs[derivedReplica{group, source.GetNode(), source.GetEpoch()}] = log
+}
+
+// recordKeptSource takes the first state of the source of group from the checkpoint that its node has derived from a kept
+// one. No reference log has the entries of a fenced replica, so only the checker verifies that state.
+func (i *invariants) recordKeptSource(group directory.GroupID, fileSystem filesystem.FS, request multiraft.Derivation) {
+	store, err := checkpoint.Open(fileSystem, request.Path)
+	i.cluster.requireSuccess(err)
+	defer store.Close()
+	versions, err := history.Open(history.Config{Store: store, Memory: new(arena.Arena)})
+	i.cluster.requireSuccess(err)
+	defer versions.Close()
+	encoded, err := versions.ReadState()
+	i.cluster.requireSuccess(err)
+	derived, err := cell.Restore(encoded, 0, new(arena.Arena))
+	i.cluster.requireSuccess(err)
+	versions.SetRange(derived.GetRange())
+	i.cluster.requireSuccess(versions.LoadLatest(derived.LoadRecord))
+	log := &referenceLog{memberships: []directory.Membership{request.Metadata.Membership}}
+	log.isEmptyStart = true
+	log.newCell = func() *cell.Cell { return copyCell(derived, derived.CaptureState()) }
 	source := request.Metadata.Membership.Learners[0]
 	i.derivedLogs[derivedReplica{group, source.GetNode(), source.GetEpoch()}] = log
 }

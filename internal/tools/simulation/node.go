@@ -241,7 +241,13 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 			}
 		},
 		OnFailure:         func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
-		ObserveDerivation: n.cluster.invariants.recordDerivation,
+		ObserveDerivation: func(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation) {
+			if donor == nil {
+				c.invariants.recordKeptSource(group, process.GetFileSystem(), request)
+			} else {
+				c.invariants.recordDerivation(group, donor, request)
+			}
+		},
 		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
 			c.invariants.checkMembership(n, group, membership)
 		},

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+func TestKeptCheckpointIsSourceOnlyWithAllKeys(t *testing.T) {
+	newRange := func(start, end string) keyspace.Range { return keyspace.Range{Start: []byte(start), End: []byte(end)} }
+	left := &KeptCheckpoint{Path: "left", Group: 2, Keys: newRange("a", "m"), Position: 30}
+	right := &KeptCheckpoint{Path: "right", Group: 3, Keys: newRange("m", "z"), Position: 30}
+	whole := &KeptCheckpoint{Path: "whole", Group: 2, Keys: newRange("a", "z"), Position: 10}
+	for name, test := range map[string]struct {
+		level         directory.FeatureLevel
+		kept          []*KeptCheckpoint
+		expected      *KeptCheckpoint
+		expectedPaths []string
+	}{
+		"parts_of_merged_cell": {directory.SupportedFeatureLevel, []*KeptCheckpoint{left, right}, nil, []string{"n1:left", "n1:right"}},
+		"older_whole":          {directory.SupportedFeatureLevel, []*KeptCheckpoint{left, whole}, whole, []string{"n1:whole"}},
+		"earlier_level":        {directory.FeatureLevelCorrectedApply - 1, []*KeptCheckpoint{whole}, nil, []string{"n1:whole"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &survey{
+				cluster: &directory.Directory{FeatureLevel: test.level, Nodes: []directory.Node{{ID: 1, Name: "n1"}}},
+				reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: test.kept}},
+			}
+			lost, described := lostCell{Cell: &directory.Cell{ID: 2, Range: newRange("a", "z")}}, new(cutlinev1.GroupRecovery)
+			s.selectCheckpoint(&lost, described)
+			if lost.checkpoint != test.expected || !slices.Equal(described.Checkpoints, test.expectedPaths) {
+				t.Fatalf("selected %+v and named %q, expected %+v and %q", lost.checkpoint, described.Checkpoints, test.expected, test.expectedPaths)
+			}
+		})
+	}
+}

@@ -1,0 +1,218 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/recovery"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/wal"
+)
+
+// A kept checkpoint is one in a directory of fenced replicas, or any checkpoint of an abandoned disk ID. Its name is
+// DISK_ID/STORE_NAME, and does not change when it moves from the latter to the former.
+
+type keptCheckpoints struct {
+	// worker owns inspected, which holds the earlier results by path. It does all I/O on kept checkpoints.
+	worker    executor.Executor
+	inspected map[string]*recovery.KeptCheckpoint
+	// mutex guards isCorrupt, which holds the names from which no source could be derived.
+	mutex     sync.Mutex
+	isCorrupt map[string]bool
+}
+
+// listCorruptCheckpoints is recovery.Config.ListCorruptCheckpoints.
+func (n *Node) listCorruptCheckpoints() []string {
+	n.kept.mutex.Lock()
+	defer n.kept.mutex.Unlock()
+	return slices.Sorted(maps.Keys(n.kept.isCorrupt))
+}
+
+func (n *Node) markCheckpointCorrupt(name string) {
+	n.kept.mutex.Lock()
+	defer n.kept.mutex.Unlock()
+	n.kept.isCorrupt[name] = true
+}
+
+// parseStoreName returns the group of the checkpoint directory with name.
+func parseStoreName(name string) (_ directory.GroupID, isValid bool) {
+	digits, _, _ := strings.Cut(name, "-")
+	id, err := strconv.ParseUint(digits, 10, 64)
+	return directory.GroupID(id), err == nil
+}
+
+// keptData is the data directory of one disk ID.
+type keptData struct {
+	disk   *Disk
+	diskID string
+	// isAbandoned is false for the directory that the node runs on.
+	isAbandoned bool
+	// readRecords reads the WAL of abandoned data once.
+	readRecords func() (map[directory.GroupID][]wal.Record, error)
+}
+
+func (n *Node) newKeptData(diskID string) *keptData {
+	disk := n.config.Disk
+	data := &keptData{disk: disk, diskID: diskID, isAbandoned: diskID != n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID}
+	data.readRecords = sync.OnceValues(func() (map[directory.GroupID][]wal.Record, error) {
+		if !data.isAbandoned {
+			return nil, nil
+		}
+		records, err := wal.ReadRecords(disk.config.FS, filepath.Join(disk.getPath(dataPrefix+diskID), logName))
+		if errors.Is(err, codec.ErrCorrupt) {
+			// The records before the damage are an earlier state of the replicas.
+			return records, nil
+		}
+		return records, err
+	})
+	return data
+}
+
+// listPaths returns the kept checkpoints of cells.
+func (d *keptData) listPaths() (paths []string, _ error) {
+	parents := []string{multiraft.FencedDirectoryName}
+	if d.isAbandoned {
+		parents = append(parents, groupsName)
+	}
+	for _, parent := range parents {
+		parent = filepath.Join(d.disk.getPath(dataPrefix+d.diskID), parent)
+		names, err := d.disk.config.FS.List(parent)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if group, isValid := parseStoreName(name); isValid && group != directory.RootGroupID {
+				paths = append(paths, filepath.Join(parent, name))
+			}
+		}
+	}
+	return paths, nil
+}
+
+// openReplica opens the checkpoint at path. The caller must close its Store.
+func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) {
+	records, err := d.readRecords()
+	if err != nil {
+		return kept, err
+	}
+	if kept.Store, err = checkpoint.Open(d.disk.config.FS, path); err != nil {
+		return kept, err
+	}
+	version := kept.Store.Acquire()
+	defer version.Release()
+	group, _ := parseStoreName(filepath.Base(path))
+	var hasReplica bool
+	kept.Tail, hasReplica = multiraft.ReadLogTail(group, records[group], filepath.Base(path), version.Manifest.Metadata)
+	kept.MayHaveUncommitted = !hasReplica && filepath.Base(filepath.Dir(path)) == multiraft.FencedDirectoryName
+	return kept, nil
+}
+
+// inspectCheckpoint returns nil if the replica has never applied a write.
+func (d *keptData) inspectCheckpoint(path string) (*recovery.KeptCheckpoint, error) {
+	kept, err := d.openReplica(path)
+	if err != nil {
+		return nil, err
+	}
+	defer kept.Store.Close()
+	outline, err := replica.ReadOutline(kept.Store)
+	if err != nil || outline.Position == 0 && len(kept.Tail.Committed)+len(kept.Tail.Uncommitted) == 0 {
+		return nil, err
+	}
+	described := &recovery.KeptCheckpoint{
+		Name: d.diskID + "/" + filepath.Base(path), Path: path, Keys: outline.Keys, Position: outline.Position,
+		Epoch: kept.Tail.Epoch, LastTerm: kept.Tail.LastTerm, LastIndex: kept.Tail.LastIndex,
+	}
+	described.Group, _ = parseStoreName(filepath.Base(path))
+	if !kept.MayHaveUncommitted {
+		described.ResolvedRevision = outline.ResolvedRevision
+	}
+	return described, nil
+}
+
+// inspectKeptCheckpoints is recovery.Config.InspectCheckpoints.
+func (n *Node) inspectKeptCheckpoints(done func([]*recovery.KeptCheckpoint, error)) {
+	n.kept.worker.Post(func() { done(n.readKeptCheckpoints()) })
+}
+
+func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ error) {
+	disk, corruptNames := n.config.Disk, n.listCorruptCheckpoints()
+	names, err := disk.config.FS.List(disk.config.Path)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		diskID, isData := strings.CutPrefix(name, dataPrefix)
+		// Any other disk ID may be of another cluster.
+		if !isData || n.GetDirectory().FindNodeByDisk(diskID) == nil {
+			continue
+		}
+		data := n.newKeptData(diskID)
+		paths, err := data.listPaths()
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range paths {
+			if n.kept.inspected[path] == nil {
+				if n.kept.inspected[path], err = data.inspectCheckpoint(path); err != nil {
+					n.config.Logger.Warn("could not read a kept checkpoint", "path", path, "error", err)
+				}
+				if err != nil && !errors.Is(err, codec.ErrCorrupt) {
+					return nil, err
+				}
+			}
+			if kept := n.kept.inspected[path]; kept != nil && !slices.Contains(corruptNames, kept.Name) {
+				described = append(described, kept)
+			}
+		}
+	}
+	return described, nil
+}
+
+// deriveKeptSource is createSource for a cell whose recovery names a kept checkpoint.
+func (n *Node) deriveKeptSource(cell *directory.Cell, done func(error)) {
+	n.Host.CreateSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
+		n.kept.worker.Post(func() {
+			request := multiraft.Derivation{Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata}
+			request.FeatureLevel = n.GetDirectory().FeatureLevel
+			err := n.writeKeptSource(cell.Recovery.SourceCheckpoint, request)
+			if errors.Is(err, codec.ErrCorrupt) {
+				n.markCheckpointCorrupt(cell.Recovery.SourceCheckpoint)
+			}
+			if observe := n.config.ObserveDerivation; observe != nil && err == nil {
+				observe(cell.ID, nil, request)
+			}
+			onWritten(err)
+		})
+	})
+}
+
+func (n *Node) writeKeptSource(name string, request multiraft.Derivation) error {
+	diskID, storeName, _ := strings.Cut(name, "/")
+	data := n.newKeptData(diskID)
+	paths, err := data.listPaths()
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(paths, func(path string) bool { return filepath.Base(path) == storeName })
+	if index < 0 {
+		return fmt.Errorf("%w: the kept checkpoint %s was removed", codec.ErrCorrupt, name)
+	}
+	kept, err := data.openReplica(paths[index])
+	if err != nil {
+		return err
+	}
+	defer kept.Store.Close()
+	return n.Replicas.DeriveFromKeptReplica(kept, request)
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+func (s *scenario) listFencedFiles(holder *Node) []environment.FileEntry {
+	return listFiles(holder, fmt.Sprintf("/%s/%d-", multiraft.FencedDirectoryName, s.cell.ID))
+}
+
+// planCellRecovery waits for a plan for the prefix r02, and returns the part of s.cell.
+func (s *scenario) planCellRecovery(gateways ...*Node) (planned *cutlinev1.GroupRecovery) {
+	request := newPrefixRecovery("r02")
+	request.AcceptDataLoss = false
+	s.WaitUntil(RecoveryTimeout, "the cell has a plan", func() bool {
+		response, _ := s.requestRecovery(request, gateways...)
+		planned = findRecovery(response, s.cell.ID)
+		return planned != nil && planned.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
+	})
+	return planned
+}
+
+// startOnOutdatedCopies restarts the region of s.cell on copies of images, and waits until its nodes have joined as new ones.
+func (s *scenario) startOnOutdatedCopies(images diskImages) {
+	nodes := s.ListRegionNodes(2)
+	var formerIDs []uint32
+	for _, restored := range nodes {
+		formerIDs = append(formerIDs, uint32(restored.GetID()))
+	}
+	stopNodes(nodes...)
+	startOnWrongDirectories((*environment.Disk).RestoreFiles, images, nodes...)
+	s.WaitUntil(RecoveryTimeout, "the nodes have joined as new ones", func() bool {
+		return !slices.ContainsFunc(nodes, func(restored *Node) bool {
+			return restored.GetRunning() == nil || slices.Contains(formerIDs, uint32(restored.GetID()))
+		})
+	})
+}
+
+func TestRecoveryContinuesFromAbandonedReplicas(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "copied"), nodes...)
+		s.Scheduler.RunFor(2 * time.Second)
+		images := stopNodes(nodes...)
+		restartNodes(nodes...)
+		lost := s.waitForPut(2*failoverTimeout, formatKey(s.cell, "lost"), nodes...)
+		s.Scheduler.RunFor(witnessDelay)
+		s.startOnOutdatedCopies(images)
+
+		planned := s.planCellRecovery(survivors...)
+		s.require(planned.Source != "" && len(planned.Checkpoints) == 1, "the plan is {%v}; expected a checkpoint as its source", planned)
+		recovered := findRecovery(s.RecoverGroups(newPrefixRecovery("r02"), survivors...), s.cell.ID)
+		s.require(write.Revision <= recovered.LostAfter && recovered.LostAfter < lost.Revision,
+			"the result is {%v}; expected an interval that starts between %d and %d", recovered, write.Revision, lost.Revision)
+		s.waitForHealth()
+		s.requireValue(write, survivors...)
+		s.Scheduler.RunFor(5 * time.Second)
+		for _, holder := range nodes {
+			s.require(len(s.listFencedFiles(holder)) > 0, "%s has deleted its replica of the earlier epoch", holder.Identity.Name)
+		}
+		s.Finish(0)
+	})
+}
+
+// loseCellAfterFence recovers s.cell from its mirror in r01, lets its former voters return, and then stops r01.
+func (s *scenario) loseCellAfterFence() {
+	formerVoters := s.ListRegionNodes(2)
+	startFormerVoters := cutPower(formerVoters)
+	s.RecoverGroups(newPrefixRecovery("r02"), s.ListRegionNodes(0)...)
+	operator := s.NewClient("operator", s.ListRegionNodes(0)...)
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetMirrors("r02", nil, done) }))
+	startFormerVoters()
+	s.waitForHealth()
+	s.WaitUntil(RecoveryTimeout, "the former voters are fenced", func() bool {
+		return !slices.ContainsFunc(formerVoters, func(holder *Node) bool { return len(s.listFencedFiles(holder)) == 0 })
+	})
+	cutPower(s.ListRegionNodes(1))
+}
+
+func TestRecoveryContinuesFromFencedReplica(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		survivors := s.ListRegionNodes(0)
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivors...)
+		s.Scheduler.RunFor(2 * time.Second)
+		s.loseCellAfterFence()
+
+		planned := s.planCellRecovery(survivors...)
+		isFenced := len(planned.Checkpoints) == 1 && strings.Contains(planned.Checkpoints[0], multiraft.FencedDirectoryName)
+		s.require(planned.Source != "" && isFenced, "the plan is {%v}; expected a fenced checkpoint as its source", planned)
+		request := newPrefixRecovery("r02")
+		_, err := s.requestRecovery(request, survivors...)
+		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"a recovery without replace_source has returned %v; expected CONDITION_FAILED", err)
+		request.ReplaceSource = true
+		recovered := findRecovery(s.RecoverGroups(request, survivors...), s.cell.ID)
+		s.require(recovered.LostAfter == 0, "the result is {%v}; expected that the interval includes all history", recovered)
+		s.requireValue(write, survivors...)
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), survivors...)
+	})
+}
