@@ -27,4 +27,4 @@ The first checkpoint had a lost interval only for those entries, which the loss 
 
 ## Limits
 
-A replica that is already in `fenced/` is no donor. That happens only if the child still had a majority when the replica was fenced.
+A replica in `fenced/` is [a source](bugs/recover-ignores-keys-in-fenced-directory.md) only for a cell that has no other.

@@ -97,7 +97,7 @@ func (c *Client) fetchPinnedCut(acknowledged *state.AcknowledgedPinChange) {
 	c.config.TreeLoop.Post(func() {
 		c.cuts.shareFetch(key, deadline, func(result fetchResult) {
 			if result.err == nil {
-				c.sentPinChanges.setCut(acknowledged, result.batch.getLast().Cut.AppendTo(nil, cut.Positions{}))
+				c.sentPinChanges.setCut(acknowledged, result.batch.getLast().AppendTo(nil, cut.Positions{}))
 			}
 		})
 	})

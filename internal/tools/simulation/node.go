@@ -240,7 +240,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID
 			}
 		},
-		OnFailure:         func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
+		OnFailure: func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
 		ObserveDerivation: func(group directory.GroupID, donor *multiraft.Group, request multiraft.Derivation) {
 			if donor == nil {
 				c.invariants.recordKeptSource(group, process.GetFileSystem(), request)

@@ -151,7 +151,9 @@ func newMissedPinOptions() scenarioOptions {
 
 func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) { requireHeldPinIsKept(t, true) }
 
-func TestRecoveredRootKeepsPinThatSurvivorsHoldAndHaveSent(t *testing.T) { requireHeldPinIsKept(t, false) }
+func TestRecoveredRootKeepsPinThatSurvivorsHoldAndHaveSent(t *testing.T) {
+	requireHeldPinIsKept(t, false)
+}
 
 func requireHeldPinIsKept(t *testing.T, isSenderLost bool) {
 	runScenario(t, newMissedPinOptions(), func(s *scenario) {
