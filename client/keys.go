@@ -41,6 +41,7 @@ func newAbsentKeyError(key string, revision int64) error {
 }
 
 // Get returns the row of key, or ErrNotFound. Without AtSnapshot, MaxStaleness or MinRevision it is linearizable.
+// ErrNotFound always concerns the key: a pin that does not exist yields ErrExpired.
 func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Row, error) {
 	settings := collectReadOptions(options)
 	if settings == (readSettings{}) {
@@ -66,11 +67,20 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 		return Row{}, ConvertError(failure)
 	}
 	response, err := callUnary[cutlinev1.GetResponse](ctx, c, cutlinev1.Store_Get_FullMethodName, request)
+	if failure := cutlinev1.FindError(err); isAbsentPinError(settings.snapshot, failure) {
+		return Row{}, ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "%s", failure.Message))
+	}
 	if err != nil {
 		return Row{}, err
 	}
 	c.observeRevision(max(response.Revision, response.Row.GetRevision()))
 	return convertOptionalRow(key, response.Row, response.Revision)
+}
+
+// isAbsentPinError reports whether failure, which may be nil, is that of a get through a pin that does not exist. A get of an
+// absent key has no error in the protocol.
+func isAbsentPinError(snapshot *cutlinev1.Snapshot, failure *cutlinev1.Error) bool {
+	return snapshot.GetPin() != "" && failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND
 }
 
 // awaitRow runs operation, a get, for key.

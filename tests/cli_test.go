@@ -114,6 +114,7 @@ func TestSnapshotCommands(t *testing.T) {
 	requireEqual(t, "name", getField[string](t, c.runCommand("pin", "delete", "audit").parseObject(t), "name"), "audit")
 	c.runCommand("pin", "delete", "audit").requireExitCode(t, 3)
 	c.runCommand("scan", "policy/", "--pin", "audit").requireExitCode(t, 3)
+	c.runCommand("get", "policy/a", "--pin", "audit").requireMessage(t, 7, `pin "audit" does not exist`)
 }
 
 func TestStatusCommand(t *testing.T) {

@@ -33,8 +33,13 @@ func TestPinRangeIsNotDisclosed(t *testing.T) {
 	requireRefusals := func(exitCode int) {
 		for _, arguments := range commands {
 			result := caller.runCommand(append(arguments, "--pin", "audit")...)
-			if result.exitCode != exitCode || strings.Contains(result.stdout+result.stderr, "secret") {
-				t.Errorf("expected exit code %d and no key of the pin: %v", exitCode, result)
+			expectedCode := exitCode
+			if arguments[0] == "get" && exitCode == 3 {
+				// For get, that code means an absent key.
+				expectedCode = 7
+			}
+			if result.exitCode != expectedCode || strings.Contains(result.stdout+result.stderr, "secret") {
+				t.Errorf("expected exit code %d and no key of the pin: %v", expectedCode, result)
 			}
 		}
 	}

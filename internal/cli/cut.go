@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,7 +77,11 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 	}
 	if len(printed.Ranges) > 0 {
 		fields = append(fields, field{"ranges", convertAll(printed.Ranges, convertPosition)})
+		fields = append(fields, field{"snapshot_ranges", convertAll(printed.SnapshotRanges, convertPosition)})
 	}
+	hasSnapshotRanges := !slices.EqualFunc(printed.Ranges, printed.SnapshotRanges, func(left, right client.RangePosition) bool {
+		return left.Range == right.Range && left.Position == right.Position
+	})
 
 	formatRevision := func(revision int64) string { return fmt.Sprintf("%d (%s)", revision, formatTime(revision)) }
 	rows := [][]string{
@@ -94,6 +99,11 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 	}
 	for _, position := range printed.Ranges {
 		rows = append(rows, []string{"position", formatRevision(position.Position), formatRange(position.Range)})
+	}
+	for _, position := range printed.SnapshotRanges {
+		if hasSnapshotRanges {
+			rows = append(rows, []string{"snapshot", formatRevision(position.Position), formatRange(position.Range)})
+		}
 	}
 	return o.printResult(fields, formatTable(rows))
 }

@@ -13,7 +13,7 @@ import (
 // evaluation, so that evaluation must already see every Prepare through minRevision.
 func (r *Reader) AddBoundedRead(cellID directory.GroupID, read *Read, minRevision int64) bool {
 	queue := r.findQueue(cellID)
-	if queue == nil || queue.target.position.Load() < minRevision {
+	if queue == nil || !queue.target.servesAppliedState() || queue.target.position.Load() < minRevision {
 		return false
 	}
 	r.addToQueue(queue, cellID, read, true)

@@ -28,7 +28,8 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //     leader may have replaced them: a read at their revisions could then differ from an earlier one. The writes
 //     themselves do not see the mark, so each gets the result of its own epoch, unless this replica knows that it has
 //     acknowledged none. Another leader may then have given those results to other writes.
-//  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3).
+//  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3), and reopen
+//     the etcd namespaces.
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
 func (r *replica) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
@@ -52,12 +53,16 @@ func (r *replica) BuildEpochEntries(
 	if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
 		loss = cell.EncodeExactLossEntry(firstRevision-1, !r.group.HasProposedAllUncommitted())
 	}
-	entries := slices.Concat([][]byte{loss}, uncommitted, [][]byte{advance})
+	isContinued := func(other *directory.Cell) bool {
+		return other.Recovery != nil && other.Recovery.SourceCell == r.id && other.Membership.Generation == first.Generation
+	}
+	reopenings := buildReopeningEntries(cluster, firstRevision, func(owner *directory.Cell) bool {
+		return owner.ID == r.id || isContinued(owner) && keys.Includes(owner.Range)
+	})
+	entries := slices.Concat([][]byte{loss}, uncommitted, [][]byte{advance}, reopenings)
 	for _, child := range slices.Backward(cluster.ListCellsInside(keys)) {
 		split := directory.Split{Parent: r.id, Key: child.Range.Start, Child: child.ID, Membership: child.Membership}
-		isSourceOfChild := child.Recovery != nil && child.Recovery.SourceCell == r.id &&
-			child.Membership.Generation == first.Generation
-		if !isSourceOfChild {
+		if !isContinued(&child) {
 			// The child has replicas with newer keys, so this membership names none that a split creates.
 			absentVoter := directory.NewReplicaID(described.Recovery.SourceNode, first.Generation)
 			split.Membership = directory.Membership{Voters: []directory.ReplicaID{absentVoter}}

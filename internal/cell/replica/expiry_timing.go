@@ -34,6 +34,8 @@ type expiryTiming struct {
 	hasOwnEntry    bool
 	// lastProposalTime is the time of the last entry that this replica has proposed.
 	lastProposalTime int64
+	// wasSoleVoter is the result of isSoleVoter at that proposal.
+	wasSoleVoter bool
 	// highestAfterRevision is that of the commands that this replica has proposed.
 	highestAfterRevision int64
 	// lastReportTime is the time of the last entry to which this replica has added a report of commits.
@@ -54,7 +56,7 @@ func (r *replica) getLastEntryTime() int64 {
 func (r *replica) observeProposedEntry(entryTime int64) {
 	timing := &r.expiry.timing
 	timing.firstEntryTime = cmp.Or(timing.firstEntryTime, entryTime)
-	timing.lastProposalTime = entryTime
+	timing.lastProposalTime, timing.wasSoleVoter = entryTime, r.isSoleVoter()
 }
 
 // observeAppliedEntry follows each entry, and precedes its position.

@@ -107,5 +107,8 @@ func (r *replica) appendEntrySteps(entry []byte, entryTime int64) []byte {
 	for _, step := range r.listEntrySteps(entryTime) {
 		entry = cell.AppendCommand(entry, r.newStepOperation(step))
 	}
+	if step, isFound := r.findSoleVoterStep(entryTime); isFound {
+		entry = cell.AppendCommand(entry, r.newStepOperation(step))
+	}
 	return r.appendStallExclusion(entry)
 }

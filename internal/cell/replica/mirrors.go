@@ -22,8 +22,11 @@ func (r *registry) findHistoryReplica(id directory.GroupID) (*replica, *cutlinev
 // CanReadHistory reports whether a local replica of the cell with id accepts ReadPage and ReadChanges.
 func (m *Manager) CanReadHistory(id directory.GroupID) bool {
 	found := m.registry.Load().byID[id]
-	return found != nil && (found.group.IsAdmitted() || found.group.IsMirror())
+	return found != nil && found.servesAppliedState()
 }
+
+// servesAppliedState reports whether r answers the reads that need only its position. It is safe for concurrent use.
+func (r *replica) servesAppliedState() bool { return r.group.IsAdmitted() || r.group.IsMirror() }
 
 // recordMirrorLag follows each applied entry.
 func (r *replica) recordMirrorLag() {

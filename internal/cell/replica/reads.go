@@ -137,7 +137,7 @@ func (r *Reader) PrefetchCell(batch *cpucache.Batch, cellID directory.GroupID) {
 // currencyCheckInterval before the elapsed time now. It is only a hint for routing.
 func (r *Reader) IsCurrent(cellID directory.GroupID, now time.Duration) bool {
 	queue := r.findQueue(cellID)
-	if queue == nil {
+	if queue == nil || !queue.group.IsAdmitted() {
 		return false
 	}
 	if now >= queue.currentUntil && queue.group.GetLeader() != 0 && !queue.group.IsBehind() {
@@ -149,7 +149,7 @@ func (r *Reader) IsCurrent(cellID directory.GroupID, now time.Duration) bool {
 // AddRead starts the confirmation of a copy of read.
 func (r *Reader) AddRead(cellID directory.GroupID, read *Read) {
 	queue := r.findQueue(cellID)
-	if queue == nil {
+	if queue == nil || !queue.group.IsAdmitted() {
 		read.failRead(newUnavailableError("cell %d has no admitted replica on this node", cellID))
 		return
 	}
@@ -231,7 +231,7 @@ func (q *readQueue) releaseRead(read *Read) {
 	q.usage.byteCount -= read.getRequestBytes()
 }
 
-// findQueue returns nil unless the cell has an admitted replica.
+// findQueue returns nil unless the cell has a replica, which may not be admitted.
 func (r *Reader) findQueue(id directory.GroupID) *readQueue {
 	if current := r.manager.registry.Load(); current != r.registry {
 		r.registry = current
@@ -241,7 +241,7 @@ func (r *Reader) findQueue(id directory.GroupID) *readQueue {
 	}
 	queue := r.queues.GetValue(id)
 	if queue == nil {
-		if target := r.registry.byID[id]; target != nil && target.group.IsAdmitted() {
+		if target := r.registry.byID[id]; target != nil {
 			queue = &readQueue{target: target, group: target.group, cell: target.cell, cellMutex: &target.cellMutex}
 			r.queues.SetValue(id, queue)
 		}

@@ -105,6 +105,10 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if r.cell.IsFrozen() {
 		return r.newFrozenError()
 	}
+	if !isAdvance(operation) && r.isSoleVoter() {
+		// It would fail the advances of its entry too.
+		return r.convertGroupError(multiraft.ErrSoleVoter)
+	}
 	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}
@@ -232,7 +236,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.loop.entryBuffer = entry
 	entry = r.compressRowBatches(entry, attempts[:proposedCount])
-	if err := r.group.Propose(entry); err != nil {
+	if err := r.proposeAttempts(entry, attempts[:proposedCount]); err != nil {
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()

@@ -71,8 +71,8 @@ func (g *Group) CanSplit() bool {
 	})
 }
 
-// ProposeSplit is Propose for an entry of a split. That holds no write, so a sole voter accepts it too, and a part
-// of its keys can move to a region with more zones.
+// ProposeSplit is Propose for an entry without a write, such as a split or an advance. A sole voter accepts it too, so that a
+// part of its keys can move to a region with more zones.
 func (g *Group) ProposeSplit(data []byte) error { return g.proposeEntry(data, true) }
 
 // NewChildID returns a random ID for a child, which this node runs on the loop with the fewest groups.

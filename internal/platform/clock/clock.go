@@ -24,10 +24,18 @@ type Clock interface {
 // System is the production Source.
 type System struct{}
 
-var processStart = time.Now()
+// The order of the two clocks, here and below, makes the suspended time a lower bound.
+var processStart, bootTimeAtStart = time.Now(), readBootTime()
+
+var systemSuspends = suspendMeter{readSuspendedTime: func() time.Duration {
+	return readBootTime() - bootTimeAtStart - time.Since(processStart)
+}}
 
 // GetWallTime implements Source.
 func (System) GetWallTime() int64 { return time.Now().UnixMicro() }
 
-// GetElapsed implements Source.
-func (System) GetElapsed() time.Duration { return time.Since(processStart) }
+// GetElapsed implements Source. On Linux, it includes the time for which the machine was suspended.
+func (System) GetElapsed() time.Duration {
+	now := time.Now()
+	return systemSuspends.addSuspendedTime(now.Sub(processStart), time.Duration(now.UnixNano()-processStart.UnixNano()))
+}

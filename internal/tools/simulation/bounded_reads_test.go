@@ -251,3 +251,20 @@ func TestMinRevisionAdvancesIdleCell(t *testing.T) {
 		s.require(lead < 5*time.Millisecond, "the reads have moved the cell %v ahead", lead)
 	})
 }
+
+func TestRestartedMirrorServesMinimumRevisionWithoutVoters(t *testing.T) {
+	runSeeds(t, boundedOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		key := formatKey(s.cell, "policy")
+		write := s.waitForPut(failoverTimeout, key, s.ListRegionNodes(2)...)
+		s.Scheduler.RunFor(3 * time.Second)
+		mirror := s.findMirror(s.cell.ID)
+		cutPower(s.ListRegionNodes(2))
+		restartNodes(mirror)
+		s.Scheduler.RunFor(5 * time.Second)
+		for _, gateway := range s.ListRegionNodes(1) {
+			s.requireLocalRow(gateway, newBoundedGet(key, 0, write.Revision), write)
+		}
+	})
+}

@@ -53,3 +53,22 @@ func TestReadAsOfFutureTimeMovesNoCellAhead(t *testing.T) {
 		s.require(write.Revision < now+maxClockError.Microseconds(), "a write has revision %d at the time %d", write.Revision, now)
 	})
 }
+
+// The elapsed time of these machines omits the suspend, as when a hypervisor stops all their clocks. This test passes while
+// its entry in the README's known issues is true.
+func TestKnownBugOnlyRegionStaysBehindAfterUnmeasuredSuspend(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		const suspendDuration = 20 * time.Second
+		s.StopLoad()
+		for _, suspended := range s.Nodes {
+			suspended.Machine.GetProcess().Pause()
+		}
+		s.Scheduler.RunFor(suspendDuration)
+		for _, suspended := range s.Nodes {
+			suspended.Machine.GetProcess().StepElapsed(-suspendDuration)
+			suspended.Machine.GetProcess().Resume()
+		}
+		s.Scheduler.RunFor(suspendDuration)
+		s.requireTimeLead(-suspendDuration, maxTimeError, s.Nodes...)
+	})
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// The only voter of a recovered cell refuses writes, but must serve all reads. Snapshots of the present need its position
+// to advance, and etcd reads need their namespaces to be reopened.
+
+func (r *replica) isSoleVoter() bool { return len(r.group.GetMembership().Voters) == 1 }
+
+func isAdvance(operation *cutlinev1.Operation) bool {
+	return operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE
+}
+
+// proposeAttempts proposes entry, which holds attempts. A sole voter accepts it unless one of them is a write.
+func (r *replica) proposeAttempts(entry []byte, attempts []Attempt) error {
+	if r.isSoleVoter() && !slices.ContainsFunc(attempts, func(attempt Attempt) bool { return !isAdvance(attempt.Operation) }) {
+		return r.group.ProposeSplit(entry)
+	}
+	return r.group.Propose(entry)
+}
+
+// findSoleVoterStep returns the time before an entry at entryTime in which a sole voter has refused renewals. Its advance
+// entries leave no gap in the log, so that outage would otherwise count against the TTLs.
+func (r *replica) findSoleVoterStep(entryTime int64) (_ clock.Step, isFound bool) {
+	timing := &r.expiry.timing
+	step := clock.Step{Start: max(timing.lastProposalTime, r.getLastEntryTime()), End: entryTime}
+	return step, (timing.wasSoleVoter || r.isSoleVoter()) && r.cell.HasExpiries() && step.Start < step.End
+}
+
+// buildReopeningEntries returns an entry at firstRevision for each open namespace of the cells that isContinued selects.
+func buildReopeningEntries(cluster *directory.Directory, firstRevision int64, isContinued func(*directory.Cell) bool) (entries [][]byte) {
+	for index := range cluster.Namespaces {
+		record := &cluster.Namespaces[index]
+		if record.State != directory.NamespaceOpen || !isContinued(&cluster.Cells[cluster.FindCellIndex(record.GetPrefix())]) {
+			continue
+		}
+		operation := (&namespace.Request{Kind: namespace.KindPurge}).BuildOperation(new(namespace.NewTarget(record)))
+		operation.RequestId = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, record.ID), uint64(firstRevision))
+		operation.Deadline = firstRevision + cutlinev1.MaxTimeout.Microseconds()
+		entry := cell.AppendEntryHeader(nil, firstRevision)
+		commandStart := len(entry)
+		entry = cell.AppendCommand(entry, operation)
+		cell.EnableFingerprint(entry[commandStart:])
+		cell.EnableCheckedRules(entry[commandStart:])
+		if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
+			cell.EnableCorrectedRules(entry[commandStart:])
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
