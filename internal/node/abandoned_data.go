@@ -112,7 +112,7 @@ func (d *Disk) discardStore(path string, epoch directory.Epoch) error {
 	}
 	if err == nil {
 		version := store.Acquire()
-		isReplaced := version.Manifest.Metadata.Membership.GetEpoch() >= epoch
+		isReplaced := version.Manifest.Membership.GetEpoch() >= epoch
 		version.Release()
 		store.Close()
 		if isReplaced {
