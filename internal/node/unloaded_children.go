@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"path/filepath"
 
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -36,6 +37,8 @@ func (n *Node) findOwnerOfUnloaded(current *directory.Directory, group *multiraf
 		var outline replica.Outline
 		if err == nil && data.Store != nil {
 			outline, err = replica.ReadOutline(data.Store)
+		} else if err == nil {
+			outline, err = n.readFencedOutline(id)
 		}
 		firstKey := bytes.Clone(outline.Keys.Start)
 		n.controlLoop.Post(func() {
@@ -46,4 +49,22 @@ func (n *Node) findOwnerOfUnloaded(current *directory.Directory, group *multiraf
 		})
 	})
 	return nil
+}
+
+// readFencedOutline returns the Outline of a fenced checkpoint of the cell with id, or the zero Outline. A crash between
+// the move of that checkpoint and the tombstone leaves a replica that knows neither its fence nor its keys. It blocks.
+func (n *Node) readFencedOutline(id directory.GroupID) (replica.Outline, error) {
+	data := n.newKeptData(n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID)
+	paths, err := data.listPaths()
+	for _, path := range paths {
+		if group, _ := parseStoreName(filepath.Base(path)); group == id {
+			kept, err := data.openReplica(path)
+			if err != nil {
+				return replica.Outline{}, err
+			}
+			defer kept.Store.Close()
+			return replica.ReadOutline(kept.Store)
+		}
+	}
+	return replica.Outline{}, err
 }

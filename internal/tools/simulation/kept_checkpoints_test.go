@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -107,5 +109,31 @@ func TestRecoveryContinuesFromFencedReplica(t *testing.T) {
 		s.require(recovered.LostAfter == 0, "the result is {%v}; expected that the interval includes all history", recovered)
 		s.requireValue(write, survivors...)
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), survivors...)
+	})
+}
+
+// Each node has the state of a crash between the moves of the checkpoints and their tombstones, so no peer can fence the child again.
+func TestChildOfLostSplitIsDeletedAfterInterruptedFence(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		mirror, lostNodes, key := s.findMirror(s.cell.ID), s.ListRegionNodes(2), formatKey(s.cell, "child")
+		s.partitionNodes(lostNodes...)
+		s.splitAt(key, lostNodes...)
+		child := s.FindCell([]byte(key)).ID
+		s.waitForPut(failoverTimeout, key, lostNodes...)
+		s.Scheduler.RunFor(failoverTimeout)
+		cutPower(lostNodes)
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r02"), mirror)
+		for _, returning := range lostNodes {
+			for _, id := range []directory.GroupID{s.cell.ID, child} {
+				storePath := path.Dir(listFiles(returning, formatGroupPath(id))[0].Path)
+				_, err := multiraft.MoveToFencedDirectory(returning.Machine.GetDisk().Mount(), storePath)
+				s.requireSuccess(err)
+			}
+		}
+		restartNodes(lostNodes...)
+		s.waitForHealth()
 	})
 }

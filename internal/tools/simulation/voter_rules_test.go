@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -387,9 +388,18 @@ func TestElectionsAcrossClockOffsetShortenNoTTL(t *testing.T) {
 				store := s.newLeaseStore(s.ListRegionNodes(2)...)
 				startedAt := s.Scheduler.GetTime()
 				keys := []string{formatLeasedKey(s.cell, "a"), formatLeasedKey(s.cell, "b")}
+				// A TTL starts at the revision of its write, which the load of the other region may have put ahead of the leader's time.
+				measureLead := func(revision int64) time.Duration {
+					leaderTime := s.GetTrueTime() + int64(1-aheadIndex)*offset.Microseconds()
+					return max(0, time.Duration(revision-leaderTime)*time.Microsecond)
+				}
 				store.requirePut(keys[0], &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+				putLead := measureLead(s.History.Operations[len(s.History.Operations)-1].Revision)
 				grantedAt := s.Scheduler.GetTime()
-				store.requirePut(keys[1], &cutlinev1.PutRequest{Lease: store.requireLease(ttl)})
+				granted, err := callLeaseService(store, (*leases.Service).GrantLease, &cutlinev1.GrantLeaseRequest{TtlMs: uint64(ttl.Milliseconds())})
+				s.requireSuccess(err)
+				grantLead := measureLead(granted.ExpiresAt - ttl.Microseconds())
+				store.requirePut(keys[1], &cutlinev1.PutRequest{Lease: granted.Id})
 
 				s.partitionNodes(first...)
 				s.requirePutsWithin(maxRegionOutage, excludeNodes(s.Nodes, first...))
@@ -400,8 +410,8 @@ func TestElectionsAcrossClockOffsetShortenNoTTL(t *testing.T) {
 				s.requireTimeLead(0, maxTimeError, s.ListRegionNodes(1-aheadIndex)...)
 				// A TTL pauses during the outage, and while the time of a new leader is behind that of the last one.
 				const maxDelay = maxRegionOutage + offset
-				s.requireExpiry(store, keys[0], startedAt, ttl, maxDelay)
-				s.requireExpiry(store, keys[1], grantedAt, ttl, maxDelay)
+				s.requireExpiry(store, keys[0], startedAt, ttl, maxDelay+putLead)
+				s.requireExpiry(store, keys[1], grantedAt, ttl, maxDelay+grantLead)
 				s.Finish(0)
 			})
 		})
