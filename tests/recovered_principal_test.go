@@ -38,8 +38,11 @@ func TestRetryUnderNewPrincipalIDHasNoSecondEffect(t *testing.T) {
 	c.killNodes(lostNames...)
 	c.restartNodes(sourceName)
 	c.recoverGroups("--root")
+	// The root accepts a grant only with a second voter, which must not report the first grant.
+	c.replaceDataDirectory(lostNames[0], "")
+	c.restartNodes(lostNames[0])
 	setGrant()
-	c.restartNodes(lostNames...)
+	c.restartNodes(lostNames[1])
 	c.waitUntilReplicated()
 	waitUntil(t, "the retry has succeeded", sendIncrement)
 	counter := c.runCommand("get", "counter").requireExitCode(t, 0).parseObject(t)
