@@ -60,15 +60,20 @@ func (r *replica) detectStall() {
 	if length > maxEntryInterval || length > cell.TimingTolerance && r.group.HasQuorumRestartedWithin(interval) {
 		skippedTime := max(previous.skippedTime, detector.minSkippedTime)
 		detector.minSkippedTime = skippedTime + max(now-max(start, previous.skippedUntil), 0)
+		r.writes.advanceAt = 0
 	}
+}
+
+// hasUnexcludedStall reports whether this leader has measured a stall that the cell still counts towards its TTLs.
+func (r *replica) hasUnexcludedStall() bool {
+	return r.expiry.stalls.minSkippedTime > r.cell.GetSkippedTime()
 }
 
 // appendStallExclusion appends the command for a stall that the cell has not yet excluded to the start of an entry.
 func (r *replica) appendStallExclusion(entry []byte) []byte {
-	minSkippedTime := r.expiry.stalls.minSkippedTime
-	if minSkippedTime <= r.cell.GetSkippedTime() {
+	if !r.hasUnexcludedStall() {
 		return entry
 	}
-	arguments := lease.Arguments{Action: lease.ActionExcludeStall, Time: minSkippedTime}
+	arguments := lease.Arguments{Action: lease.ActionExcludeStall, Time: r.expiry.stalls.minSkippedTime}
 	return cell.AppendCommand(entry, r.newExpiryOperation(cutlinev1.OperationExpire, arguments.Encode()))
 }

@@ -109,6 +109,8 @@ func (r *replica) findMergeObstacle(merge *directory.Merge) string {
 		return "has a replica on a node without space"
 	case merge.IsAutomatic && (!r.isCool() || !r.isSmall()):
 		return "is too busy or too large for an automatic merge"
+	case r.hasUnexcludedStall() && !r.cell.IsFrozen():
+		return "has not yet excluded a stall of its commits from its TTLs"
 	case r.leadsExpiries():
 		if _, hasStep := r.findUnknownStep(); hasStep {
 			return "has not yet excluded a step of the clock from its TTLs"
