@@ -16,7 +16,7 @@ const (
 // UpdateAccess applies all changes of request, or none. Every node enforces them when it
 // returns, except pendingNodes, which do at their next fetch from the root: 1 to 60 s after they reach it,
 // depending on the size of their region. A request that deletes or lowers a grant fails
-// with ErrOutcomeUnknown while a root replica has not saved it, although the reachable nodes enforce it.
+// with ErrOutcomeUnknown while any node has not saved it, although the reachable nodes enforce it.
 func (c *Client) UpdateAccess(ctx context.Context, request *cutlinev1.UpdateAccessRequest) (pendingNodes []string, err error) {
 	if failure := request.Validate(); failure != nil {
 		return nil, ConvertError(failure)

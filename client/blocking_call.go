@@ -53,7 +53,7 @@ func (c *Client) awaitOperation(
 		return &Error{Detail: newUnavailable("%v", err), cause: err}
 	}
 	if failure := operation.Validate(); failure != nil {
-		return &Error{Detail: failure}
+		return &Error{Detail: failure.LimitMessage()}
 	}
 	blocking := blockingCallPool.Get().(*blockingCall)
 	pending := &blocking.pending
@@ -73,7 +73,7 @@ func (c *Client) awaitOperation(
 		}
 	}
 	if failure := blocking.result.Error; failure != nil {
-		err = &Error{Detail: failure, cause: cause}
+		err = &Error{Detail: failure.LimitMessage(), cause: cause}
 	} else {
 		readResult(&blocking.result)
 	}

@@ -78,7 +78,7 @@ func ConvertError(detail *cutlinev1.Error) error {
 	if detail == nil {
 		return nil
 	}
-	return &Error{Detail: detail}
+	return &Error{Detail: detail.LimitMessage()}
 }
 
 func newInvalidError(format string, arguments ...any) error {

@@ -55,17 +55,17 @@ func (c *testCluster) newPrincipal(name string, endpoints []string, grants ...st
 // changeAccess runs a command as the administrator, and waits until every node enforces the change.
 func (c *testCluster) changeAccess(arguments ...string) {
 	c.t.Helper()
-	// A busy machine can make a node appear down. A revocation exits 6 if that node has a root replica, and its
-	// repetition succeeds, or for a deletion exits 3, once all of them have saved it.
+	// A busy machine can make a node appear down. A revocation then exits 6, and its
+	// repetition succeeds, or for a deletion exits 3, once all nodes have saved it.
 	result, repeatCount := c.runCommand(arguments...), 0
 	for ; result.exitCode == 6 && repeatCount < 3; repeatCount++ {
-		result.requireMessage(c.t, 6, "the root replicas on")
+		result.requireMessage(c.t, 6, "have not saved that")
 		if repeatCount == 0 {
 			result.requireMessage(c.t, 6, "the root has revoked the grant")
 		}
 		result = c.runCommand(arguments...)
 	}
-	pendingNodes := []any{"outside the root"}
+	var pendingNodes []any
 	if repeatCount > 0 && arguments[0] == "grant" && arguments[1] == "delete" {
 		result.requireMessage(c.t, 3, fmt.Sprintf("principal %q has no grant with the prefix %q", arguments[2], arguments[3]))
 	} else {

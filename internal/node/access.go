@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -20,7 +21,7 @@ const (
 	confirmationTimeout  = 3 * time.Second
 	minConfirmationDelay = 2 * time.Millisecond
 	maxConfirmationDelay = 50 * time.Millisecond
-	// revocationRetryDelay separates the attempts to reach all root replicas. The last one gets at least that long.
+	// revocationRetryDelay separates the attempts to reach all nodes. The last one gets at least that long.
 	revocationRetryDelay = 250 * time.Millisecond
 	// A starting node waits up to catchUpTimeout for the root, and compares its directory with
 	// those of up to catchUpPeerCount nodes of its region.
@@ -49,7 +50,7 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 					return
 				}
 				messageStart := cutlinev1.FindError(err).Message + ", so this attempt has changed nothing; if an earlier one has deleted it,"
-				n.confirmRevocation(messageStart, n.listRootNodes(), n.GetDirectory().Version, deadline, func(unconfirmed error) {
+				n.confirmRevocation(messageStart, n.listServingNodes(), n.GetDirectory().Version, deadline, func(unconfirmed error) {
 					done(nil, cmp.Or(unconfirmed, err))
 				})
 			})
@@ -69,8 +70,13 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 }
 
 func (n *Node) confirmOnAllNodes(version uint64, deadline time.Duration, done func(pendingNodes []string)) {
-	nodes := slices.DeleteFunc(slices.Clone(n.GetDirectory().Nodes), func(node directory.Node) bool { return node.Retired })
-	n.confirmOnNodes(nodes, version, deadline, done)
+	n.confirmOnNodes(n.listServingNodes(), version, deadline, done)
+}
+
+// listServingNodes returns the nodes that may answer clients.
+func (n *Node) listServingNodes() []directory.Node {
+	current := n.GetDirectory()
+	return slices.DeleteFunc(slices.Clone(current.Nodes), func(node directory.Node) bool { return !policy.MayServe(current, &node) })
 }
 
 // confirmOnNodes passes the sorted names of the nodes that have not saved version to done, on controlLoop.

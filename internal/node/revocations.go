@@ -8,8 +8,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// A recovery of the root may continue from any one root replica, and keeps what that node has saved. A revocation is
-// therefore acknowledged only once the nodes of all root replicas have saved it.
+// A node that is cut off goes on honoring its grants, and a recovery of the root keeps only what its source has saved.
+// A revocation is therefore acknowledged only once all nodes have saved it.
 
 func hasGrantDeletion(request *cutlinev1.UpdateAccessRequest) bool {
 	return slices.ContainsFunc(request.Grants, func(grant *cutlinev1.Grant) bool {
@@ -31,26 +31,17 @@ func (n *Node) mayRevoke(request *cutlinev1.UpdateAccessRequest, version uint64)
 func (n *Node) finishAccessUpdate(request *cutlinev1.UpdateAccessRequest, version uint64, deadline time.Duration,
 	pendingNodes []string, done func(*cutlinev1.UpdateAccessResponse, error),
 ) {
-	pendingRootNodes := selectNamedNodes(n.listRootNodes(), pendingNodes)
-	if len(pendingRootNodes) == 0 || !n.mayRevoke(request, version) {
+	if len(pendingNodes) == 0 || !n.mayRevoke(request, version) {
 		done(&cutlinev1.UpdateAccessResponse{PendingNodes: pendingNodes}, nil)
 		return
 	}
-	n.confirmRevocation("the root has revoked the grant, but", pendingRootNodes, version, deadline, func(err error) {
+	unconfirmedNodes := selectNamedNodes(n.listServingNodes(), pendingNodes)
+	n.confirmRevocation("the root has revoked the grant, but", unconfirmedNodes, version, deadline, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		isConfirmed := func(name string) bool { return len(selectNamedNodes(pendingRootNodes, []string{name})) > 0 }
-		done(&cutlinev1.UpdateAccessResponse{PendingNodes: slices.DeleteFunc(pendingNodes, isConfirmed)}, nil)
-	})
-}
-
-// listRootNodes returns the nodes that have a root replica and are not retired.
-func (n *Node) listRootNodes() []directory.Node {
-	current := n.GetDirectory()
-	return slices.DeleteFunc(slices.Clone(current.Nodes), func(node directory.Node) bool {
-		return node.Retired || !current.Root.HasNode(node.ID)
+		done(new(cutlinev1.UpdateAccessResponse), nil)
 	})
 }
 
@@ -58,21 +49,23 @@ func selectNamedNodes(nodes []directory.Node, names []string) []directory.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node directory.Node) bool { return !slices.Contains(names, node.Name) })
 }
 
-// confirmRevocation fails as OUTCOME_UNKNOWN unless all of rootNodes have saved version by deadline. done runs on
-// controlLoop. messageStart tells what the request has changed.
-func (n *Node) confirmRevocation(messageStart string, rootNodes []directory.Node, version uint64, deadline time.Duration, done func(error)) {
-	n.confirmOnNodes(rootNodes, version, deadline, func(pendingNodes []string) {
+// confirmRevocation fails as OUTCOME_UNKNOWN unless all of nodes have saved version, or have left, by deadline. done
+// runs on controlLoop. messageStart tells what the request has changed.
+func (n *Node) confirmRevocation(messageStart string, nodes []directory.Node, version uint64, deadline time.Duration, done func(error)) {
+	n.confirmOnNodes(nodes, version, deadline, func(pendingNodes []string) {
+		unconfirmedNodes := selectNamedNodes(n.listServingNodes(), pendingNodes)
 		switch {
-		case len(pendingNodes) == 0:
+		case len(unconfirmedNodes) == 0:
 			done(nil)
 		case n.clock.GetElapsed()+revocationRetryDelay < deadline-revocationRetryDelay:
 			n.controlLoop.PostAfter(revocationRetryDelay, func() {
-				n.confirmRevocation(messageStart, selectNamedNodes(rootNodes, pendingNodes), version, deadline, done)
+				n.confirmRevocation(messageStart, unconfirmedNodes, version, deadline, done)
 			})
 		default:
 			done(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"%s the root replicas on %q have not saved that, and a recovery from them would undo it; "+
-					"repeat the request once they are reachable or replaced, or after such a recovery", messageStart, pendingNodes))
+				"%s the nodes %q have not saved that. Those that run may still honor the grant, and a recovery of the root from "+
+					"them would undo the revocation; repeat the request once they are reachable, or stopped and "+
+					"decommissioned, or after such a recovery", messageStart, pendingNodes))
 		}
 	})
 }

@@ -68,3 +68,9 @@ func ReinstateNode(cluster *directory.Directory, id directory.NodeID) ([]directo
 	successor.Decommissioning = false
 	return next.Nodes, nil
 }
+
+// MayServe reports whether node may still run. A retired one does until its replicas have moved, unless its successor
+// has its address.
+func MayServe(cluster *directory.Directory, node *directory.Node) bool {
+	return !node.Retired || FindLocalSuccessor(cluster, node) == nil && cluster.HasReplicaOn(node.ID)
+}

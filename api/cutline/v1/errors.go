@@ -36,6 +36,16 @@ var grpcCodes = map[ErrorCode]codes.Code{
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED: codes.PermissionDenied,
 }
 
+// LimitMessage returns e, or a copy whose message is abbreviated to MaxErrorMessageBytes. e may be nil.
+func (e *Error) LimitMessage() *Error {
+	if len(e.GetMessage()) <= MaxErrorMessageBytes {
+		return e
+	}
+	limited := e.CloneVT()
+	limited.Message = AbbreviateMessage(e.Message)
+	return limited
+}
+
 // GRPCStatus returns the gRPC status that carries e as a detail. Its message is that of AbbreviateMessage.
 func (e *Error) GRPCStatus() *status.Status {
 	code, found := grpcCodes[e.GetCode()]

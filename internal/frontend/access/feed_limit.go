@@ -14,10 +14,10 @@ type queuedResponse struct {
 }
 
 // ChargeFeedResponse returns once unitCount is charged, which follows the payment of all earlier responses of the
-// principal's feeds. It calls sendHeartbeat twice a second until then, and fails if that does or if ctx ends.
+// principal's feeds. It uses startWait and sendHeartbeat as ChargePage does.
 //
 // Other principals decide the size of a response. Its charge is therefore deferred, and delays only other feeds.
-func (c *Caller) ChargeFeedResponse(ctx context.Context, unitCount int, sendHeartbeat func() error) error {
+func (c *Caller) ChargeFeedResponse(ctx context.Context, unitCount int, startWait, sendHeartbeat func() error) error {
 	a, response := c.account, &queuedResponse{unitCount, make(chan struct{})}
 	a.mutex.Lock()
 	queued := a.feedQueue.PushBack(response)
@@ -28,12 +28,17 @@ func (c *Caller) ChargeFeedResponse(ctx context.Context, unitCount int, sendHear
 		a.feedQueue.Remove(queued)
 	}()
 	heartbeatAt := c.guard.getElapsed() + heartbeatInterval
-	for {
+	for isFirst := true; ; isFirst = false {
 		delay := c.chargeQueuedResponses()
 		select {
 		case <-response.charged:
 			return nil
 		default:
+		}
+		if isFirst {
+			if err := startWait(); err != nil {
+				return err
+			}
 		}
 		if c.guard.getElapsed() >= heartbeatAt {
 			if err := sendHeartbeat(); err != nil {

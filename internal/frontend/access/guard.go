@@ -32,6 +32,9 @@ type Guard struct {
 	deniedCount, limitedCount, rejectedCount atomic.Uint64
 	loggedSecond                             atomic.Int64
 
+	// These hold the WaitReservation values.
+	waitingScans, waitingFeeds InputBudget
+
 	mutex sync.Mutex
 	// ids maps the names of the first len(ids) principals of the cluster with clusterID, in rootEpoch.
 	clusterID string
@@ -47,7 +50,11 @@ func NewGuard(store *certificates.Store, getDirectory func() *directory.Director
 	if store == nil {
 		return nil
 	}
-	return &Guard{Certificates: store, getDirectory: getDirectory, getElapsed: getElapsed, logger: logger, accounts: map[certificates.Identity]*account{}}
+	return &Guard{
+		Certificates: store, getDirectory: getDirectory, getElapsed: getElapsed, logger: logger,
+		waitingScans: InputBudget{admitsSoleReservation: true}, waitingFeeds: InputBudget{admitsSoleReservation: true},
+		accounts: map[certificates.Identity]*account{},
+	}
 }
 
 // GetCertificates returns nil if g is nil.

@@ -5,7 +5,7 @@ import "sync"
 // MaxInputBytes is the size of an InputBudget.
 const MaxInputBytes = 256 << 20
 
-// InputBudget bounds the memory of one kind of received requests on a node. A reservation never waits, because
+// InputBudget bounds the memory of one kind of received requests, or of waiting responses, on a node. A reservation never waits, because
 // incomplete messages that wait for each other would deadlock. The zero value is ready.
 type InputBudget struct {
 	// mutex also guards InputShare.heldBytes.
@@ -14,6 +14,8 @@ type InputBudget struct {
 	shares    map[*account]*InputShare
 	// refusalCount is the number of refused reservations in all shares.
 	refusalCount uint64
+	// admitsSoleReservation exempts the only reservation of a share from the limit.
+	admitsSoleReservation bool
 }
 
 // InputShare is the part of an InputBudget that one principal holds or, without TLS, one connection.
@@ -61,7 +63,8 @@ func (s *InputShare) ResizeReservation(heldBytes *int, byteCount int) bool {
 	}
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
-	if addedBytes > 0 && s.heldBytes+addedBytes > MaxInputBytes-s.budget.heldBytes-addedBytes {
+	isExempt := s.budget.admitsSoleReservation && s.heldBytes == *heldBytes
+	if addedBytes > 0 && !isExempt && s.heldBytes+addedBytes > MaxInputBytes-s.budget.heldBytes-addedBytes {
 		s.budget.refusalCount++
 		return false
 	}

@@ -14,6 +14,9 @@ import (
 // UnitBytes is the size that costs as much of a rate limit as one operation.
 const UnitBytes = 1 << 10
 
+// GetUnpaidBytes returns the part of a result of sizeBytes that the unit of its operation does not cover.
+func GetUnpaidBytes(sizeBytes int) int { return max(sizeBytes-UnitBytes, 0) }
+
 // account holds the usage of one principal on one node, over all its connections.
 type account struct {
 	// pendingCount is the number of its operations on streams that are not yet answered.
@@ -115,6 +118,13 @@ func (c *Caller) ChargeUnits(unitCount int) {
 
 // WaitForLimit paces a stream: it returns once the caller is within its limit, or ctx ends.
 func (c *Caller) WaitForLimit(ctx context.Context) { c.waitForBucket(ctx, (*account).getDelay) }
+
+// WaitForSpareUnits is WaitForLimit for responses that follow no request. It leaves a quarter of the bucket to requests.
+func (c *Caller) WaitForSpareUnits(ctx context.Context) {
+	c.waitForBucket(ctx, func(a *account, rate uint32) time.Duration {
+		return time.Duration(max(0, a.usedUnits/float64(rate)-0.75) * float64(time.Second))
+	})
+}
 
 // waitForBucket returns once getDelay, which runs under the mutex of the account, returns 0, or ctx ends.
 func (c *Caller) waitForBucket(ctx context.Context, getDelay func(a *account, rate uint32) time.Duration) {

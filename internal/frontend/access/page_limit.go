@@ -21,12 +21,12 @@ type pageQueue struct {
 	chargedAt time.Duration
 }
 
-// ChargePage charges unitCount in parts, and returns once all of it is charged. It calls sendHeartbeat twice a
-// second until then, and fails if that does or if ctx ends.
+// ChargePage charges unitCount in parts, and returns once all of it is charged. If it must wait, it calls
+// startWait, and then sendHeartbeat twice a second. It fails if one of them does or if ctx ends.
 //
 // One page can cost a whole second of the rate. Charged at once, the pages of concurrent scans would keep the bucket
 // in deficit, and every call of their principal would be refused, such as the renewal of the pin that they read.
-func (c *Caller) ChargePage(ctx context.Context, unitCount int, sendHeartbeat func() error) error {
+func (c *Caller) ChargePage(ctx context.Context, unitCount int, startWait, sendHeartbeat func() error) error {
 	a, remainingUnits := c.account, float64(unitCount)
 	a.mutex.Lock()
 	if a.pageQueue.pages.Len() == 0 {
@@ -40,6 +40,11 @@ func (c *Caller) ChargePage(ctx context.Context, unitCount int, sendHeartbeat fu
 		a.pageQueue.pages.Remove(queued)
 	}()
 	for waitTime := pageChargeInterval; !c.chargeQueuedPages(&remainingUnits); waitTime += pageChargeInterval {
+		if waitTime == pageChargeInterval {
+			if err := startWait(); err != nil {
+				return err
+			}
+		}
 		select {
 		case <-time.After(pageChargeInterval):
 		case <-ctx.Done():

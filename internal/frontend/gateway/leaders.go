@@ -122,7 +122,7 @@ func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, ti
 	var nodes []directory.NodeID
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
-		if !node.Retired || policy.FindLocalSuccessor(current, node) == nil && current.HasReplicaOn(node.ID) {
+		if policy.MayServe(current, node) {
 			nodes = append(nodes, node.ID)
 		}
 	}

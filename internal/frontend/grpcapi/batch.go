@@ -34,10 +34,10 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 	caller := s.server.getCaller(ctx)
 	revocationCount := caller.GetRevocationCount()
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.BatchResponse, error)) {
-		results := make([]*cutlinev1.Result, len(callerIDs))
+		collected := newBatchResults(len(callerIDs))
 		sendResponse := func() {
 			done(&cutlinev1.BatchResponse{
-				Results: results, ClusterTime: backend.keys.GetClusterTime(), Draining: s.server.draining.Err() != nil}, nil)
+				Results: collected.results, ClusterTime: backend.keys.GetClusterTime(), Draining: s.server.draining.Err() != nil}, nil)
 		}
 		if len(operations) == 0 {
 			sendResponse()
@@ -45,21 +45,13 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		}
 		var mutex sync.Mutex
 		remainingCount := len(operations)
-		// spareBytes is the space beyond stream.SmallResultBytes for each result.
-		spareBytes := cutlinev1.MaxBatchBytes - responseHeaderBytes - len(operations)*stream.SmallResultBytes
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) {
 			index := result.Id
-			result = caller.RecheckResult(revocationCount, operations[index], result)
+			result = stream.LimitMessage(caller.RecheckResult(revocationCount, operations[index], result))
 			result.Id = callerIDs[index]
-			extraBytes := max(stream.GetResultSize(result)-stream.SmallResultBytes, 0)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if extraBytes > spareBytes {
-				result = stream.ShrinkResult(result, cutlinev1.MaxBatchBytes)
-			} else {
-				spareBytes -= extraBytes
-			}
-			results[index] = result.Clone()
+			collected.setResult(index, result, isWrite(operations[index]))
 			if remainingCount--; remainingCount == 0 {
 				sendResponse()
 			}
@@ -68,3 +60,48 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 }
 
 func isWrite(operation *cutlinev1.Operation) bool { return operation.GetType().IsWrite() }
+
+// batchResults keeps the results of a Batch within MaxBatchBytes.
+type batchResults struct {
+	results []*cutlinev1.Result
+	// spareBytes is the space beyond stream.SmallResultBytes for each result.
+	spareBytes int
+	// shrinkableIndexes has the large results that are reads or failures. shrinkableBytes is their part of the space.
+	shrinkableIndexes []uint64
+	shrinkableBytes   int
+}
+
+func newBatchResults(operationCount int) *batchResults {
+	return &batchResults{
+		results:    make([]*cutlinev1.Result, operationCount),
+		spareBytes: cutlinev1.MaxBatchBytes - responseHeaderBytes - operationCount*stream.SmallResultBytes,
+	}
+}
+
+func getExtraBytes(result *cutlinev1.Result) int {
+	return max(stream.GetResultSize(result)-stream.SmallResultBytes, 0)
+}
+
+// setResult copies result. The success of a write that is no transaction displaces reads, which are safe to retry.
+func (b *batchResults) setResult(index uint64, result *cutlinev1.Result, isWrite bool) {
+	extraBytes := getExtraBytes(result)
+	isShrinkable := !isWrite || result.Error != nil
+	for !isShrinkable && !result.IsTxn() && extraBytes > b.spareBytes && extraBytes <= b.spareBytes+b.shrinkableBytes {
+		lastIndex := len(b.shrinkableIndexes) - 1
+		displaced := &b.results[b.shrinkableIndexes[lastIndex]]
+		b.shrinkableIndexes = b.shrinkableIndexes[:lastIndex]
+		b.spareBytes += getExtraBytes(*displaced)
+		b.shrinkableBytes -= getExtraBytes(*displaced)
+		*displaced = stream.ShrinkResult(*displaced, false, cutlinev1.MaxBatchBytes)
+	}
+	if extraBytes > b.spareBytes {
+		b.results[index] = stream.ShrinkResult(result, isWrite, cutlinev1.MaxBatchBytes)
+		return
+	}
+	b.results[index] = result.Clone()
+	b.spareBytes -= extraBytes
+	if isShrinkable && extraBytes > 0 {
+		b.shrinkableIndexes = append(b.shrinkableIndexes, index)
+		b.shrinkableBytes += extraBytes
+	}
+}

@@ -31,3 +31,38 @@ func TestOversizedBatchResponseDoesNotRefuseStoredRows(t *testing.T) {
 		t.Fatal("every result fitted into the response")
 	}
 }
+
+func TestFullBatchReportsOutcomeOfRangeDeletion(t *testing.T) {
+	const typeDeleteRange, typeList = cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, cutlinev1.OperationType_OPERATION_TYPE_LIST
+	const getCount = 3000
+	f := startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		if operation.Type == typeGet {
+			done(&cutlinev1.Result{Revision: 5, Row: &cutlinev1.Row{Value: make([]byte, 2000)}})
+		} else {
+			done(&cutlinev1.Result{Revision: 5, NextKey: bytes.Repeat([]byte{'k'}, cutlinev1.MaxKeyBytes)})
+		}
+	}})
+	request := buildBatch(typeGet, getCount+2)
+	request.Operations[getCount].Type = typeDeleteRange
+	request.Operations[getCount+1].Type = typeList
+	response, err := f.Batch(t.Context(), request)
+	checkSuccess(t, err)
+	if deletion := response.Results[getCount]; len(deletion.NextKey) != cutlinev1.MaxKeyBytes {
+		t.Errorf("the deletion has no next_key, and the error %v", deletion.Error)
+	}
+	if failure := response.Results[getCount+1].Error; failure.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+		t.Errorf("the list has the error %v; expected OVERLOADED", failure)
+	}
+}
+
+func TestBatchAbbreviatesErrorMessages(t *testing.T) {
+	failure := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", make([]byte, cutlinev1.MaxKeyBytes))
+	f := startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		done(&cutlinev1.Result{Error: failure})
+	}})
+	response, err := f.Batch(t.Context(), buildBatch(typeGet, 1))
+	checkSuccess(t, err)
+	if received := response.Results[0].Error; len(received.Message) > cutlinev1.MaxErrorMessageBytes || received.Code != failure.Code {
+		t.Errorf("the error has the code %v and a message of %d bytes", received.Code, len(received.Message))
+	}
+}

@@ -79,6 +79,7 @@ func (b etcdBackend) FindNamespaceAuthority(ctx context.Context) string {
 
 func (b etcdBackend) CheckAccess(ctx context.Context, prefix []byte, level cutlinev1.AccessLevel) error {
 	if caller := b.server.getCaller(ctx); caller != nil {
+		recordCheckedNamespace(ctx, prefix)
 		return caller.RecordFailure(caller.GetRights().CheckRange(level, keyspace.NewPrefixRange(prefix)))
 	}
 	return nil

@@ -19,7 +19,10 @@ import (
 
 // runRateLimited runs test in virtual time, with the context of a caller that has the limit rate.
 func runRateLimited(t *testing.T, rate uint32, test func(t *testing.T, server *Server, ctx context.Context)) {
-	f := startGuardedServer(t, &fakeBackend{})
+	startGuardedServer(t, &fakeBackend{}).runRateLimited(t, rate, test)
+}
+
+func (f *guardedFixture) runRateLimited(t *testing.T, rate uint32, test func(t *testing.T, server *Server, ctx context.Context)) {
 	f.updateAccess(&cutlinev1.UpdateAccessRequest{Limits: []*cutlinev1.RateLimit{{Principal: "service", Rate: rate}}})
 	var startTime time.Time
 	guard := access.NewGuard(f.guard.Certificates, f.current.Load, func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler))

@@ -5,13 +5,12 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -26,7 +25,7 @@ import (
 // untrustedCloseDelay is how long a connection stays open after its certificate has lost its trust.
 const untrustedCloseDelay = time.Second
 
-// maxUnqueuedUnits is the size of the largest response of an etcd watch that is charged at once.
+// maxUnqueuedUnits is the size of the largest response of a stream that is charged at once.
 const maxUnqueuedUnits = 8
 
 var errNoCaller = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the connection has no client certificate")
@@ -175,9 +174,12 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 }
 
 func (c *guardedCall) waitForLimit() {
-	if c.isRenewal {
+	switch {
+	case c.isRenewal:
 		c.caller.WaitForRenewalLimit(c.ctx)
-	} else {
+	case c.usesSpareUnits:
+		c.caller.WaitForSpareUnits(c.ctx)
+	default:
 		c.caller.WaitForLimit(c.ctx)
 	}
 }
@@ -214,7 +216,7 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 		response = c.filter(rights, request, response)
 	}
 	if !c.isUnmetered && !c.chargesResponses && !c.isFeed && rights.HasRateLimit() {
-		c.chargeUnits(max(countUnits(response), minUnits))
+		c.chargeUnits(max(countUnpaidUnits(response), minUnits))
 	}
 	return response
 }
@@ -224,6 +226,19 @@ func (c *guardedCall) chargeRequest(request any) {
 	if !c.isUnmetered && !c.countsOperations && c.caller.GetRights().HasRateLimit() {
 		c.chargeUnits(countUnits(request) - 1)
 	}
+}
+
+// countUnpaidUnits is countUnits, except that each operation of a batch has paid one unit for its result.
+func countUnpaidUnits(response any) int {
+	batch, isBatch := response.(*cutlinev1.BatchResponse)
+	if !isBatch {
+		return countUnits(response)
+	}
+	unpaidBytes := 0
+	for _, result := range batch.GetResults() {
+		unpaidBytes += access.GetUnpaidBytes(result.SizeVT())
+	}
+	return unpaidBytes / access.UnitBytes
 }
 
 // countUnits returns the size of message in whole units of the rate limit.
@@ -270,9 +285,18 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		return err
 	case info.IsClientStream && call.isUnmetered:
 		return handler(service, stream)
-	default:
-		return handler(service, &guardedStream{ServerStream: stream, call: call, isClientStream: info.IsClientStream})
 	}
+	isScan := slices.Contains(scanMethods, info.FullMethod) && !call.isFeed
+	guarded := &guardedStream{
+		ServerStream: stream, call: call, isClientStream: info.IsClientStream,
+		reservation: call.caller.NewWaitReservation(isScan), revocationCount: call.caller.GetRevocationCount(),
+	}
+	guarded.ctx = context.WithValue(stream.Context(), guardedStreamKey{}, guarded)
+	defer guarded.reservation.ReleaseBytes()
+	if err := guarded.checkWaitingShare(isScan); err != nil {
+		return err
+	}
+	return handler(service, guarded)
 }
 
 // guardedStream checks its call before each response, and paces responses to the rate limit.
@@ -284,7 +308,23 @@ type guardedStream struct {
 	request any
 	// changesHeartbeat repeats the position of the last response of Changes.
 	changesHeartbeat *cutlinev1.ChangesResponse
+	ctx              context.Context
+	reservation      *access.WaitReservation
+	// revocationCount is that of the caller before the handler has started.
+	revocationCount uint64
+	// namespacePrefix is nil unless the stream belongs to an etcd namespace.
+	namespacePrefix atomic.Pointer[[]byte]
 }
+
+type guardedStreamKey struct{}
+
+// findGuardedStream returns nil for a unary call, and without a guard.
+func findGuardedStream(ctx context.Context) *guardedStream {
+	stream, _ := ctx.Value(guardedStreamKey{}).(*guardedStream)
+	return stream
+}
+
+func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) RecvMsg(message any) error {
 	if err := g.ServerStream.RecvMsg(message); err != nil {
@@ -303,33 +343,16 @@ func (g *guardedStream) RecvMsg(message any) error {
 }
 
 func (g *guardedStream) SendMsg(response any) error {
-	if _, isEtcdWatch := response.(*etcdpb.WatchResponse); isEtcdWatch && g.call.caller.GetRights().HasRateLimit() {
-		if unitCount := countUnits(response); unitCount > maxUnqueuedUnits {
-			return g.sendAsPage(response, unitCount)
-		}
-	}
-	if g.call.isFeed {
-		if err := g.paceFeed(response); err != nil {
-			return err
-		}
-	} else if !g.call.isUnmetered && !g.call.chargesResponses {
-		g.call.waitForLimit()
-	}
-	rights, err := g.call.checkRequest(g.request)
+	isCharged, err := g.paceResponse(response)
 	if err != nil {
 		return err
 	}
-	return g.ServerStream.SendMsg(g.call.prepareResponse(rights, g.request, response, 1))
-}
-
-// sendAsPage charges unitCount in parts before it sends response. The response of an etcd watch holds whole revisions,
-// whose size other principals decide. Charged at once, its deficit could outlast the leases of the caller.
-func (g *guardedStream) sendAsPage(response any, unitCount int) error {
-	if err := g.call.caller.ChargePage(g.Context(), unitCount, func() error { return nil }); err != nil {
-		return status.FromContextError(err).Err()
-	}
-	if _, err := g.call.checkRequest(g.request); err != nil {
+	rights, err := g.checkResponse(response)
+	if err != nil {
 		return err
+	}
+	if !isCharged {
+		response = g.call.prepareResponse(rights, g.request, response, 1)
 	}
 	return g.ServerStream.SendMsg(response)
 }

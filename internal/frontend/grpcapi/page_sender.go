@@ -9,6 +9,9 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
+// prefetchedBytes bounds the pages that a scan has read ahead of its response.
+const prefetchedBytes = 3 * cutlinev1.PageBytes
+
 // pageResponse is a response of a method that reads snapshots in pages.
 type pageResponse interface {
 	GetNextKey() []byte
@@ -38,10 +41,24 @@ func (s *pageSender) sendPage(response, heartbeat pageResponse, minBytes int) er
 	if s.caller.GetRights().HasRateLimit() {
 		unitCount := max(response.SizeVT(), minBytes, access.UnitBytes) / access.UnitBytes
 		sendHeartbeat := func() error { return s.stream.SendMsg(heartbeat) }
-		if err := s.caller.ChargePage(s.stream.Context(), unitCount, sendHeartbeat); err != nil {
+		startWait := func() error { return s.reservePages(response) }
+		if err := s.caller.ChargePage(s.stream.Context(), unitCount, startWait, sendHeartbeat); err != nil {
 			return err
 		}
 	}
 	s.nextKey = response.GetNextKey()
 	return s.stream.SendMsg(response)
+}
+
+// reservePages counts response and the pages behind it until the stream ends, so that later scans cannot displace it.
+func (s *pageSender) reservePages(response pageResponse) error {
+	heldBytes := response.SizeVT()
+	switch response.(type) {
+	case *cutlinev1.DigestResponse, *cutlinev1.CountResponse:
+		return nil
+	}
+	if len(response.GetNextKey()) > 0 {
+		heldBytes += prefetchedBytes
+	}
+	return findGuardedStream(s.stream.Context()).reservation.ReserveBytes(heldBytes)
 }

@@ -40,7 +40,7 @@ var permissions = map[string]permission{
 	cutlinev1.Ranges_Revert_FullMethodName: {check: require(checkRevert).check, chargesResponses: true},
 
 	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
-	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
+	cutlinev1.Store_WatchCuts_FullMethodName: {check: anyGrant.check, filter: filterCut, usesSpareUnits: true},
 
 	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin).markEffect(),
 	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterPins),
@@ -57,7 +57,10 @@ var permissions = map[string]permission{
 	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
 	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
 
-	cutlinev1.Leases_QueueForLock_FullMethodName: requireKey(access.Write, (*cutlinev1.QueueForLockRequest).GetKey),
+	// Its heartbeats and its turn are free.
+	cutlinev1.Leases_QueueForLock_FullMethodName: {
+		check: requireKey(access.Write, (*cutlinev1.QueueForLockRequest).GetKey).check, chargesResponses: true,
+	},
 
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange).markFeed(),
 	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey).markFeed(),
@@ -154,6 +157,8 @@ type permission struct {
 	isFeed bool
 	// isRenewal lets the call pass a deficit that other calls have left.
 	isRenewal bool
+	// usesSpareUnits paces responses through WaitForSpareUnits.
+	usesSpareUnits bool
 }
 
 // checkedCall is the context of a check.

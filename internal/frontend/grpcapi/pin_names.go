@@ -223,7 +223,7 @@ func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, nam
 	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)
 }
 
-// filterPins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary pin, so its random
+// filterPins leaves the pins whose keys are readable. Any reader of its keys may renew a temporary pin, so its random
 // name is listed only for their administrators. A pin that the request names is cut to the readable keys instead.
 func filterPins(rights *access.Rights, request, response any) any {
 	full := response.(*cutlinev1.ListPinsResponse)

@@ -45,28 +45,28 @@ func (s *session) admitOperations(operations []*cutlinev1.Operation, messageByte
 		refusal := &cutlinev1.Result{Error: gateway.ErrNodeOverloaded}
 		for _, operation := range operations {
 			refusal.Id = operation.Id
-			s.addResult(refusal)
+			s.addRefusal(refusal)
 		}
 		return nil
 	}
 	if failure := ValidateBatch(len(operations), messageBytes); failure != nil {
 		failure = cmp.Or(s.caller.ChargeInvalidCall(messageBytes), failure)
 		for _, operation := range operations {
-			s.addResult(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
+			s.addRefusal(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
 		}
 		return nil
 	}
 	if checkAccess := s.loop.server.config.CheckRestoreAccess; checkAccess != nil {
 		if refusal := checkAccess(s.restoreAttempt); refusal != nil {
 			for _, operation := range operations {
-				s.addResult(&cutlinev1.Result{Id: operation.Id, Error: refusal})
+				s.addRefusal(&cutlinev1.Result{Id: operation.Id, Error: refusal})
 			}
 			return nil
 		}
 	}
 	s.meter.startedCount.Add(uint64(len(operations)))
 	if s.caller != nil {
-		operations = s.caller.AdmitOperations(operations, s.addResult)
+		operations = s.caller.AdmitOperations(operations, s.addRefusal)
 		s.chargeCaller(s.runningCount + len(operations))
 	}
 	return operations

@@ -134,9 +134,9 @@ func TestClosedSessionReleasesItsPendingOperations(t *testing.T) {
 }
 
 // startGuard returns a function that authenticates a client. The principal "service" administers the prefix own/.
-func startGuard(t *testing.T) (openCaller func(name string) *access.Caller) {
+func startGuard(t *testing.T, limits ...*cutlinev1.RateLimit) (openCaller func(name string) *access.Caller) {
 	grant := &cutlinev1.Grant{Principal: "service", Prefix: []byte("own/"), Level: access.Admin}
-	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{grant}}
+	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{grant}, Limits: limits}
 	rules, failure := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
 	if failure != nil {
 		t.Fatal(failure)

@@ -31,16 +31,25 @@ func ValidateBatch(operationCount, byteCount int) *cutlinev1.Error {
 // GetResultSize returns an upper bound of the size of result in a BatchResponse.
 func GetResultSize(result *cutlinev1.Result) int { return result.SizeVT() + resultFramingBytes }
 
+// LimitMessage returns result, or a copy with an abbreviated error. Cells store and share the complete message.
+func LimitMessage(result *cutlinev1.Result) *cutlinev1.Result {
+	if limited := result.Error.LimitMessage(); limited != result.Error {
+		result = result.Clone()
+		result.Error = limited
+	}
+	return result
+}
+
 // ShrinkResult returns a small replacement of a result for which there is no space
 // within limitBytes. The rows of a read become a refusal, which is safe to retry. The
 // outcome of a write is preserved, except that a large success needs a retry to return it:
 // that of a transaction, or of a write of rows with a long next key.
-func ShrinkResult(result *cutlinev1.Result, limitBytes int) *cutlinev1.Result {
+func ShrinkResult(result *cutlinev1.Result, isWrite bool, limitBytes int) *cutlinev1.Result {
 	failure := result.Error
 	switch {
 	case GetResultSize(result) <= SmallResultBytes:
 		return result
-	case failure == nil && (result.IsTxn() || result.Row == nil && len(result.Rows) == 0):
+	case failure == nil && (result.IsTxn() || isWrite && result.Row == nil && len(result.Rows) == 0):
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"a result of %d bytes would take the response over %d bytes; repeat the operation with the same request_id",
 			result.SizeVT(), limitBytes)

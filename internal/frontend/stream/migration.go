@@ -27,7 +27,7 @@ type resultRelay struct {
 // forwardResult does not retain result. Its copies have the same bound as the unsent results of a session.
 func (r *resultRelay) forwardResult(tag uint64, result *cutlinev1.Result) {
 	if r.forwardedBytes+GetResultSize(result) > MaxUnsentBytes {
-		result = ShrinkResult(result, MaxUnsentBytes)
+		result = ShrinkResult(result, tag&tagWriteBit != 0, MaxUnsentBytes)
 	}
 	r.forwardedBytes += GetResultSize(result)
 	copied := result.CloneVT()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
@@ -26,6 +27,8 @@ const (
 type response struct {
 	frame       []byte
 	resultCount int
+	// unpaidBytes is the sum of access.GetUnpaidBytes over the results.
+	unpaidBytes int
 }
 
 // responsePool lets a session hold no buffer between its responses.
@@ -34,7 +37,7 @@ var responsePool = sync.Pool{New: func() any { return new(response) }}
 func newResponse() *response {
 	created := responsePool.Get().(*response)
 	created.frame = frames.StartMessage(created.frame)
-	created.resultCount = 0
+	created.resultCount, created.unpaidBytes = 0, 0
 	return created
 }
 
@@ -65,12 +68,15 @@ func (q *responseQueue) isNodeFull() bool {
 }
 
 // appendResult does not retain result.
-func (q *responseQueue) appendResult(result *cutlinev1.Result) {
+func (q *responseQueue) appendResult(result *cutlinev1.Result, isWrite bool) {
+	if result.Error != nil {
+		result = LimitMessage(result)
+	}
 	if q.isNearLimit() && q.sizeBytes+GetResultSize(result) > MaxUnsentBytes {
-		result = ShrinkResult(result, MaxUnsentBytes)
+		result = ShrinkResult(result, isWrite, MaxUnsentBytes)
 	}
 	if q.isNodeFull() {
-		result = ShrinkResult(result, maxNodeUnsentBytes)
+		result = ShrinkResult(result, isWrite, maxNodeUnsentBytes)
 	}
 	last := q.openResponse()
 	q.extendResponse(last, cutlinev1.AppendResult(last.frame, result))
@@ -87,6 +93,7 @@ func (q *responseQueue) openResponse() *response {
 // extendResponse replaces the frame of last by extendedFrame, which has one more result.
 func (q *responseQueue) extendResponse(last *response, extendedFrame []byte) {
 	q.setSize(q.sizeBytes + len(extendedFrame) - len(last.frame))
+	last.unpaidBytes += access.GetUnpaidBytes(len(extendedFrame) - len(last.frame))
 	last.frame = extendedFrame
 	cpucache.PrefetchSpareCapacity(last.frame, 6*cpucache.LineBytes)
 	last.resultCount++

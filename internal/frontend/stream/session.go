@@ -71,9 +71,11 @@ type streamState struct {
 	runningCount, runningBytes int
 	// chargedCount is this session's share of the pending operations of caller.
 	chargedCount int
-	responses    responseQueue
-	window       window
-	spacing      responseSpacing
+	// unpaidBytes is the fraction of a unit that the sent responses still owe to the rate limit.
+	unpaidBytes int
+	responses   responseQueue
+	window      window
+	spacing     responseSpacing
 	// revocationCount is the last one of caller. The requests through revokedRequestNumber were admitted before it.
 	revocationCount, revokedRequestNumber uint64
 	// endError is set once no more requests are accepted. io.EOF is the normal end.
@@ -187,7 +189,7 @@ func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
 		// The session has not kept the keys of the operation, so only a retry can be checked.
 		result = access.WithholdResult(result, tag&tagWriteBit != 0)
 	}
-	s.addResult(result)
+	s.addResult(result, tag&tagWriteBit != 0)
 }
 
 // GetPrincipalID implements gateway.PrincipalReceiver.
@@ -237,9 +239,12 @@ func (s *session) observeRevocations() {
 	}
 }
 
-func (s *session) addResult(result *cutlinev1.Result) {
+// addRefusal answers an operation that has not started.
+func (s *session) addRefusal(result *cutlinev1.Result) { s.addResult(result, false) }
+
+func (s *session) addResult(result *cutlinev1.Result, isWrite bool) {
 	if !s.isClosed {
-		s.responses.appendResult(result)
+		s.responses.appendResult(result, isWrite)
 	}
 	// A closed session must still return its share of the principal's pending operations.
 	s.loop.markChanged(s)
@@ -318,8 +323,9 @@ func (s *session) takeResponse() *response {
 		s.window.sentCount++
 	}
 	if s.caller != nil {
-		// Each operation has paid for one unit.
-		s.caller.ChargeUnits(len(taken.frame)/access.UnitBytes - taken.resultCount)
+		s.unpaidBytes += taken.unpaidBytes
+		s.caller.ChargeUnits(s.unpaidBytes / access.UnitBytes)
+		s.unpaidBytes %= access.UnitBytes
 	}
 	status := s.loop.server.config.Status
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, status.GetClusterTime(), s.isDraining)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -159,6 +160,9 @@ func (d *stateDifference) describeChange(change *Change, createdPin *Pin) {
 	}
 	if before != after {
 		d.compareNodes()
+		if d.comparesAllSettings() {
+			d.compareRemainingRules()
+		}
 	}
 	if before.FeatureLevel != after.FeatureLevel {
 		const format = "feature_level=%d"
@@ -194,6 +198,37 @@ func (d *stateDifference) compareImpliedRules() {
 	}
 }
 
+// comparesAllSettings is false for the entries of releases that did not record the authors of grants, or raised rules.
+func (d *stateDifference) comparesAllSettings() bool {
+	return d.after.Directory.FeatureLevel >= directory.FeatureLevelCorrectedApply
+}
+
+// compareRemainingRules finds the changed rules that have no record yet, such as a retention that a wider one has raised.
+func (d *stateDifference) compareRemainingRules() {
+	before, after := d.before.Directory.Rules, d.after.Directory.Rules
+	if reflect.DeepEqual(before, after) {
+		return
+	}
+	rulePairs := map[string][2]*directory.Rule{}
+	for side, rules := range [][]directory.Rule{before, after} {
+		for index := range rules {
+			pair := rulePairs[string(rules[index].Prefix)]
+			pair[side] = &rules[index]
+			rulePairs[string(rules[index].Prefix)] = pair
+		}
+	}
+	for _, record := range d.records {
+		if record.Action == cutlinev1.AuditRuleSet || record.Action == cutlinev1.AuditRuleDelete {
+			delete(rulePairs, string(record.Target))
+		}
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(rulePairs)) {
+		if pair := rulePairs[prefix]; !reflect.DeepEqual(pair[0], pair[1]) {
+			d.compareTarget(cutlinev1.AuditRuleSet, cutlinev1.AuditRuleDelete, prefix, describeRule)
+		}
+	}
+}
+
 func (d *stateDifference) compareAccess() {
 	before, after := &d.before.Directory.Access, &d.after.Directory.Access
 	compareRates := func(principal string, rate, previousRate uint32) {
@@ -221,25 +256,40 @@ func (d *stateDifference) compareGrants(grantee string, grants, previousGrants [
 	if len(grants) == len(previousGrants) && (len(grants) == 0 || &grants[0] == &previousGrants[0]) {
 		return
 	}
-	type levelPair struct{ current, previous directory.AccessLevel }
-	levelsByPrefix := make(map[string]levelPair)
+	type grantSettings struct {
+		level    directory.AccessLevel
+		authorID uint32
+	}
+	getSettings := func(grant directory.Grant) grantSettings {
+		if !d.comparesAllSettings() {
+			return grantSettings{level: grant.Level}
+		}
+		return grantSettings{grant.Level, grant.AuthorID}
+	}
+	type settingsPair struct{ current, previous grantSettings }
+	pairsByPrefix := make(map[string]settingsPair)
 	for _, grant := range previousGrants {
-		levelsByPrefix[string(grant.Prefix)] = levelPair{previous: grant.Level}
+		pairsByPrefix[string(grant.Prefix)] = settingsPair{previous: getSettings(grant)}
 	}
 	for _, grant := range grants {
-		levelsByPrefix[string(grant.Prefix)] = levelPair{grant.Level, levelsByPrefix[string(grant.Prefix)].previous}
+		pairsByPrefix[string(grant.Prefix)] = settingsPair{getSettings(grant), pairsByPrefix[string(grant.Prefix)].previous}
 	}
-	maps.DeleteFunc(levelsByPrefix, func(_ string, levels levelPair) bool { return levels.current == levels.previous })
-	describeLevel := func(level directory.AccessLevel) string {
-		if level == directory.AccessNone {
+	maps.DeleteFunc(pairsByPrefix, func(_ string, pair settingsPair) bool { return pair.current == pair.previous })
+	describeGrant := func(described, other grantSettings) string {
+		if described.level == directory.AccessNone {
 			return ""
 		}
-		return joinSettings(quoteSetting("grantee", grantee), "level="+cutlinev1.AccessLevel(level).GetName())
+		var quotaHolder string
+		if described.authorID != 0 && other.authorID != 0 && described.authorID != other.authorID {
+			quotaHolder, _ = d.after.Directory.Access.GetName(described.authorID)
+		}
+		return joinSettings(quoteSetting("grantee", grantee), "level="+cutlinev1.AccessLevel(described.level).GetName(),
+			formatSetting("from_prefix_admin", described.authorID != 0), quoteSetting("quota_of", quotaHolder))
 	}
-	for _, prefix := range slices.Sorted(maps.Keys(levelsByPrefix)) {
-		levels := levelsByPrefix[prefix]
+	for _, prefix := range slices.Sorted(maps.Keys(pairsByPrefix)) {
+		pair := pairsByPrefix[prefix]
 		d.compareSettings(cutlinev1.AuditGrantSet, cutlinev1.AuditGrantDelete, prefix,
-			describeLevel(levels.current), describeLevel(levels.previous))
+			describeGrant(pair.current, pair.previous), describeGrant(pair.previous, pair.current))
 	}
 }
 

@@ -222,3 +222,50 @@ func BenchmarkFullAuditLog(b *testing.B) {
 		})
 	}
 }
+
+// The entries of release 0.4 must replay with the records that they had.
+func TestAuditLogHasRaisedRetentionAndAuthorOfGrant(t *testing.T) {
+	const admin = directory.AdminPrincipalID
+	tenant := directory.GetPrincipalID(0)
+	newRetentionChange := func(authorID uint32, prefix string, retention time.Duration) Change {
+		update := &policy.RuleUpdate{Prefix: []byte(prefix), RetentionMs: new(uint64(retention.Milliseconds()))}
+		return Change{Placement: &PlacementChange{AuthorID: authorID, UpdateRule: update}}
+	}
+	for level, expected := range map[directory.FeatureLevel][]string{
+		directory.FeatureLevelAuditLog: {`admin|rule.set|t|retention=720h0m0s|`},
+		directory.FeatureLevelCorrectedApply: {
+			`admin|rule.set|t|retention=720h0m0s|`,
+			`admin|rule.set|t/cache/|retention=720h0m0s retention_by_grant_length=2:720h0m0s|` +
+				`retention=2h0m0s retention_by_grant_length=2:2h0m0s`,
+			`admin|grant.set|t/team/|grantee="team" level=admin|grantee="team" level=admin from_prefix_admin=true`,
+		},
+	} {
+		root := newAuditedState()
+		root.Directory.FeatureLevel = level
+		delegation := newGrantChange("team", "t/team/", cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN)
+		delegation.Access.AuthorID = tenant
+		for _, change := range []Change{
+			newGrantChange("tenant", "t/", cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN),
+			newRetentionChange(tenant, "t/cache/", 2*time.Hour),
+			delegation,
+			newRetentionChange(admin, "t", 720*time.Hour),
+			newGrantChange("team", "t/team/", cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN),
+		} {
+			assertEqual(t, "the result", applyNewChange(t, root, 1, change), codeOK)
+		}
+		lines := listAuditLines(&root.Audit, &cutlinev1.ListAuditRecordsRequest{AfterNumber: 3}, 1)
+		assertEqual(t, fmt.Sprint("the records at level ", level), lines, expected)
+	}
+}
+
+func TestKnownBugAuditLogDropsGrantsOfLargeFleet(t *testing.T) {
+	const serviceCount = 40_000
+	var log AuditLog
+	records := make([]*AuditRecord, serviceCount)
+	for index := range records {
+		settings := fmt.Sprintf(`grantee="service-%d" level=write`, index)
+		records[index] = &AuditRecord{Action: cutlinev1.AuditGrantSet, Target: fmt.Appendf(nil, "services/%d/", index), Settings: settings}
+	}
+	log.addRecords(auditAuthor{name: "admin"}, records, 1)
+	assertEqual(t, "the count of gaps", len(log.ListRecords(new(cutlinev1.ListAuditRecordsRequest), 1).Gaps), 1)
+}

@@ -114,6 +114,13 @@ type pinCreator struct {
 	adminPrefixBytes int
 }
 
+// isCreator reports whether the pin or schedule with name and creator belongs to the principal with principalID.
+func (s *State) isCreator(principalID uint32, creator pinCreator, name string) bool {
+	principalName, _ := s.Directory.Access.GetName(principalID)
+	// A restore creates the pins of all principals.
+	return creator.principalID == principalID || name == QualifyName(principalName, GetShortName(name))
+}
+
 // checkDeleter returns an error unless the principal with deleterID, if that is not 0, may delete the pin or schedule with
 // name and keys. It uses the grant that creator had at the creation, because the deleter can give creator a narrower one.
 func (s *State) checkDeleter(deleterID uint32, creator pinCreator, name string, keys keyspace.Range) *cutlinev1.Error {
@@ -121,10 +128,7 @@ func (s *State) checkDeleter(deleterID uint32, creator pinCreator, name string, 
 	if denial := s.checkAuthor(deleterID, directory.AccessAdmin, keys); denial != nil {
 		return denial
 	}
-	deleterName, _ := s.Directory.Access.GetName(deleterID)
-	// A restore creates the pins of all principals.
-	isOwn := creator.principalID == deleterID || name == QualifyName(deleterName, GetShortName(name))
-	if isOwn || s.findAdminPrefixBytes(deleterID, keys) <= creator.adminPrefixBytes {
+	if s.isCreator(deleterID, creator, name) || s.findAdminPrefixBytes(deleterID, keys) <= creator.adminPrefixBytes {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,

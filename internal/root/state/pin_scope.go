@@ -2,6 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -42,7 +43,9 @@ func (s *State) checkScope(change *Change) *cutlinev1.Error {
 		return nil
 	case !actual.Keys.Equal(expected.Keys) || actual.IsTemporary != expected.IsTemporary:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "%q was removed during the request; its name has been reused", name)
-	case actual.IsTemporary:
+	case actual.IsTemporary && (change.DeletePin == nil || s.isCreator(expected.DeleterID, creator, name) ||
+		s.Directory.FeatureLevel < directory.FeatureLevelCorrectedApply):
+		// Its creator needs only read, which the node has checked.
 		return nil
 	default:
 		return s.checkDeleter(expected.DeleterID, creator, name, actual.Keys)

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +38,16 @@ func (s *scenario) requireGrantResult(gateway *Node, grant *cutlinev1.Grant, exp
 func (s *scenario) revokeWithoutRootReplica(gateway *Node, principal, prefix string) {
 	grant := &cutlinev1.Grant{Principal: principal, Prefix: []byte(prefix), Level: cutlinev1.AccessLevel_ACCESS_LEVEL_NONE}
 	s.requireGrantResult(gateway, grant, cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+}
+
+// requireUnconfirmedDeletion deletes the grant of setGrant, and requires an unknown outcome that names only unconfirmed.
+func requireUnconfirmedDeletion(c *Cluster, gateway, unconfirmed *Node) {
+	_, err := requestGrant(c, gateway, &cutlinev1.Grant{Principal: "dns"})
+	failure := cutlinev1.FindError(err)
+	if failure.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN ||
+		!strings.Contains(failure.Message, fmt.Sprintf("[%q]", unconfirmed.Identity.Name)) {
+		c.Failf("the deletion has the error %v; expected an unknown outcome because of %s", err, unconfirmed.Identity.Name)
+	}
 }
 
 func hasGrant(checked *Node) bool {
@@ -87,9 +97,7 @@ func TestNodeThatMissedRevocationCatchesUp(t *testing.T) {
 			victim := excludeNodes(c.ListRegionNodes(1), rootNodes...)[0]
 			setGrant(c, c.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
 			victim.Kill()
-			if pendingNodes := setGrant(c, c.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE); !slices.Equal(pendingNodes, []string{victim.Identity.Name}) {
-				c.Failf("the pending nodes are %v; expected %s", pendingNodes, victim.Identity.Name)
-			}
+			requireUnconfirmedDeletion(c, c.Nodes[0], victim)
 			if isRootDown {
 				for _, killed := range rootNodes {
 					killed.Kill()
@@ -118,5 +126,54 @@ func TestRestoredGrantOfTenantKeepsAnAuthor(t *testing.T) {
 		s.requireSuccess(err)
 		authorID := s.Nodes[0].GetRunning().GetDirectory().Access.GetPrincipal(directory.GetPrincipalID(0)).Grants[0].AuthorID
 		s.require(authorID != 0, "the grant has no AuthorID")
+	})
+}
+
+func TestRevocationIsNotAcknowledgedWhileNodeHonorsGrant(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 1, Config: Config{NodesPerRegion: 5}}, func(s *scenario) {
+		isolated := excludeNodes(s.Nodes[1:], s.ListReplicaNodes(directory.RootGroupID)...)[0]
+		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		s.partitionNodes(isolated)
+		// The repetition must not report that the grant is absent.
+		for range 2 {
+			requireUnconfirmedDeletion(s.Cluster, s.Nodes[0], isolated)
+		}
+		s.require(hasGrant(isolated), "the isolated node has received the revocation")
+		s.Heal()
+		s.waitForHealth()
+		s.requireGrantResult(s.Nodes[0], &cutlinev1.Grant{Principal: "dns"}, cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND)
+		s.require(!hasGrant(isolated), "the node has the grant after its deletion was confirmed")
+	})
+}
+
+func TestKnownBugDecommissionedIsolatedNodeKeepsRevokedGrant(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 1, Config: Config{NodesPerRegion: 5}}, func(s *scenario) {
+		isolated := excludeNodes(s.Nodes[1:], s.ListReplicaNodes(directory.RootGroupID)...)[0]
+		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		s.partitionNodes(isolated)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireSuccess(s.startDecommission(isolated))
+		s.WaitUntil(RecoveryTimeout, "the node has left", func() bool {
+			return s.Nodes[0].GetRunning().GetDirectory().GetNode(isolated.GetID()).Retired
+		})
+		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+		s.require(hasGrant(isolated), "the isolated node has lost the grant")
+	})
+}
+
+func TestKnownBugOverwritesExceedQuotaOnDisk(t *testing.T) {
+	const quotaBytes, valueBytes, putCount = 128 << 10, 64 << 10, 100
+	runSeeds(t, scenarioOptions{seedCount: 1}, func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, quotaBytes)
+		leader, _ := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		initialBytes := leader.Machine.GetDisk().GetUsedBytes()
+		for range putCount {
+			s.requireAcknowledged(s.putRandomValue(prefix+"key", valueBytes, leader))
+			s.Scheduler.RunFor(100 * time.Millisecond)
+		}
+		addedBytes := leader.Machine.GetDisk().GetUsedBytes() - initialBytes
+		s.require(addedBytes > 10*quotaBytes, "the disk has grown by only %d bytes", addedBytes)
 	})
 }

@@ -85,7 +85,9 @@ func TestCutsAndGrantsBypassASourceWithoutTheRoot(t *testing.T) {
 		replica := s.ListReplicaNodes(rootID)[0]
 		s.updateGrant(replica, "carol", "revoked", cutlinev1.AccessLevel_ACCESS_LEVEL_READ)
 		s.WaitUntil(5*time.Second, "the reader has the grant", func() bool { return listGrants(reader) != "" })
-		s.updateGrant(replica, "carol", "revoked", 0)
+		// Both sources are unreachable, so the revocation returns only at its timeout.
+		request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "carol", Prefix: []byte("revoked")}}}
+		replica.GetRunning().UpdateAccess(directory.AdminPrincipalID, request, attemptTimeout, func(*cutlinev1.UpdateAccessResponse, error) {})
 		s.WaitUntil(3*time.Second, "the reader has the revocation", func() bool { return listGrants(reader) == "" })
 	})
 }
