@@ -88,12 +88,8 @@ func (d *Disk) visitAbandonedData(current *directory.Directory, visit func(forme
 	names, err := d.config.FS.List(d.config.Path)
 	for _, name := range names {
 		diskID, isData := strings.CutPrefix(name, dataPrefix)
-		isSource := func(cell directory.Cell) bool {
-			return cell.Recovery != nil && strings.HasPrefix(cell.Recovery.SourceCheckpoint, diskID+"/") &&
-				cell.Membership.Generation == cell.Membership.GetEpoch().GetFirstGeneration()
-		}
 		former := current.FindNodeByDisk(diskID)
-		if isData && diskID != d.GetID() && former != nil && former.Retired && !slices.ContainsFunc(current.Cells, isSource) {
+		if isData && diskID != d.GetID() && former != nil && former.Retired && !isReadByRecovery(current, diskID) {
 			err = errors.Join(err, visit(former.ID, d.getPath(name)))
 		}
 	}

@@ -33,7 +33,7 @@ func (d *Disk) preserveDivergedData(current *directory.Directory) (_ *directory.
 		if former == nil {
 			continue
 		}
-		if former.Retired && !current.HasReplicaOn(former.ID) {
+		if former.Retired && !current.HasReplicaOn(former.ID) && !isReadByRecovery(current, diskID) {
 			moveErr := d.moveToFencedDirectory(diskID)
 			if err = errors.Join(err, moveErr); moveErr == nil {
 				continue
@@ -45,13 +45,17 @@ func (d *Disk) preserveDivergedData(current *directory.Directory) (_ *directory.
 	return &remaining, err
 }
 
+func (d *Disk) getDivergedPath(diskID string) string {
+	return filepath.Join(d.getPath(multiraft.FencedDirectoryName), diskID)
+}
+
 // moveToFencedDirectory may be repeated, after a crash too.
 func (d *Disk) moveToFencedDirectory(diskID string) error {
 	fileSystem, source := d.config.FS, d.getPath(dataPrefix+diskID)
 	if _, err := fileSystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	target := filepath.Join(d.getPath(multiraft.FencedDirectoryName), diskID)
+	target := d.getDivergedPath(diskID)
 	if err := durable.CreateDirectory(fileSystem, filepath.Dir(target)); err != nil {
 		return err
 	}

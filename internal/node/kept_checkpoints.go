@@ -53,6 +53,14 @@ func parseStoreName(name string) (_ directory.GroupID, isValid bool) {
 	return directory.GroupID(id), err == nil
 }
 
+// isReadByRecovery reports whether a cell of current may still derive its source from the data with diskID.
+func isReadByRecovery(current *directory.Directory, diskID string) bool {
+	return slices.ContainsFunc(current.Cells, func(cell directory.Cell) bool {
+		return cell.Recovery != nil && strings.HasPrefix(cell.Recovery.SourceCheckpoint, diskID+"/") &&
+			cell.Membership.Generation == cell.Membership.GetEpoch().GetFirstGeneration()
+	})
+}
+
 // keptData is the data directory of one disk ID.
 type keptData struct {
 	disk   *Disk
@@ -70,7 +78,11 @@ func (n *Node) newKeptData(diskID string) *keptData {
 		if !data.isAbandoned {
 			return nil, nil
 		}
-		records, err := wal.ReadRecords(disk.config.FS, filepath.Join(disk.getPath(dataPrefix+diskID), logName))
+		logPath := filepath.Join(disk.getDivergedPath(diskID), divergedLogName)
+		if _, err := disk.config.FS.Stat(logPath); errors.Is(err, fs.ErrNotExist) {
+			logPath = filepath.Join(disk.getPath(dataPrefix+diskID), logName)
+		}
+		records, err := wal.ReadRecords(disk.config.FS, logPath)
 		if errors.Is(err, codec.ErrCorrupt) {
 			// The records before the damage are an earlier state of the replicas.
 			return records, nil
@@ -82,12 +94,12 @@ func (n *Node) newKeptData(diskID string) *keptData {
 
 // listPaths returns the kept checkpoints of cells.
 func (d *keptData) listPaths() (paths []string, _ error) {
-	parents := []string{multiraft.FencedDirectoryName}
+	dataPath := d.disk.getPath(dataPrefix + d.diskID)
+	parents := []string{filepath.Join(dataPath, multiraft.FencedDirectoryName)}
 	if d.isAbandoned {
-		parents = append(parents, groupsName)
+		parents = append(parents, filepath.Join(dataPath, groupsName), d.disk.getDivergedPath(d.diskID))
 	}
 	for _, parent := range parents {
-		parent = filepath.Join(d.disk.getPath(dataPrefix+d.diskID), parent)
 		names, err := d.disk.config.FS.List(parent)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -115,7 +127,10 @@ func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) 
 	group, _ := parseStoreName(filepath.Base(path))
 	var hasReplica bool
 	kept.Tail, hasReplica = multiraft.ReadLogTail(group, records[group], filepath.Base(path), version.Manifest.Metadata)
-	kept.MayHaveUncommitted = !hasReplica && filepath.Base(filepath.Dir(path)) == multiraft.FencedDirectoryName
+	parent := filepath.Dir(path)
+	isFenced := !hasReplica && filepath.Base(parent) == multiraft.FencedDirectoryName
+	// The group of a diverged replica has gone on without it, possibly with other entries.
+	kept.MayHaveUncommitted = isFenced || parent == d.disk.getDivergedPath(d.diskID)
 	return kept, nil
 }
 
@@ -152,10 +167,19 @@ func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ er
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		diskID, isData := strings.CutPrefix(name, dataPrefix)
+	diskIDs, err := disk.config.FS.List(disk.getPath(multiraft.FencedDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		if diskID, isData := strings.CutPrefix(name, dataPrefix); isData {
+			diskIDs = append(diskIDs, diskID)
+		}
+	}
+	slices.Sort(diskIDs)
+	for _, diskID := range slices.Compact(diskIDs) {
 		// Any other disk ID may be of another cluster.
-		if !isData || n.GetDirectory().FindNodeByDisk(diskID) == nil {
+		if n.GetDirectory().FindNodeByDisk(diskID) == nil {
 			continue
 		}
 		data := n.newKeptData(diskID)

@@ -66,9 +66,36 @@ func TestRecoveryContinuesFromAbandonedReplicas(t *testing.T) {
 		s.requireValue(write, survivors...)
 		s.Scheduler.RunFor(5 * time.Second)
 		for _, holder := range nodes {
-			s.require(len(s.listFencedFiles(holder)) > 0, "%s has deleted its replica of the earlier epoch", holder.Identity.Name)
+			isKept := slices.ContainsFunc(listFiles(holder, multiraft.FencedDirectoryName), func(file environment.FileEntry) bool {
+				return strings.Contains(file.Path, fmt.Sprintf("/%d-", s.cell.ID))
+			})
+			s.require(isKept, "%s has deleted its replica of the earlier epoch", holder.Identity.Name)
 		}
 		s.Finish(0)
+	})
+}
+
+// The last survivor has a corrupt WAL, so it joins as a new node.
+func TestRecoveryContinuesFromReplicaWithCorruptWAL(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), nodes...)
+		damaged, formerID := nodes[0], nodes[0].GetID()
+		s.Scheduler.RunFor(2 * time.Second)
+		damaged.GetRunning().Host.ReleaseLog([]directory.GroupID{s.cell.ID})
+		s.Scheduler.RunFor(2 * time.Second)
+		stopNodes(nodes...)
+		damaged.MayLoseData = true
+		s.damageFiles(damaged, `/wal/manifest$`, flipBits)
+		damaged.Start()
+		replaceDisks(nodes[1:]...)
+		s.WaitUntil(RecoveryTimeout, "the node has joined as a new one", func() bool {
+			return damaged.GetRunning() != nil && damaged.GetID() != formerID
+		})
+		s.RecoverGroups(newPrefixRecovery(string(s.cell.Range.Start)), survivors...)
+		s.requireValue(write, survivors...)
+		s.WaitUntil(RecoveryTimeout, "the replica of the earlier epoch is kept", func() bool { return len(s.listFencedFiles(damaged)) > 0 })
 	})
 }
 
