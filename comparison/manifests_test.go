@@ -26,6 +26,7 @@ type container struct {
 			ConfigMapKeyRef struct{ Key string }
 		}
 	}
+	VolumeMounts                  []struct{ Name, MountPath, SubPathExpr string }
 	LivenessProbe, ReadinessProbe struct{ Exec struct{ Command []string } }
 }
 
@@ -68,7 +69,14 @@ type processPods struct {
 // newCommand returns cutline with arguments, in the environment that described has in the pod with ordinal.
 func (p *processPods) newCommand(described container, ordinal int, arguments ...string) *exec.Cmd {
 	name := fmt.Sprint("cutline-", ordinal)
-	pairs := []string{"/etc/cutline", p.directory + "/certs", "/var/lib/cutline", filepath.Join(p.directory, name)}
+	var pairs []string
+	for _, mount := range described.VolumeMounts {
+		if mount.SubPathExpr != "" {
+			fileName := strings.ReplaceAll(mount.SubPathExpr, "$(CUTLINE_NAME)", name)
+			pairs = append(pairs, mount.MountPath, filepath.Join(p.directory, "certs", fileName))
+		}
+	}
+	pairs = append(pairs, "/etc/cutline", p.directory+"/certs", "/var/lib/cutline", filepath.Join(p.directory, name))
 	for index := range 3 {
 		port, address := fmt.Sprint(":", 7400+index), p.addresses[3*ordinal+index]
 		pairs = append(pairs, fmt.Sprintf("cutline-%d.cutline:7400", index), p.addresses[3*index],
@@ -109,6 +117,11 @@ func TestKubernetesManifestsStartCluster(t *testing.T) {
 	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
 	server := startAPIServer(t, binary, "1h", startCluster(t, devcluster.Config{}).ListEndpoints())
 	node, job := server.createManifest("nodes.yaml"), server.createManifest("init.yaml")
+	for _, mount := range node.VolumeMounts {
+		if mount.Name == "certificates" && !strings.Contains(mount.SubPathExpr, "$(CUTLINE_NAME)") {
+			t.Errorf("the mount %+v shows a pod the keys of other nodes", mount)
+		}
+	}
 	pods := &processPods{t: t, directory: t.TempDir(), addresses: findFreeAddresses(t, 9)}
 	runInJob := func(arguments ...string) []byte {
 		return requireValue(runProcess(pods.newCommand(job, 0, arguments...)))

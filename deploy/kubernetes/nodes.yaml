@@ -86,8 +86,8 @@ spec:
             - {name: CUTLINE_METRICS_LISTEN, value: ":7402"}
             - {name: CUTLINE_DATA_DIR, value: /var/lib/cutline/node}
             - {name: CUTLINE_TLS_CA, value: /etc/cutline/ca.crt}
-            - {name: CUTLINE_TLS_CERT, value: /etc/cutline/node-$(CUTLINE_NAME).crt}
-            - {name: CUTLINE_TLS_KEY, value: /etc/cutline/node-$(CUTLINE_NAME).key}
+            - {name: CUTLINE_TLS_CERT, value: /etc/cutline-node/node.crt}
+            - {name: CUTLINE_TLS_KEY, value: /etc/cutline-node/node.key}
           ports:
             - {name: client, containerPort: 7400}
             - {name: peer, containerPort: 7401}
@@ -115,8 +115,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/cutline}
-            - {name: certificates, mountPath: /etc/cutline, readOnly: true}
+            - {name: authority, mountPath: /etc/cutline, readOnly: true}
+            # The container sees only its own pair. The kubelet updates such a mount only at the start of the container.
+            - {name: certificates, subPathExpr: node-$(CUTLINE_NAME).crt, mountPath: /etc/cutline-node/node.crt, readOnly: true}
+            - {name: certificates, subPathExpr: node-$(CUTLINE_NAME).key, mountPath: /etc/cutline-node/node.key, readOnly: true}
       volumes:
+        - name: authority
+          secret: {secretName: cutline-nodes, defaultMode: 0440, items: [{key: ca.crt, path: ca.crt}]}
         - name: certificates
           secret: {secretName: cutline-nodes, defaultMode: 0440}
   volumeClaimTemplates:

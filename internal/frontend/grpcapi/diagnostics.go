@@ -34,7 +34,7 @@ func (d *diagnosticsService) ListAuditRecords(
 func (d *diagnosticsService) GetTopLoad(
 	ctx context.Context, request *cutlinev1.GetTopLoadRequest,
 ) (*cutlinev1.GetTopLoadResponse, error) {
-	return awaitRead(ctx, d.server, func(backend *storeBackend, done func(*cutlinev1.GetTopLoadResponse, error)) {
+	return awaitQuery(ctx, d.server, func(backend *storeBackend, done func(*cutlinev1.GetTopLoadResponse, error)) {
 		backend.diagnostics.GetTopLoad(request, getTimeout(ctx), done)
 	})
 }
@@ -42,7 +42,7 @@ func (d *diagnosticsService) GetTopLoad(
 func (d *diagnosticsService) ListSlowRequests(
 	ctx context.Context, request *cutlinev1.ListSlowRequestsRequest,
 ) (*cutlinev1.ListSlowRequestsResponse, error) {
-	return awaitRead(ctx, d.server, func(backend *storeBackend, done func(*cutlinev1.ListSlowRequestsResponse, error)) {
+	return awaitQuery(ctx, d.server, func(backend *storeBackend, done func(*cutlinev1.ListSlowRequestsResponse, error)) {
 		backend.diagnostics.ListSlowRequests(request, getTimeout(ctx), done)
 	})
 }

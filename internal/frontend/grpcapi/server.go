@@ -52,6 +52,7 @@ type Server struct {
 	responses responseAccount
 	// These are separate, so that slow scans cause no refusal of a unary call or of a watch.
 	scanResponses, feedResponses streamResponseAccount
+	tenantQueries                tenantQuerySet
 	// unaryMethods holds the full names of the unary methods. It is constant once the server is created.
 	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
