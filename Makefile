@@ -110,7 +110,7 @@ test-release:
 	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
 
 # Builds earlier releases from the history of the repository, and runs them beside this one.
-test-upgrade: $(addprefix bin/releases/cutline-,14cca3b a30d092 7bd288b 33a7810)
+test-upgrade: $(addprefix bin/releases/cutline-,a6f3282a 14cca3b a30d092 7bd288b 33a7810)
 	go test -count=1 $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
 
 bin/releases/cutline-%:

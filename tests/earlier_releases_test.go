@@ -14,13 +14,18 @@ import (
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 var releaseDirectory = flag.String("earlier-releases", "", "the `DIRECTORY` with the binaries cutline-RELEASE")
 
-// previousRelease is the oldest release that can share a cluster with this one.
-const previousRelease = "14cca3b"
+const (
+	// previousRelease is the oldest release that can share a cluster with this one.
+	previousRelease = "14cca3b"
+	// latestRelease is the commit of release 0.4.
+	latestRelease = "a6f3282a"
+)
 
 func getReleasePath(t *testing.T, release string) string {
 	if *releaseDirectory == "" {
@@ -54,7 +59,15 @@ func (c *testCluster) runRelease(path string, arguments ...string) commandResult
 
 func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
-	previousPath, linkPath := getReleasePath(t, previousRelease), filepath.Join(t.TempDir(), "cutline")
+	// In previousRelease, transactions across cells need the end of the upgrade.
+	for release, accountCount := range map[string]int{previousRelease: 0, latestRelease: 3} {
+		t.Run(release, func(t *testing.T) { upgradeUnderLoad(t, release, accountCount) })
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, release string, accountCount int) {
+	t.Parallel()
+	previousPath, linkPath := getReleasePath(t, release), filepath.Join(t.TempDir(), "cutline")
 	installBinary(t, linkPath, previousPath)
 	c := startCluster(t, devcluster.Config{Binary: linkPath, RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 4}})
 	c.splitCount = 8
@@ -66,7 +79,7 @@ func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
 		c.waitUntilReplicated()
 	}
 	names := c.listNames()
-	c.accountCount = 0 // Transactions across cells need the end of the upgrade.
+	c.accountCount = accountCount
 	c.recordAndVerify(1, func() {
 		// The first node goes back once, as an operator may until all nodes are upgraded.
 		replaceBinary(names[0], binaryPath)
@@ -76,7 +89,7 @@ func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
 			time.Sleep(2 * time.Second) // The load runs on each mixture of releases.
 		}
 		for _, name := range names {
-			c.waitForLogRecord(name, "the cluster has enabled a feature level")
+			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.SupportedFeatureLevel))
 		}
 	})
 	c.runCommand("verify").requireExitCode(t, 0)
@@ -156,7 +169,7 @@ func TestEarlierReleaseClients(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	c.runFixtureCommands("put expiring 1 --ttl 1h", "put leased 1 --lease "+c.grantFixtureLease())
 	cutNumber := fmt.Sprint(c.waitForCompleteCut().GetCut())
-	for release, isSafe := range map[string]bool{"33a7810": false, "7bd288b": false, "a30d092": true, previousRelease: true} {
+	for release, isSafe := range map[string]bool{"33a7810": false, "7bd288b": false, "a30d092": true, previousRelease: true, latestRelease: true} {
 		path, backupDirectory := getReleasePath(t, release), filepath.Join(t.TempDir(), "backup")
 		c.runRelease(path, "put", "written/"+release, "1").requireExitCode(t, 0)
 		result := c.runRelease(path, "backup", backupDirectory, "--cut", cutNumber)
