@@ -142,7 +142,6 @@ func TestZoneOutageKeepsSpreadAndIsReported(t *testing.T) {
 func TestRuleMovesPrefixToAnotherRegion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{RegionCount: 2, Plan: provision.Plan{CellCount: 3}})
-	c.accountCount = 0 // The rules of transfers cannot be deleted.
 	requirePinnedRows, prefix := c.pinRows(), c.listPrefixes("r00")[0]
 	for _, invalid := range [][]string{{prefix}, {prefix, "--region", "missing"}, {"", "--region", ""}, {prefix, "--retention", "-1s"}} {
 		c.runCommand(append([]string{"rule", "set"}, invalid...)...).requireExitCode(t, 2)
@@ -165,9 +164,10 @@ func TestRuleMovesPrefixToAnotherRegion(t *testing.T) {
 		c.runCommand("rule", "delete", prefix).requireExitCode(t, 0)
 		requireRegion("r00")
 	})
-	// The first lease that region r01 grants to the recorder adds a rule.
+	// The first lease that region r01 grants to the recorder adds a rule. The rules of transfers cannot be deleted.
 	rules := slices.DeleteFunc(c.runCommand("rule", "list").parseLines(t), func(rule jsonObject) bool {
-		return getField[string](t, rule, "prefix") == string(lease.BuildRegionPrefix("r01"))
+		rulePrefix := getField[string](t, rule, "prefix")
+		return rulePrefix == string(lease.BuildRegionPrefix("r01")) || strings.HasSuffix(rulePrefix, "check-") && rule["cross_cell"] == true
 	})
 	requireEqual(t, "the number of rules", len(rules), 3)
 }

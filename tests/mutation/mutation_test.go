@@ -96,7 +96,7 @@ func TestSimulationCatchesMutations(t *testing.T) {
 		t.Run(applied.name, func(t *testing.T) {
 			t.Parallel()
 			requireApplicable(t, applied)
-			active := mutant{binary.path, applied.name}
+			active := mutant{binary, applied.name}
 			requireCaught := func(testName string, found *violation) {
 				if found == nil {
 					t.Fatalf("%s found no safety violation", testName)
@@ -166,12 +166,14 @@ func findAnyViolation(t *testing.T, active mutant, testNames ...string) *violati
 // mutantBinary is a test binary that contains many mutations.
 type mutantBinary struct {
 	path string
+	// packageDirectory has the testdata of the binary.
+	packageDirectory string
 	// controlRuns holds a func() error by test name, which runs that test once without a mutation.
 	controlRuns sync.Map
 }
 
 func buildMutants(t *testing.T, overlayPath, packagePath string) *mutantBinary {
-	binary := &mutantBinary{path: filepath.Join(t.TempDir(), "mutants.test")}
+	binary := &mutantBinary{path: filepath.Join(t.TempDir(), "mutants.test"), packageDirectory: filepath.Join(repositoryRoot, packagePath)}
 	command := exec.CommandContext(t.Context(),
 		"go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary.path, packagePath)
 	command.Dir = repositoryRoot
@@ -183,17 +185,21 @@ func buildMutants(t *testing.T, overlayPath, packagePath string) *mutantBinary {
 func (b *mutantBinary) requirePassWithoutMutation(t *testing.T, testName string) {
 	t.Helper()
 	runOnce, _ := b.controlRuns.LoadOrStore(testName, sync.OnceValue(func() error {
-		return runCommand(mutant{binaryPath: b.path}.buildCommand(t.Context(), testName))
+		return runCommand(mutant{binary: b}.buildCommand(t.Context(), testName))
 	}))
 	requireSuccess(t, runOnce.(func() error)())
 }
 
 // A mutant is a mutantBinary with one active mutation, or with none if mutationName is empty.
-type mutant struct{ binaryPath, mutationName string }
+type mutant struct {
+	binary       *mutantBinary
+	mutationName string
+}
 
 func (m mutant) buildCommand(ctx context.Context, testName string) *exec.Cmd {
-	command := exec.CommandContext(ctx, m.binaryPath,
+	command := exec.CommandContext(ctx, m.binary.path,
 		"-test.v", "-test.parallel=1", "-test.timeout=10m", "-test.run", formatRunPattern(testName))
+	command.Dir = m.binary.packageDirectory
 	if strings.Contains(testName, "/seed=") {
 		command.Args = append(command.Args, fmt.Sprintf("-seeds=%d", seedCount))
 	}

@@ -23,7 +23,7 @@ func runScriptedMutations(t *testing.T, scripted []mutation, selectPackage func(
 				t.Skip("the mutation applies; running it needs -mutations")
 			}
 			binary.requirePassWithoutMutation(t, applied.scenario)
-			err := runCommand(mutant{binary.path, applied.name}.buildCommand(t.Context(), applied.scenario))
+			err := runCommand(mutant{binary, applied.name}.buildCommand(t.Context(), applied.scenario))
 			if err == nil || !strings.Contains(err.Error(), "--- FAIL: "+applied.scenario) {
 				t.Fatalf("%s did not fail; its error is %v", applied.scenario, err)
 			}

@@ -11,6 +11,12 @@ var voterRuleMutations = []mutation{
 		replacement: "r.selectNode(cell, voters, index, r.view.Region)",
 	},
 	{
+		name: "grow_spanning_cell_in_one_region", path: "internal/node/epochs.go",
+		scenario:    "TestRecoveredSpanningCellGrowsToThreeVotersInOneRegion",
+		original:    "!rule.SpansRegions()",
+		replacement: "rule.ReplicaCount > 0",
+	},
+	{
 		name: "accept_majority_in_one_region", path: "internal/policy/voters.go",
 		scenario:    "TestUpdatesOfVoters",
 		original:    "voterCount > len(regions)/2",

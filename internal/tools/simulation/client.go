@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
@@ -97,7 +98,9 @@ func (c *Client) runAttempts(operation *cutlinev1.Operation, attemptCount int, o
 		request, _ := operation.DecodeTxn()
 		token = c.tokens[request.FenceLease]
 	}
+	var lostCuts []directory.LostInterval
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
+		lostCuts = running.GetDirectory().LostCuts
 		if leases.NeedsLeaseChecks(operation) {
 			running.Leases.ExecuteTxn(proto.CloneOf(operation), token, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
@@ -106,6 +109,11 @@ func (c *Client) runAttempts(operation *cutlinev1.Operation, attemptCount int, o
 	}, func(result *cutlinev1.Result, err error) {
 		if err != nil {
 			result = &cutlinev1.Result{Error: cutlinev1.ConvertError(err)}
+		}
+		if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET && result.Error == nil {
+			var snapshot cutlinev1.Snapshot
+			_ = snapshot.UnmarshalVT(operation.Value) // The node has decoded it.
+			target.requireSurvivingCut(snapshot.GetCut(), lostCuts)
 		}
 		code := result.Error.GetCode()
 		if code == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL {

@@ -46,6 +46,8 @@ type FeedReader struct {
 type feedStream struct {
 	readNext func(respond func(feedResponse, error))
 	close    func()
+	// lostCuts is from the directory of the node that has opened a stream of changes.
+	lostCuts []directory.LostInterval
 }
 
 type feedResponse struct {
@@ -104,6 +106,12 @@ func (r *FeedReader) readNext(target *Node, opener *node.Node, stream feedStream
 	}, func(response feedResponse, err error) {
 		if err == nil {
 			for _, batch := range response.batches {
+				for _, change := range batch.Changes {
+					target.requireSurvivingCut(change.Cut, stream.lostCuts)
+				}
+				if batch.CompletedCut > max(r.Record.FromCut, r.Record.GetLastBatch().CompletedCut) {
+					target.requireSurvivingCut(batch.CompletedCut, stream.lostCuts)
+				}
 				batch.Return = r.client.cluster.GetTimestamp()
 				r.Record.Batches = append(r.Record.Batches, batch)
 			}
@@ -157,7 +165,8 @@ func (r *FeedReader) openStream(running *node.Node, respond func(feedStream, err
 			Range: keys, FromCut: &record.FromCut, ResumeToken: r.resumeToken, Replica: record.Replica,
 			Partition: record.Partition,
 		})
-		respond(feedStream{close: changes.Close, readNext: convertResponses(changes.ReadNext, convertChangesResponse)}, nil)
+		readNext := convertResponses(changes.ReadNext, convertChangesResponse)
+		respond(feedStream{close: changes.Close, readNext: readNext, lostCuts: running.GetDirectory().LostCuts}, nil)
 	case checker.FeedHistory:
 		request := &cutlinev1.HistoryRequest{Key: keys.Start, Replica: record.Replica}
 		for _, batch := range record.Batches {

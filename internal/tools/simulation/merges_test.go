@@ -244,11 +244,18 @@ func TestOnlyAutomaticBoundariesMergeAutomatically(t *testing.T) {
 		s.splitAt(string(kept.Range.Start), s.Nodes...)
 		s.Scheduler.RunFor(3 * splits.MergeDelay)
 		s.require(s.countLogLines("starting a merge") == 0, "a large cell has started a merge")
+		pinner := s.NewClient("pinner", s.Nodes...)
+		pin := Await(s.Cluster, func(done func(*checker.Pin)) {
+			pinner.CreatePin("values", Target{AsOf: s.GetTrueTime()}, func(record *checker.Pin, _ error) { done(record) })
+		})
+		s.require(pin != nil, "the creation of the pin has failed")
 		for index := range keyCount {
 			s.requireAcknowledged(s.deleteKey(formatKey(s.cell, 100+index), s.Nodes...))
 		}
-		// A pin of the load from before the deletions retains all values, which exceed the limit of an automatic merge.
+		// A pin from before the deletions retains all values, which exceed the limit of an automatic merge.
 		s.Scheduler.RunFor(3 * config.Retention)
+		s.require(s.countLogLines("starting a merge") == 0, "a cell with pinned values has started a merge")
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { pinner.DeletePin(pin, done) }))
 		s.deletePins()
 		s.WaitUntil(2*time.Minute-3*config.Retention, "the empty cells have merged", func() bool { return len(s.ListCells()) <= expectedCount })
 		s.Scheduler.RunFor(30 * time.Second)

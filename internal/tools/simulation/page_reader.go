@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -20,9 +21,16 @@ type pageReader struct {
 
 // readPages calls done after the last page of request, or after the first error.
 func (r pageReader) readPages(request *cutlinev1.ScanRequest, done func(error)) {
+	var lostCuts []directory.LostInterval
 	r.readScan(func(running *node.Node, respond func(*gateway.Scan, error)) {
+		lostCuts = running.GetDirectory().LostCuts
 		running.Gateway.OpenScan(request, false, respond)
-	}, done)
+	}, func(err error) {
+		if err == nil {
+			r.target.requireSurvivingCut(request.GetSnapshot().GetCut(), lostCuts)
+		}
+		done(err)
+	})
 }
 
 // readScan is readPages for the scan of openScan.

@@ -60,6 +60,7 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 		// This replica keeps the history. The others must still prevent the pin.
 		lostNodes[1].Kill()
 		overwriteKey()
+		s.waitForCollection(deleted.GetAsOf(), lostNodes[2])
 		cutPower(lostNodes)
 		s.RecoverGroups(newRootRecovery(), survivors...)
 		s.Heal()

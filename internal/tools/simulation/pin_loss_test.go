@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -10,20 +11,39 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// planPinLoss waits for the plan of a recovery of the root, and returns its PinLoss.
+// planPinLoss waits for the plan of a recovery of the root, and returns its PinLoss without the pins of the load that it
+// has a reason to name.
 func (s *scenario) planPinLoss(gateways ...*Node) (loss *cutlinev1.PinLoss) {
 	request := newRootRecovery()
 	request.AcceptDataLoss = false
+	var response *cutlinev1.RecoverResponse
 	s.WaitUntil(RecoveryTimeout, "a recovery of the root is planned", func() bool {
-		response, _ := s.requestRecovery(request, gateways...)
+		response, _ = s.requestRecovery(request, gateways...)
 		loss = response.GetPinLoss()
 		return loss != nil
 	})
-	// Whether the plan also names pins of the load depends on the seed.
-	loss.Pins = slices.DeleteFunc(loss.Pins, isPinOfLoad)
+	running := slices.DeleteFunc(slices.Clone(s.Nodes), func(other *Node) bool { return other.GetRunning() == nil })
+	retained := s.listPinsOfNewerRetentions(s.nodesByName[response.Groups[0].Source], running)
+	loss.Pins = slices.DeleteFunc(loss.Pins, func(name string) bool {
+		return isPinOfLoad(name) && (slices.Contains(retained, name) || s.mayHaveChangedPin(name, loss.LostAfterTime))
+	})
 	return loss
+}
+
+// mayHaveChangedPin reports whether the load may have created or deleted its pin with name after revision,
+// by the time of any region.
+func (s *scenario) mayHaveChangedPin(name string, revision int64) bool {
+	index := slices.IndexFunc(s.History.Pins, func(pin *checker.Pin) bool { return pin.Name == name })
+	if index < 0 {
+		number, err := strconv.Atoi(strings.TrimPrefix(name, "pin-"))
+		return err == nil && number <= s.workload.pinCount
+	}
+	pin := s.History.Pins[index]
+	return pin.LiveUntil != 0 || time.Duration(pin.LiveFrom).Microseconds()+clock.MaxRegionOffset >= revision
 }
 
 func isPinOfLoad(name string) bool { return strings.HasPrefix(name, "pin-") }
@@ -54,7 +74,7 @@ func (s *scenario) listPinsOfNewerRetentions(source *Node, survivors []*Node) (n
 			}
 		}
 	}
-	return slices.DeleteFunc(names, isPinOfLoad)
+	return names
 }
 
 func TestRecoveryOfRootReportsEachChangeThatItMayLose(t *testing.T) {
@@ -83,7 +103,7 @@ func TestRecoveryOfRootReportsEachChangeThatItMayLose(t *testing.T) {
 				loss, expectedPins, kept.CreatedAt, unknown.CreatedAt)
 		}
 		planned := s.planPinLoss(survivors...)
-		expectedPins := append(s.listPinsOfNewerRetentions(source, survivors), "known")
+		expectedPins := append(slices.DeleteFunc(s.listPinsOfNewerRetentions(source, survivors), isPinOfLoad), "known")
 		slices.Sort(expectedPins)
 		checkLoss(planned, slices.Compact(expectedPins))
 		checkLoss(s.RecoverGroups(newRootRecovery(), survivors...).PinLoss, []string{"known"})

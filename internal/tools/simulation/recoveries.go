@@ -107,3 +107,13 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 		}
 	}
 }
+
+// requireSurvivingCut fails if n has delivered data of the cut with number, although that is in lostCuts, which its
+// directory held when the request arrived. The checker cannot tell this from the response of a node that has missed the recovery.
+func (n *Node) requireSurvivingCut(number uint64, lostCuts []directory.LostInterval) {
+	for _, lost := range lostCuts {
+		if lost.After < int64(number) && int64(number) <= lost.Through {
+			n.cluster.Failf("node %s has served cut %d after it has learned of the lost cuts %+v", n.Identity.Name, number, lost)
+		}
+	}
+}

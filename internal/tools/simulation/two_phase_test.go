@@ -131,8 +131,10 @@ func TestTwoPhaseCommitsAfterPartition(t *testing.T) {
 				s.Scheduler.RunFor(15 * time.Second)
 				restartNodes(slices.Concat(s.homeNodes, s.partNodes)...)
 				s.Network.Heal()
-				s.waitForHealth()
-				s.requireCounters("1", failoverTimeout)
+				deadline := s.Scheduler.GetTime() + 2*failoverTimeout
+				s.WaitUntil(2*failoverTimeout, "the gateway of the reads runs", func() bool { return s.partNodes[0].GetRunning() != nil })
+				s.requireCounters("1", deadline-s.Scheduler.GetTime())
+				s.require(s.Scheduler.GetTime() <= deadline, "the reads end at %v; expected at most %v", s.Scheduler.GetTime(), deadline)
 				s.waitForCleanup()
 			})
 		})

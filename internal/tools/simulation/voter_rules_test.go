@@ -335,6 +335,23 @@ func TestRecoveryOfLostRegionOmitsSpanningCells(t *testing.T) {
 	})
 }
 
+// The region of the source has a zone for each of the five voters.
+func TestRecoveredSpanningCellGrowsToThreeVotersInOneRegion(t *testing.T) {
+	options := newSpanningOptions()
+	options.RegionCount, options.NodesPerRegion, options.ZoneCount, options.CellsPerRegion = 3, 5, 5, 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.spanFirstCell(5)
+		s.MirrorPrefix("r01", "r02")
+		survivors := s.ListRegionNodes(2)
+		cutPower(excludeNodes(s.Nodes, survivors...))
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.RecoverGroups(newPrefixRecovery(""), survivors...)
+		s.Scheduler.RunFor(10 * time.Second)
+		s.requireVoterRegions("r02", "r02", "r02")
+	})
+}
+
 func TestSpanningCellIsRecoveredFromItsLastRegion(t *testing.T) {
 	options := newSpanningOptions()
 	options.RegionCount = 3
@@ -420,6 +437,18 @@ func TestElectionsAcrossClockOffsetShortenNoTTL(t *testing.T) {
 
 // The election and the offset together are too short to count as an outage of the cell.
 func TestQuickElectionInRegionAheadShortensNoTTL(t *testing.T) {
+	t.Parallel()
+	t.Run("within_grace_period", func(t *testing.T) { runQuickElection(t, func(*scenario, *Node) {}) })
+	t.Run("after_grace_period", func(t *testing.T) {
+		runQuickElection(t, func(s *scenario, leader *Node) {
+			s.Scheduler.RunFor(3 * time.Second)
+			s.requireAcknowledged(s.putKey(formatKey(s.cell, "last"), leader))
+		})
+	})
+}
+
+// runQuickElection puts a key with a TTL, calls beforeKill, and kills the leader.
+func runQuickElection(t *testing.T, beforeKill func(s *scenario, leader *Node)) {
 	const ttl = 10 * time.Second
 	runSeeds(t, newClockOptions(3), func(s *scenario) {
 		s.moveRegionTime(1200*time.Millisecond, s.ListRegionNodes(1))
@@ -429,8 +458,7 @@ func TestQuickElectionInRegionAheadShortensNoTTL(t *testing.T) {
 		startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "a")
 		leader := s.FindLeader(s.cell.ID)
 		s.newLeaseStore(leader).requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
-		s.Scheduler.RunFor(3 * time.Second)
-		s.requireAcknowledged(s.putKey(formatKey(s.cell, "last"), leader))
+		beforeKill(s, leader)
 		leader.Kill()
 		s.waitForLeader(maxRegionOutage, s.cell.ID, s.ListRegionNodes(1)...)
 		s.requireWholeTTL(s.newLeaseStore(s.ListRegionNodes(1)...), key, startedAt, ttl)
