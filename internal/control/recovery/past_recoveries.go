@@ -9,12 +9,12 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// sourceKey is equal for the cells that one replica has continued in one recovery.
+// sourceKey is equal for the cells that one replica has continued in one recovery. Their lost intervals can differ.
 type sourceKey struct {
 	// initialCell is the cell of the initial directory from which they have split off.
 	initialCell directory.GroupID
 	node        directory.NodeID
-	lostThrough int64
+	epoch       directory.Epoch
 }
 
 // selectRecoveredCells returns the cells that overlap keys and have had a recovery, if only as part of an ancestor.
@@ -48,7 +48,7 @@ func (s *survey) listCellsOfSources(isListed map[directory.GroupID]bool) {
 			initialCell = cell.ID
 		}
 		if cell.Recovery != nil {
-			source := sourceKey{initialCell, cell.Recovery.SourceNode, cell.Recovery.LostThrough}
+			source := sourceKey{initialCell, cell.Recovery.SourceNode, cell.Membership.GetEpoch()}
 			sources[cell.ID], isSelected[source] = source, isSelected[source] || isListed[cell.ID]
 		}
 	}

@@ -125,7 +125,8 @@ func TestCopyWithUnsavedChildBecomesItsSource(t *testing.T) {
 		s.Scheduler.RunFor(3 * time.Second)
 		request := newPrefixRecovery(prefix)
 		request.AllowEmpty = true
-		s.RecoverGroups(request, s.Nodes[0])
+		response := s.RecoverGroups(request, s.Nodes[0])
+		s.require(findRecovery(response, s.cell.ID) != nil, "the result {%v} omits cell %d, which has the keys of the child", response, s.cell.ID)
 		s.RecoverGroups(newPrefixRecovery("r02"), s.Nodes[0])
 		s.waitForHealth()
 		s.requireValue(kept, nodes...)
