@@ -151,7 +151,7 @@ func TestCommandOutput(t *testing.T) {
 		"list p":                                                       "a\tplain\n" + `"b\xff"` + "\t" + `"\x1b[2J\n"`,
 		"scan empty/ --cut 1":                                          "",
 		"cut latest -o json":                                           `{"cut":9,"watermark":0,"sealed_at":8,"lagging":[]}`,
-		"cut show 9 -o json":                                           `{"cut":9,"watermark":0,"sealed_at":8,"lagging":[],"ranges":[{"start_base64":"/w==","end":"","position":7}]}`,
+		"cut show 9 -o json":                                           `{"cut":9,"watermark":0,"sealed_at":8,"lagging":[],"ranges":[{"start_base64":"/w==","end":"","position":7}],"snapshot_ranges":[{"start_base64":"/w==","end":"","position":7}]}`,
 		"cut find 1970-01-01T00:00:02Z -o json":                        `{"cut":9,"watermark":2000000,"sealed_at":8,"lagging":[]}`,
 		"cut wait k 6 -o json":                                         `{"cut":9,"watermark":6,"sealed_at":8,"lagging":[]}`,
 		"pin create p --cut 3 --ttl 2s -o json":                        `{"name":"p","cut":3,"created_at":0,"expires_at":2000}`,

@@ -185,7 +185,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "treat_restored_copy_as_restart", path: "internal/node/disk.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
-		original:    "d.isRestored = markerIdentity != d.identity.MarkerIdentity",
+		original:    `d.isRestored = markerIdentity != d.identity.MarkerIdentity || d.copyTag != ""`,
 		replacement: "_ = markerIdentity",
 	},
 	{
