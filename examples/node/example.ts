@@ -47,7 +47,10 @@ async function callWithRetries<Response>(stores: StoreClient[], attempt: Attempt
         attempt(stores[index % stores.length], options, (error, response) => (error ? reject(error) : resolve(response!)));
       });
     } catch (error) {
-      if (!RETRYABLE_CODES.includes((error as grpc.ServiceError).code) || Date.now() >= endTime) throw error;
+      const { code, message } = error as grpc.ServiceError;
+      // A node with newer rules may have committed an earlier attempt.
+      if (code === grpc.status.INVALID_ARGUMENT && index > 0) throw new Error(`the outcome is unknown: ${message}`);
+      if (!RETRYABLE_CODES.includes(code) || Date.now() >= endTime) throw error;
       await setTimeout(RETRY_DELAY_MS);
     }
   }

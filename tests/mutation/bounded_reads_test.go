@@ -46,7 +46,7 @@ func TestBoundedReadMutations(t *testing.T) {
 			name: "date_proof_by_its_result", path: "internal/frontend/gateway/freshness_probes.go",
 			scenario:    "TestBoundedReadsOnSuspendedMirror",
 			original:    "StartedAt: p.startedAt,",
-			replacement: "StartedAt: p.gateway.getInstant(),",
+			replacement: "StartedAt: p.gateway.getInstant(),", needsViolation: true,
 		},
 		{
 			name: "read_before_recovered_split", path: "internal/cell/replica/bounded_reads.go",

@@ -6,6 +6,8 @@ type mutation struct {
 	name, path, original, replacement string
 	// scenario, if set, is a test that must catch the fault, besides the random simulation.
 	scenario string
+	// needsViolation makes runScriptedMutations accept only one of safetyChecks as a failure.
+	needsViolation bool
 }
 
 var mutations = []mutation{

@@ -23,6 +23,12 @@ func runScriptedMutations(t *testing.T, scripted []mutation, selectPackage func(
 				t.Skip("the mutation applies; running it needs -mutations")
 			}
 			binary.requirePassWithoutMutation(t, applied.scenario)
+			if applied.needsViolation {
+				if findAnyViolation(t, mutant{binary, applied.name}, applied.scenario) == nil {
+					t.Fatalf("%s found no safety violation", applied.scenario)
+				}
+				return
+			}
 			err := runCommand(mutant{binary, applied.name}.buildCommand(t.Context(), applied.scenario))
 			if err == nil || !strings.Contains(err.Error(), "--- FAIL: "+applied.scenario) {
 				t.Fatalf("%s did not fail; its error is %v", applied.scenario, err)
