@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,6 +67,8 @@ type Group struct {
 	hardState raftpb.HardState
 	// lastLeaderTerm is the last term in which this process has led the group, or 0.
 	lastLeaderTerm uint64
+	// leaderlessAt is the elapsed time since which the replica has had no leader, or 0.
+	leaderlessAt atomic.Int64
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
@@ -228,6 +231,14 @@ func (g *Group) GetLoop() executor.Loop { return g.loop.executor }
 
 // GetLeader returns the node of the leader, or 0. It is safe for concurrent use.
 func (g *Group) GetLeader() directory.NodeID { return directory.NodeID(g.leaderNode.Load()) }
+
+// HasLostLeader reports whether this replica has had no leader for longer than an election takes, so that others may
+// have one which it cannot reach. It is safe for concurrent use.
+func (g *Group) HasLostLeader() bool {
+	const maxElectionDuration = 2 * time.Second
+	lostAt := time.Duration(g.leaderlessAt.Load())
+	return lostAt != 0 && g.host.config.Clock.GetElapsed()-lostAt > maxElectionDuration
+}
 
 // IsLeader reports whether this replica considers itself the leader. It is safe
 // for concurrent use.

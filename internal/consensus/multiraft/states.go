@@ -162,6 +162,11 @@ func (g *Group) setRole(leader directory.ReplicaID) {
 				g.id, last, g.getAdmissionState(), g.admission.voteFloor))
 		}
 	}
+	if leader != 0 {
+		g.leaderlessAt.Store(0)
+	} else {
+		g.leaderlessAt.CompareAndSwap(0, max(1, int64(g.host.config.Clock.GetElapsed())))
+	}
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
 	g.role.Store(uint32(next))

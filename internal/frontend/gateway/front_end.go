@@ -228,6 +228,10 @@ func (f *FrontEnd) startAttempt(c *call) {
 			return
 		}
 	}
+	if f.isUselessRelay(c) {
+		c.failCall(cutlinev1.Errorf(codeUnavailable, "cell %d: no leader with a reachable majority", c.route.cellID))
+		return
+	}
 	switch target, scope := f.selectTarget(c); {
 	case target == 0:
 		f.failUnreachable(c)

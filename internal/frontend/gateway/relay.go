@@ -6,6 +6,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 )
 
 // These are the delay limits of flow.LinkCredits. They exceed the tail latency of a busy network.
@@ -107,6 +108,25 @@ func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.
 	})
 }
 
+// isLeaderRelay reports whether this node uses node in place of the leader that target names.
+func (g *Gateway) isLeaderRelay(target *route, node directory.NodeID) bool {
+	leader := directory.NodeID(target.leaderHint.Load())
+	return leader != 0 && leader != node && target.remoteNodes == nil && !g.hasWorkingLink(leader)
+}
+
 func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
-	return g.config.Endpoint.IsLive(node) && !g.config.Endpoint.HasFailedChannel(node)
+	endpoint := g.config.Endpoint
+	return endpoint.IsLive(node) && !endpoint.HasFailedChannel(node) && !peer.HasSlowRoundTrip(endpoint, node)
+}
+
+// isUselessRelay reports whether a node of this region has passed on c, and the local replica has lost its leader. That
+// node must learn it at once, to try another voter within the timeout of its client.
+func (f *FrontEnd) isUselessRelay(c *call) bool {
+	return c.scope != scopeOrigin && f.gateway.hasLostLeader(c.route.cellID) && c.origin != nil &&
+		f.config.Endpoint.IsRegional(c.origin.address.Node) && !c.isSnapshotGet()
+}
+
+func (g *Gateway) hasLostLeader(cellID directory.GroupID) bool {
+	group := g.config.Host.GetGroup(cellID)
+	return group != nil && group.HasLostLeader()
 }

@@ -8,8 +8,8 @@ import "github.com/muralto/cutline/internal/model/directory"
 //  1. For the first attempt of a read, a voter in this region. That needs one round trip to confirm the read, and a
 //     remote leader would need two.
 //  2. The leader that the local replica follows, or that a peer has named.
-//  3. After a failure, a voter in this region, which learns of a new leader without a further round trip.
-//  4. Each voter in turn. Every third attempt starts here, because the known leader may be deposed, and this region may
+//  3. After a failure, a voter in this region, which learns of a new leader without a further round trip, and relays a write.
+//  4. Each voter in turn. Every third attempt starts here, with other regions, because the known leader may be deposed, and this region may
 //     be cut off from the leader but not from another voter.
 //
 // A region whose paired nodes do not respond is skipped, so a node that knows only a lost leader waits for no timeout.
@@ -28,13 +28,22 @@ func (f *FrontEnd) selectSpanningTarget(c *call) (directory.NodeID, callScope) {
 			return target, scope
 		}
 		if voter := g.selectRegionalVoter(c.route.cell); voter != 0 && !isFirstAttempt {
+			if c.scope == scopeOrigin && c.operation.Type.IsWrite() {
+				// That voter may have the link to the leader that this node lacks.
+				return voter, scopeRegion
+			}
 			return voter, scopeReplica
 		}
 	}
 	voters := c.route.cell.Membership.Voters
-	for offset := range voters {
-		voter := voters[(int(c.failureCount+1)/3+offset)%len(voters)]
-		if target, scope := f.selectHop(c, voter.GetNode()); target != 0 {
+	// The other attempts of the origin go to this region, unless its own replica shows that to be useless.
+	skipsRegion := c.scope == scopeOrigin && (c.failureCount%3 == 2 || g.hasLostLeader(c.route.cellID))
+	for offset := range 2 * len(voters) {
+		voter := voters[(int(c.failureCount+1)/3+offset)%len(voters)].GetNode()
+		if skipsRegion && offset < len(voters) && f.config.Endpoint.IsRegional(voter) {
+			continue
+		}
+		if target, scope := f.selectHop(c, voter); target != 0 {
 			return target, scope
 		}
 	}
@@ -70,7 +79,8 @@ func (g *Gateway) findKnownLeader(target *route) directory.NodeID {
 
 // selectRegionalVoter returns a live voter of cell in this region, preferably on this node, or 0.
 func (g *Gateway) selectRegionalVoter(cell *directory.Cell) directory.NodeID {
-	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.IsServingVoter() && !group.IsFarBehind() {
+	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.IsServingVoter() && !group.IsFarBehind() &&
+		!group.HasLostLeader() {
 		return g.self
 	}
 	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
