@@ -72,8 +72,10 @@ func TestWritesAreRelayedAroundSlowLinkToLeader(t *testing.T) {
 		s.require(isLeader(leader, s.cell.ID), "the leader has changed")
 		for range 3 {
 			put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, formatKey(s.cell, "unrecorded"))
-			result := Await(s.Cluster, func(done func(*cutlinev1.Result)) { startUnrecorded(followers[0], put, 500*time.Millisecond, done) })
-			s.require(result.Error == nil, "the put ended with %v", result.Error)
+			startedAt := s.Scheduler.GetTime()
+			result := Await(s.Cluster, func(done func(*cutlinev1.Result)) { startUnrecorded(followers[0], put, time.Second, done) })
+			duration := s.Scheduler.GetTime() - startedAt
+			s.require(result.Error == nil && duration < 100*time.Millisecond, "the put ended after %v with %v", duration, result.Error)
 			s.Scheduler.RunFor(10 * time.Second)
 		}
 	})
