@@ -50,12 +50,24 @@ type txnAccount struct {
 	resultBytes, raisedCost int64
 }
 
+// getResultLimit returns the bound of txnAccount.resultBytes.
+func getResultLimit(memoryBudget int64) int64 {
+	if memoryBudget <= 0 {
+		return math.MaxInt64
+	}
+	return max(memoryBudget/resultBudgetDivisor, minResultBytes)
+}
+
+// isHalfFull reports whether the half that large results may use is taken.
+func (a *txnAccount) isHalfFull(memoryBudget int64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.resultBytes >= getResultLimit(memoryBudget)/2
+}
+
 // reserveCost returns a refusal, or nil if the caller must call releaseCost later.
 func (a *txnAccount) reserveCost(requested txnReservation, memoryBudget int64) *cutlinev1.Error {
-	limit := int64(math.MaxInt64)
-	if memoryBudget > 0 {
-		limit = max(memoryBudget/resultBudgetDivisor, minResultBytes)
-	}
+	limit := getResultLimit(memoryBudget)
 	if requested.raisedCost > 0 {
 		limit /= 2
 	}
@@ -123,6 +135,10 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
 	spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
+	if r.manager.txnAccount.isHalfFull(r.manager.config.MemoryBudget) {
+		// Otherwise large results would need no raised limit, and would take the other half too.
+		spareBytes = 0
+	}
 	proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
 	proposal.reservation.resultBytes = proposal.costLimit
 	*attempt = proposal.getAttempt()

@@ -100,3 +100,49 @@ func TestPutOvertakesExpensiveReadTxns(t *testing.T) {
 		s.require(putIndex < 1000, "the put finished after %d transactions", putIndex)
 	})
 }
+
+// checkTxnAfterResultFlood repeats a transaction with a result of 200 KB, and then one with 1 KB if includesSmallResults,
+// until they are refused. It reports whether the transaction of another prefix then succeeds.
+func (s *scenario) checkTxnAfterResultFlood(includesSmallResults bool) (isServed bool) {
+	s.StopLoad()
+	leader, _ := s.getRoles(s.cell.ID)
+	prefix := formatKey(s.cell, "large/")
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+		s.NewClient("scenario", leader).SetGroupDepth(prefix, 1, done)
+	}))
+	buildTxn := func(operations ...client.Op) *cutlinev1.Operation {
+		built, err := client.Txn{Then: operations}.BuildOperation()
+		s.requireSuccess(err)
+		return built
+	}
+	fillAccount := func(key string, batchSize int) {
+		flood := buildTxn(client.OpGet(prefix+key), client.OpIncrement(prefix+"count", 1))
+		for len(s.executeBatch(leader, slices.Repeat([]*cutlinev1.Operation{flood}, batchSize)...)) > 0 {
+		}
+	}
+	s.requireAcknowledged(s.putRandomValue(prefix+"large", 200_000, leader))
+	s.requireAcknowledged(s.putRandomValue(prefix+"small", 1000, leader))
+	fillAccount("large", 1)
+	if includesSmallResults {
+		fillAccount("small", 64)
+	}
+	return len(s.executeBatch(leader, buildTxn(client.OpIncrement(formatKey(s.cell, "other"), 1)))) == 1
+}
+
+func newResultFloodOptions() scenarioOptions {
+	config := Config{Budgets: node.Budgets{MemoryBytes: 64 << 20}}
+	config.Tuning = node.Tuning{LogSegmentBytes: 4 << 20, LogTargetBytes: 32 << 20, FlushBytes: 16 << 20}
+	return scenarioOptions{Config: config, seedCount: 1}
+}
+
+func TestLargeTxnResultsLeaveMemoryToSmallOnes(t *testing.T) {
+	runSeeds(t, newResultFloodOptions(), func(s *scenario) {
+		s.require(s.checkTxnAfterResultFlood(false), "a small transaction is refused")
+	})
+}
+
+func TestKnownBugSmallTxnResultsRefuseTxnsOfOthers(t *testing.T) {
+	runSeeds(t, newResultFloodOptions(), func(s *scenario) {
+		s.require(!s.checkTxnAfterResultFlood(true), "a small transaction succeeds")
+	})
+}
