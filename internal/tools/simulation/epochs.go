@@ -119,6 +119,10 @@ func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index,
 	// checkMembership adds the entry that starts an epoch.
 	mayStartEpoch := len(data) == 0 && directory.GetTermEpoch(term) > epoch
 	isSuperseded := log == nil || log.isLost || epoch != log.getEpoch()
+	// An absorbed cell gets no later epoch, but that of its keys fences its replicas. They then apply their tails in a new
+	// term, also after a restart, and are never admitted.
+	isSuperseded = isSuperseded || log.isMerged && !applier.started.Host.GetGroup(group).IsAdmitted() &&
+		len(log.entries) > 0 && term > log.entries[len(log.entries)-1].term
 	if isSuperseded && cell.IsSplitEntry(data) {
 		_, split, err := cell.DecodeSplitEntry(data)
 		i.cluster.requireSuccess(err)
