@@ -27,7 +27,13 @@ func TestClusterRestartsOnNewAddresses(t *testing.T) {
 	c, firstPort := startCluster(t, devcluster.Config{UsesTLS: true}), reservePorts(t)
 	c.runWrite("put", "key", "value")
 	names := c.listNames()
-	runBinary(t, c.listMovedArguments(names[0], c.copyDataDirectory(names[0]), firstPort)...).
+	copyDirectory, original := c.copyDataDirectory(names[0]), c.newClient(names[0])
+	// The copy asks the original once, and copyDataDirectory has paused that node.
+	waitUntil(t, "the original answers", func() error {
+		_, err := original.Get(t.Context(), "key")
+		return err
+	})
+	runBinary(t, c.listMovedArguments(names[0], copyDirectory, firstPort)...).
 		requireMessage(t, 2, "still runs at "+c.getNode(names[0]).Endpoint)
 
 	c.killNodes(names...)
