@@ -14,6 +14,7 @@ const membershipReportInterval = 500 * time.Millisecond
 // never omits a node that holds a replica of a child.
 func (n *Node) reportMemberships() {
 	n.Recovery.ReportLosses()
+	n.learnRootRecoveries()
 	current := n.GetDirectory()
 	var hints []gateway.Hint
 	defer func() { n.Gateway.AddHints(hints) }()

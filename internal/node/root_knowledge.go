@@ -49,6 +49,13 @@ func (n *Node) checkRootRecoveries(epoch directory.Epoch) *cutlinev1.Error {
 			"has started; connect the nodes that are down, or decommission them if they are lost", n.config.Identity.Name)
 }
 
+// learnRootRecoveries gets the knowledge after a start, while other root replicas still have it. It runs on controlLoop.
+func (n *Node) learnRootRecoveries() {
+	if group := n.Host.GetGroup(directory.RootGroupID); group != nil && group.IsAdmitted() && !n.knowsRootRecoveries() {
+		n.queryRootEpoch(group.GetMembership().GetEpoch())
+	}
+}
+
 // queryRootEpoch asks the other root replicas to confirm epoch, so that a restart of one node at a time keeps the knowledge.
 func (n *Node) queryRootEpoch(epoch directory.Epoch) {
 	now, knowledge := int64(n.clock.GetElapsed()), &n.rootKnowledge

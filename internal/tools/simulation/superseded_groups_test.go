@@ -87,6 +87,23 @@ func TestRootAcceptsChangesAfterRestartsWithoutOneNode(t *testing.T) {
 	})
 }
 
+func TestRootAcceptsChangesAfterRollingRestartWithoutOtherRegion(t *testing.T) {
+	options := recoveryOptions
+	options.RegionCount = 2
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(time.Second)
+		nodes := s.ListRegionNodes(0)
+		cutPower(s.ListRegionNodes(1))
+		for _, restarted := range nodes {
+			restartNodes(restarted)
+			s.Scheduler.RunFor(4 * time.Second)
+		}
+		s.waitForLeader(RecoveryTimeout, rootID, nodes...)
+		s.requireRootAcceptsChanges("accepted", nodes[0])
+	})
+}
+
 func TestRestartedRootAcceptsChangesOnceLostRegionIsDecommissioned(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		s.StopLoad()
