@@ -102,7 +102,6 @@ func (c *Client) awaitRead(
 		readResult(result)
 	}
 	err := c.awaitOperation(ctx, operation, readRevision)
-	c.skipLostRevision(ctx, operation, err)
 	if err == nil && revision < bounds.minRevision {
 		_, err = c.executeOperation(ctx, &cutlinev1.Operation{
 			Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: operation.Key,

@@ -128,26 +128,6 @@ func TestCacheProbeWithPrepareNeedsLaterRevision(t *testing.T) {
 	}
 }
 
-func TestLostOwnWriteIsReportedOnce(t *testing.T) {
-	const lostRevision, currentRevision = 10, 100
-	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
-		switch {
-		case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_PUT:
-			return &cutlinev1.Result{Revision: lostRevision}
-		case operation.MinRevision == lostRevision:
-			return newFailure(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED)
-		}
-		return &cutlinev1.Result{Revision: currentRevision}
-	}})
-	c := connectClient(t, node)
-	_, err := c.Put(t.Context(), "key", nil)
-	checkError(t, err, nil)
-	for _, expected := range []error{ErrExpired, ErrNotFound} {
-		_, err = c.Get(t.Context(), "key", MaxStaleness(time.Second))
-		checkError(t, err, expected)
-	}
-}
-
 func TestListReportsHighestRevisionAndThatOfEachPage(t *testing.T) {
 	pageRevisions := map[string]int64{"": 20, "m": 10, "t": 30}
 	nextKeys := map[string]string{"": "m", "m": "t"}
@@ -216,4 +196,18 @@ func TestWritesAroundReadKeyDoNotRaiseItsRevision(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOwnWriteHidesNoLostMinRevision(t *testing.T) {
+	const lostRevision = 10
+	c := connectClient(t, startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		if !operation.Type.IsWrite() && operation.GetRequiredRevision() == lostRevision {
+			return newFailure(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED)
+		}
+		return &cutlinev1.Result{Revision: 100}
+	}}))
+	_, err := c.Put(t.Context(), "other", nil)
+	checkError(t, err, nil)
+	_, err = c.Get(t.Context(), "key", MinRevision(lostRevision))
+	checkError(t, err, ErrExpired)
 }

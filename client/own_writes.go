@@ -3,8 +3,6 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"errors"
 	"hash/crc32"
 	"slices"
 	"sort"
@@ -27,10 +25,10 @@ type ownWrites struct {
 	start      sync.Once
 	isTracking atomic.Bool
 	hasWritten atomic.Bool
+	// floor covers the writes before start, to any keys. It does not change afterwards.
+	floor int64
 
 	mutex sync.RWMutex
-	// floor covers the writes before start, to any keys.
-	floor int64
 	// ranges are disjoint, and in key order.
 	ranges    []writtenRange
 	joinCount int
@@ -104,35 +102,6 @@ func (c *Client) findOwnRevision(read *cutlinev1.Operation) int64 {
 		revision = max(revision, written.revision)
 	}
 	return revision
-}
-
-// skipLostRevision follows a read that has failed with err. If a recovery may have lost the write with the revision
-// that c has required, later reads require a current one instead, so the loss is reported once.
-func (c *Client) skipLostRevision(ctx context.Context, read *cutlinev1.Operation, err error) {
-	if !errors.Is(err, ErrExpired) || !read.HasReadBounds() {
-		return
-	}
-	lostRevision := c.findOwnRevision(read)
-	if lostRevision <= read.MinRevision {
-		return
-	}
-	// After a failure, the next read reports the loss again.
-	_ = c.awaitOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: read.Key},
-		func(result *cutlinev1.Result) { c.ownWrites.replaceRevision(lostRevision, result.Revision) })
-}
-
-// replaceRevision raises each revision that equals previous to next.
-func (w *ownWrites) replaceRevision(previous, next int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.floor == previous {
-		w.floor = max(previous, next)
-	}
-	for index := range w.ranges {
-		if written := &w.ranges[index]; written.revision == previous {
-			written.revision = max(previous, next)
-		}
-	}
 }
 
 // findFirstIndex returns the index of the first range that ends after key.

@@ -88,9 +88,9 @@ func (c *Client) callListRange(
 	if list.HasReadBounds() {
 		request.MaxStalenessMs = list.MaxStalenessMs
 		request.MinRevision = max(list.MinRevision, c.findOwnRevision(list))
+		request.AfterRevision = list.MinRevision
 	}
 	page, err := callUnary[cutlinev1.ListRangeResponse](ctx, c, cutlinev1.Ranges_ListRange_FullMethodName, request)
 	c.observeRevision(page.GetRevision())
-	c.skipLostRevision(ctx, list, err)
 	return page, err
 }

@@ -56,15 +56,17 @@ func (m *machine) BuildEpochEntries(
 	if stored := m.service.survivingPins.Load(); stored != nil {
 		pins = *stored
 	}
-	return m.state.BuildRecoveryEntries(first, cluster, pins, uncommitted, m.service.epochAuthorID.Load())
+	return m.state.BuildRecoveryEntries(first, cluster, pins, uncommitted, m.service.epochAuthorID.Load(),
+		m.service.epochCutOffset.Load())
 }
 
 // GetDirectory returns the last directory that a local replica has applied, or nil.
 func (s *Service) GetDirectory() *directory.Directory { return s.cluster.Load() }
 
-// PrepareEpoch passes the pins of the survivors, and the principal of the recovery, to the next epoch that the local
-// replica starts.
-func (s *Service) PrepareEpoch(pins state.SurvivingPins, authorID uint32) {
+// PrepareEpoch passes the pins of the survivors, the principal of the recovery and state.RootRecovery.CutOffset to the
+// next epoch that the local replica starts.
+func (s *Service) PrepareEpoch(pins state.SurvivingPins, authorID uint32, cutOffset uint64) {
+	s.epochCutOffset.Store(cutOffset)
 	s.survivingPins.Store(&pins)
 	s.epochAuthorID.Store(authorID)
 }

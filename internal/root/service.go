@@ -87,6 +87,7 @@ type Service struct {
 	cluster          atomic.Pointer[directory.Directory]
 	survivingPins    atomic.Pointer[state.SurvivingPins]
 	epochAuthorID    atomic.Uint32
+	epochCutOffset   atomic.Uint64
 	requestCount     atomic.Int64
 	directoryUpdates directory.UpdateIndex
 	summaryState

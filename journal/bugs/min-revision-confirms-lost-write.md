@@ -4,9 +4,11 @@ Found by independent testing of recovery at a6f3282a. `get --min-revision R` ret
 
 **Cause.** The minimum was only compared with the position of the replica, which the recovery raises above the interval.
 
-**Fix.** The replica that evaluates the read checks the minimum against its lost intervals. A read that falls back to a quorum carries it in `after_revision`, because the directory
-of its node may not have the recovery yet. A Go client that required its own lost write reports that once, and then requires a current revision.
+**Fix.** The replica that evaluates the read checks the caller's minimum against its lost intervals. That minimum travels in `after_revision`, so neither a fallback to a quorum nor the Go client replaces it.
+
+**Failed attempt.** The first version checked `min_revision` itself, and let the Go client report the loss of its own write once.
+That [hid an explicit minimum](own-write-hides-lost-min-revision.md), and [failed the client of 0.4 for good](client-of-0.4-fails-bounded-reads-after-recovery.md).
 
 **Cost.** Such a read also fails if the write was kept, or if the revision came from another cell.
 
-**Tests.** `TestMinRevisionInLostIntervalIsExpired`, `TestLostOwnWriteIsReportedOnce`.
+**Test.** `TestMinRevisionInLostIntervalIsExpired`.

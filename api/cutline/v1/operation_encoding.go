@@ -38,6 +38,9 @@ func (p *PreparedOperation) Prepare(source *Operation, minRevision int64) {
 	}
 	if source.Type.IsWrite() {
 		fields = appendVarintField(fields, 6, uint64(max(source.AfterRevision, minRevision)))
+	} else {
+		// See GetRequiredRevision.
+		fields = appendVarintField(fields, 6, uint64(source.MinRevision))
 	}
 	fields = appendRequestID(fields, source.RequestId, source.Deadline)
 	fields = appendVarintField(fields, 9, protowire.EncodeZigZag(source.Delta))

@@ -105,7 +105,9 @@ type ListRangeRequest struct {
 	// Omits the values.
 	KeysOnly bool `protobuf:"varint,6,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// Returns row_count instead of rows. One page covers up to 64 cells.
-	CountOnly     bool `protobuf:"varint,7,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	CountOnly bool `protobuf:"varint,7,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// The read fails as EXPIRED if a recovery has lost this revision. Without max_staleness_ms, 0 selects min_revision.
+	AfterRevision int64 `protobuf:"varint,8,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *ListRangeRequest) GetCountOnly() bool {
 		return x.CountOnly
 	}
 	return false
+}
+
+func (x *ListRangeRequest) GetAfterRevision() int64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
 }
 
 type ListRangeResponse struct {
@@ -910,7 +919,7 @@ var File_cutline_v1_ranges_proto protoreflect.FileDescriptor
 const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\n" +
 	"\x17cutline/v1/ranges.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xf7\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x9e\x02\n" +
 	"\x10ListRangeRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12(\n" +
@@ -919,7 +928,8 @@ const file_cutline_v1_ranges_proto_rawDesc = "" +
 	"\areverse\x18\x05 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x06 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\a \x01(\bR\tcountOnly\"\x8c\x01\n" +
+	"count_only\x18\a \x01(\bR\tcountOnly\x12%\n" +
+	"\x0eafter_revision\x18\b \x01(\x03R\rafterRevision\"\x8c\x01\n" +
 	"\x11ListRangeResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1a\n" +

@@ -47,7 +47,7 @@ func (r *GetRequest) Validate() *Error {
 func (r *GetRequest) BuildOperation() *Operation {
 	return &Operation{
 		Type: OperationType_OPERATION_TYPE_GET, Key: r.Key,
-		MaxStalenessMs: r.MaxStalenessMs, MinRevision: r.MinRevision,
+		MaxStalenessMs: r.MaxStalenessMs, MinRevision: r.MinRevision, AfterRevision: r.MinRevision,
 	}
 }
 
@@ -58,4 +58,14 @@ func (o *Operation) LimitCellEnd(result *Result) {
 	if isLimited && bytes.Compare(result.NextKey, o.End) >= 0 {
 		result.NextKey = nil
 	}
+}
+
+// GetRequiredRevision returns the revision whose loss in a recovery fails the read o, or 0. That is its after_revision,
+// or else a min_revision without max_staleness_ms. Beside that bound, the Go client sends a min_revision of its own, which
+// may be from any cell and which the client of 0.4 never lowers.
+func (o *Operation) GetRequiredRevision() int64 {
+	if o.AfterRevision != 0 || o.MaxStalenessMs != 0 {
+		return o.AfterRevision
+	}
+	return o.MinRevision
 }

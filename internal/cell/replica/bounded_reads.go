@@ -38,20 +38,22 @@ func (r *replica) newRecoveredSplitError() *cutlinev1.Error {
 	return newUnavailableError("the replica of recovered cell %d may lack a split", r.id)
 }
 
-// checkLostMinimum fails a get or a list whose result must include a revision that a recovery may have lost. A read
-// that has become linearizable has its min_revision in AfterRevision. The caller holds the lock of the cell.
+// checkLostMinimum fails a get or a list whose result must include a revision that a recovery may have lost.
+// The caller holds the lock of the cell.
 func (r *replica) checkLostMinimum(read *confirmedRead) *cutlinev1.Error {
 	operation := read.Operation
-	minRevision := max(operation.MinRevision, operation.AfterRevision)
+	var keys keyspace.Range
 	switch {
-	case minRevision == 0:
+	case operation.GetRequiredRevision() == 0:
 		return nil
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET:
-		return r.checkLostPosition(keyspace.NewKeyRange(read.Key), minRevision)
+		keys = keyspace.NewKeyRange(read.Key)
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST:
-		return r.checkLostPosition(keyspace.Range{Start: operation.Key, End: operation.End}, minRevision)
+		keys = keyspace.Range{Start: operation.Key, End: operation.End}
 	case operation.Type == cutlinev1.OperationListRange:
-		return r.checkLostPosition(r.cell.GetRange(), minRevision)
+		keys = r.cell.GetRange()
+	default:
+		return nil
 	}
-	return nil
+	return r.checkLostPosition(keys, operation.GetRequiredRevision())
 }

@@ -75,6 +75,18 @@ func (g *Group) ReserveEpoch(epoch directory.Epoch, done func(isReserved bool)) 
 	})
 }
 
+// CommitProvenEntry raises the commit index of a replica that is not admitted. The caller has seen the entry with term
+// and index at the end of the logs of a majority. It is safe for concurrent use.
+func (g *Group) CommitProvenEntry(term, index uint64) {
+	g.loop.executor.Post(func() {
+		if last := g.getLastEntry(); !g.isDeleted() && !g.IsAdmitted() && last.term == term && last.index >= index {
+			// A heartbeat without a sender names no leader.
+			g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term, Commit: index})
+			g.drainRaft()
+		}
+	})
+}
+
 // GetStartedEpoch returns the newest epoch whose start this replica has applied, or has yet to replay from its log.
 // It is safe for concurrent use.
 func (g *Group) GetStartedEpoch() directory.Epoch {

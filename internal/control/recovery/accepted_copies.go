@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // copyRecoveryTimeout is that of one attempt.
 const copyRecoveryTimeout = 30 * time.Second
+
+// cutOffsetOrigin is 2026-01-01T00:00:00Z in Unix microseconds.
+const cutOffsetOrigin = 1_767_225_600_000_000
 
 // copyRecovery is the state of RecoverAcceptedCopies.
 type copyRecovery struct {
@@ -99,4 +103,78 @@ func (s *survey) hasAcceptedCopies(group directory.GroupID, membership directory
 		return isCopy(voter) && !s.reports[voter.GetNode()].Copy.IsLossAccepted
 	}
 	return !membership.IsEpochStart() && membership.HasQuorum(isCopy) && !membership.HasQuorum(lacksConsent)
+}
+
+// provenEntry is an entry that a majority of the voters of Group has received from the leader of its own term, and that
+// every later leader therefore had.
+type provenEntry struct {
+	Group directory.GroupID `json:"group"`
+	Term  uint64            `json:"term"`
+	Index uint64            `json:"index"`
+}
+
+// commitTailsOfCopies reports whether it has found entries that the copies do not know to be committed. It then tells
+// them, and calls done. A replica stores its commit index only with later entries, so the lost interval would otherwise
+// start before the copies, and take their last pins.
+func (c *command) commitTailsOfCopies(done func()) bool {
+	if c.hasCommittedTails || !c.request.AcceptDataLoss {
+		return false
+	}
+	var proven []provenEntry
+	for _, group := range slices.Sorted(maps.Keys(c.survey.replicas)) {
+		if entry, isNew := c.survey.findProvenEntry(group); isNew {
+			proven = append(proven, entry)
+		}
+	}
+	if c.hasCommittedTails = len(proven) > 0; c.hasCommittedTails {
+		c.callNodes(slices.Sorted(maps.Keys(c.survey.reports)), &call{Commit: proven}, func(map[directory.NodeID][]byte) { done() })
+	}
+	return c.hasCommittedTails
+}
+
+// findProvenEntry returns the last proven entry of a group on accepted copies. isNew is false unless a replica with that
+// entry has a lower commit index.
+func (s *survey) findProvenEntry(group directory.GroupID) (proven provenEntry, isNew bool) {
+	membership := s.getNewestMembership(group, directory.Membership{})
+	if len(membership.Voters) == 0 || !s.hasAcceptedCopies(group, membership) {
+		return proven, false
+	}
+	endsAfter := func(holder *replicaReport, entry provenEntry) bool {
+		return holder != nil && holder.LastTerm == entry.Term && holder.LastIndex >= entry.Index
+	}
+	for _, survivor := range s.replicas[group] {
+		last := provenEntry{Group: group, Term: survivor.LastTerm, Index: survivor.LastIndex}
+		isHolder := func(voter directory.ReplicaID) bool {
+			holder := s.findReplica(group, voter.GetNode())
+			return endsAfter(holder, last) && holder.ID == voter
+		}
+		if last.Index > proven.Index && membership.HasQuorum(isHolder) {
+			proven = last
+		}
+	}
+	return proven, slices.ContainsFunc(s.replicas[group], func(holder *replicaReport) bool {
+		return holder.NeedsAllVoters && endsAfter(holder, proven) && holder.CommitIndex < proven.Index
+	})
+}
+
+func (s *Service) commitProvenEntries(entries []provenEntry) {
+	for _, entry := range entries {
+		if group := s.config.Host.GetGroup(entry.Group); group != nil {
+			group.CommitProvenEntry(entry.Term, entry.Index)
+		}
+	}
+	// The entries may be splits.
+	clear(s.inspections)
+}
+
+// computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier restore of the same
+// copies has had the same epoch. The offset grows faster than that cluster can have published cuts.
+func (s *survey) computeCutOffset(now int64) uint64 {
+	const microsecondsPerNumber = 2000
+	isCopied := s.hasAcceptedCopies(directory.RootGroupID, s.getNewestMembership(directory.RootGroupID, s.cluster.Root))
+	if !isCopied || s.cluster.FeatureLevel < directory.FeatureLevelCorrectedApply {
+		return 0
+	}
+	// A gap of half an epoch identifies the start of the next one.
+	return min(uint64(max(0, now-cutOffsetOrigin))/microsecondsPerNumber, directory.NumbersPerEpoch*2/5)
 }

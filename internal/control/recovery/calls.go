@@ -26,6 +26,8 @@ type call struct {
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
 	// WithCheckpoints adds Checkpoints to it. Release 0.4 ignores it.
 	WithCheckpoints bool `json:"with_checkpoints,omitempty"`
+	// Commit names entries that the replicas on copied directories may commit.
+	Commit []provenEntry `json:"commit,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
 	StorePending    *Pending `json:"store_pending,omitempty"`
@@ -40,6 +42,8 @@ type call struct {
 	AcknowledgedPins []state.AcknowledgedPinChange `json:"acknowledged_pins,omitempty"`
 	// AuthorID is the principal that requested StartEpoch, or 0. Releases without an audit log ignore it.
 	AuthorID uint32 `json:"author_id,omitempty"`
+	// CutOffset comes with StartEpoch, and is that of state.RootRecovery.
+	CutOffset uint64 `json:"cut_offset,omitempty"`
 	// AbandonEpoch succeeds if the root replica has not started that epoch, and makes it refuse a delayed StartEpoch.
 	AbandonEpoch directory.Epoch `json:"abandon_epoch,omitempty"`
 }
@@ -129,6 +133,9 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(s.config.GetDirectory().Encode(), nil)
 		case len(request.ListPartsOf) > 0:
 			respond(json.Marshal(s.buildPartReport(request.ListPartsOf)))
+		case len(request.Commit) > 0:
+			s.commitProvenEntries(request.Commit)
+			respond(nil, nil)
 		case request.GetSavedVersion:
 			respond(json.Marshal(s.buildSavedVersion()))
 		case request.StorePending != nil:
@@ -192,7 +199,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		return
 	}
 	s.attemptedEpoch = epoch
-	s.config.PrepareEpoch(state.SurvivingPins{Held: request.HeldPins, Acknowledged: request.AcknowledgedPins}, request.AuthorID)
+	s.config.PrepareEpoch(state.SurvivingPins{Held: request.HeldPins, Acknowledged: request.AcknowledgedPins}, request.AuthorID, request.CutOffset)
 	s.config.Clock.PermitStartAlone()
 	s.startRootEpoch(group, *request.StartEpoch, newest, done)
 }

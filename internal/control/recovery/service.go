@@ -9,6 +9,7 @@
 package recovery
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ type Config struct {
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
 	// PrepareEpoch is root.Service.PrepareEpoch.
-	PrepareEpoch func(pins state.SurvivingPins, authorID uint32)
+	PrepareEpoch func(pins state.SurvivingPins, authorID uint32, cutOffset uint64)
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -92,6 +93,8 @@ type command struct {
 	survey   survey
 	// firstSurveyAt is the elapsed time at which the first survey has ended.
 	firstSurveyAt time.Duration
+	// hasCommittedTails is set once commitTailsOfCopies has sent its call.
+	hasCommittedTails bool
 	// needsCheckpoints is set once a plan has had a cell without a source. Only then do the nodes read their kept checkpoints.
 	needsCheckpoints bool
 }
@@ -136,6 +139,9 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 			return
 		}
 		planned, err := c.survey.planRecovery(c.request)
+		if c.commitTailsOfCopies(func() { c.surveyAndPlan(next) }) {
+			return
+		}
 		if err == nil && planned.lacksReplica && !c.needsCheckpoints {
 			c.needsCheckpoints = true
 			c.surveyAndPlan(next)
@@ -220,6 +226,8 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 		}
 		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
 		start.AuthorID = c.authorID
+		clusterTime, _ := c.survey.findMedianTimes()
+		start.CutOffset = c.survey.computeCutOffset(cmp.Or(clusterTime, c.config.Clock.GetReading().WallTime))
 		start.AcknowledgedPins = c.survey.listAcknowledgedPinChanges(planned.root.Voters[0].GetNode())
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {

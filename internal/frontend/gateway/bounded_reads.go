@@ -120,7 +120,7 @@ func (c *call) enterLinearizableStage() {
 	c.boundedStage = stageLinearizable
 	c.copied.minRevision = c.operation.MinRevision
 	// The cell fails the read if it has lost that revision.
-	c.operation.AfterRevision = c.operation.MinRevision
+	c.operation.AfterRevision = c.operation.GetRequiredRevision()
 	c.operation.MinRevision = 0
 	c.operation.MaxStalenessMs = 0
 }

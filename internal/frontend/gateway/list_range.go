@@ -62,6 +62,7 @@ func (l *rangeLister) extendPage(
 	operation := &cutlinev1.Operation{
 		Type: cutlinev1.OperationListRange, Key: l.order.GetFirstKey(keys), Value: encoded,
 		MaxStalenessMs: l.request.MaxStalenessMs, MinRevision: l.request.MinRevision,
+		AfterRevision: l.request.AfterRevision,
 	}
 	handleResult := func(result *cutlinev1.Result) {
 		if result.Error != nil {

@@ -65,7 +65,7 @@ func (s *storeService) List(ctx context.Context, request *cutlinev1.ListRequest)
 	keys := apimodel.ConvertRange(request.Range)
 	result, err := s.executeOperation(ctx, nil, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End, Limit: request.Limit,
-		MaxStalenessMs: request.MaxStalenessMs, MinRevision: request.MinRevision,
+		MaxStalenessMs: request.MaxStalenessMs, MinRevision: request.MinRevision, AfterRevision: request.MinRevision,
 	})
 	if err != nil {
 		return nil, err

@@ -36,6 +36,9 @@ func (d *Directory) GetRestoreTime() int64 {
 // GetFirstCut returns the number of the first cut of the root's epoch. Epoch 0 of a restored cluster has
 // lower numbers too, which clients cannot read.
 func (d *Directory) GetFirstCut(epoch uint64) uint64 {
+	if count := len(d.LostCuts); count > 0 && epoch == uint64(d.Root.GetEpoch()) {
+		return uint64(d.LostCuts[count-1].Through) + 1
+	}
 	firstCut := uint64(1)
 	if d.Restore != nil {
 		firstCut = max(firstCut, d.Restore.FirstCut)

@@ -39,9 +39,10 @@ type SurvivingPins struct {
 // later of the held pin and the last acknowledged change takes effect.
 func (s *State) BuildRecoveryEntries(
 	first directory.Membership, surveyed *directory.Directory, pins SurvivingPins, uncommitted [][]byte, authorID uint32,
+	cutOffset uint64,
 ) [][]byte {
 	build := func(held []HeldPin) ([][]byte, *State) {
-		entries, recovered := s.BuildEpochEntries(first, surveyed, held, uncommitted, authorID), *s
+		entries, recovered := s.BuildEpochEntries(first, surveyed, held, uncommitted, authorID, cutOffset), *s
 		for _, entry := range entries {
 			_, _ = recovered.Apply(entry) // BuildEpochEntries has applied it without an error, or has encoded it.
 		}

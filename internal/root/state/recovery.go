@@ -43,6 +43,8 @@ type RootRecovery struct {
 	NewestDirectory []byte `json:"newest_directory"`
 	// LostPins needs directory.FeatureLevelExtendedState.
 	LostPins []HeldPin `json:"lost_pins,omitempty"`
+	// CutOffset is added to the first cut number of the epoch. It needs directory.FeatureLevelCorrectedApply.
+	CutOffset uint64 `json:"cut_offset,omitempty"`
 }
 
 // recoverCells records all of recoveries, or none.
@@ -89,7 +91,7 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 		next = newest
 	}
 	firstNumber := uint64(epoch)*cut.NumbersPerEpoch + 1
-	firstCut := next.GetFirstCut(uint64(epoch))
+	firstCut := next.GetFirstCut(uint64(epoch)) + recovery.CutOffset
 	lostCuts := directory.LostInterval{After: int64(s.Latest.Number), Through: int64(firstCut - 1)}
 	next.Root = recovery.Membership
 	next.RootRecovery = &directory.Recovery{SourceNode: recovery.Membership.Voters[0].GetNode()}
@@ -163,6 +165,7 @@ func (s *State) mergeLostChanges(lost *directory.LostChanges) {
 // add no node, principal or grant. Their revocations always count.
 func (s *State) BuildEpochEntries(
 	first directory.Membership, surveyed *directory.Directory, heldPins []HeldPin, uncommitted [][]byte, authorID uint32,
+	cutOffset uint64,
 ) (entries [][]byte) {
 	tentative := *s
 	for _, entry := range s.omitUnresolvedPins(uncommitted) {
@@ -193,7 +196,7 @@ func (s *State) BuildEpochEntries(
 	}
 	entries = append(entries, s.buildExpiryRemovals(entries, heldPins)...)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
-	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
+	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode(), CutOffset: cutOffset}
 	if newest.FeatureLevel >= directory.FeatureLevelExtendedState {
 		recovery.LostPins = s.selectLostPins(heldPins)
 	}

@@ -25,7 +25,7 @@ func encodeGrantEntry(id uint64, principal string, level cutlinev1.AccessLevel) 
 func startNextEpoch(t *testing.T, source State, surveyed *directory.Directory, uncommitted ...[]byte) *State {
 	t.Helper()
 	first := (source.Directory.Root.GetEpoch() + 1).NewMembership(source.Directory.Root.Voters[0])
-	for _, entry := range source.BuildEpochEntries(first, surveyed, nil, uncommitted, 0) {
+	for _, entry := range source.BuildEpochEntries(first, surveyed, nil, uncommitted, 0, 0) {
 		applyEntry(t, &source, entry)
 	}
 	return reloadState(t, &source)

@@ -25,7 +25,7 @@ func TestRecoveryRemovesExpiryOfPinThatMayHaveBeenRecreated(t *testing.T) {
 		held = append(held, part)
 	}
 	first := (root.Directory.Root.GetEpoch() + 1).NewMembership(root.Directory.Root.Voters[0])
-	for _, entry := range root.BuildEpochEntries(first, root.Directory, held, nil, 0) {
+	for _, entry := range root.BuildEpochEntries(first, root.Directory, held, nil, 0, 0) {
 		applyEntry(t, root, entry)
 	}
 	actual := ""

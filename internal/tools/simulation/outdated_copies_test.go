@@ -64,3 +64,35 @@ func TestConfirmedCopiesWaitForEveryVoterAndForConsentOfMajority(t *testing.T) {
 		s.requireValue(write, s.Nodes...)
 	})
 }
+
+func TestConfirmedCopiesKeepPinFromJustBeforeTheirStop(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 1, HasRecoveries: true}, seedCount: 3}, func(s *scenario) {
+		s.StopLoad()
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "kept"), s.Nodes...)
+		s.requireSuccess(s.createPin("kept", Target{Cut: s.waitForContainingCut(write, s.Nodes...).Number}, s.Nodes...))
+		restartOnCopies(s.Nodes...)
+		createConfirmationFiles(node.ConfirmationFileName, s.Nodes...)
+		s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
+		s.requireRowAt(s.Nodes[0], Target{Pin: "kept"}, write)
+	})
+}
+
+// The invariants of a simulation permit one history for each epoch, so two clusters stand for the two restores.
+func TestLaterRestoreOfCopiesStartsAtHigherCut(t *testing.T) {
+	t.Parallel()
+	const delay = 10 * time.Second
+	getCutAfterRestore := func(downtime, uptime time.Duration) uint64 {
+		c := StartCluster(t, Config{Seed: 1, RegionCount: 1, CellsPerRegion: 1, HasRecoveries: true})
+		s := &scenario{Cluster: c, cell: c.Initial.Cells[0]}
+		s.waitForPut(failoverTimeout, "first", s.Nodes...)
+		restartOnCopies(s.Nodes...)
+		s.Scheduler.RunFor(downtime)
+		createConfirmationFiles(node.ConfirmationFileName, s.Nodes...)
+		s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
+		s.Scheduler.RunFor(uptime)
+		return s.getLatestCut(s.Nodes...).Number
+	}
+	if last, first := getCutAfterRestore(0, delay), getCutAfterRestore(2*delay, 0); first <= last {
+		t.Errorf("the later restore has cut %d, and the earlier one had reached %d", first, last)
+	}
+}

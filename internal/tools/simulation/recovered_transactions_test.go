@@ -113,13 +113,17 @@ func TestMinRevisionInLostIntervalIsExpired(t *testing.T) {
 		var write *checker.Operation
 		s.loseRegionAfter(1, func() { write = s.waitForPut(failoverTimeout, key, s.partNodes...) })
 		s.RecoverGroups(newPrefixRecovery("r01"), s.ListRegionNodes(0)...)
-		s.waitForPut(30*time.Second, key+"2", s.Nodes[0])
+		later := s.waitForPut(30*time.Second, key+"2", s.Nodes[0])
 		// The nodes of region 0 read a local replica, and the others make a linearizable read.
 		for _, gateway := range slices.Concat(s.ListRegionNodes(0), s.homeNodes) {
 			list := &cutlinev1.Operation{
 				Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(key), End: []byte(key + "0"), MinRevision: write.Revision,
 			}
-			for _, read := range []*cutlinev1.Operation{newBoundedGet(key, 0, write.Revision), list} {
+			own := s.executeUnrecorded(gateway, newBoundedGet(key, time.Second, write.Revision), 5*time.Second)
+			s.require(own.Error == nil, "a read with the own revision of a Go client of 0.4 ended with %v", own.Error)
+			raised := newBoundedGet(key, 0, later.Revision)
+			raised.AfterRevision = write.Revision
+			for _, read := range []*cutlinev1.Operation{newBoundedGet(key, 0, write.Revision), list, raised} {
 				result := s.executeUnrecorded(gateway, read, 5*time.Second)
 				s.require(result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
 					"{%v} through %s returned %v", read, gateway.Identity.Name, result)
