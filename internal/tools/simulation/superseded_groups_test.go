@@ -42,7 +42,7 @@ func TestRecoveredRootAcknowledgesNoChangeFromOneDisk(t *testing.T) {
 		startLostNodes := cutPower(s.Nodes[:2])
 		s.RecoverGroups(newRootRecovery(), survivor)
 		s.requireRootRefusesChanges("refused", survivor)
-		setGrant(s.Cluster, survivor, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+		s.revokeWithoutRootReplica(survivor, "dns", "")
 		s.require(!hasGrant(survivor), "the root with one voter has not applied a revocation")
 		startLostNodes()
 		s.waitForHealth()
