@@ -34,8 +34,11 @@ func (r *restorer) refillNamespaces(ctx context.Context, store *client.Client) e
 		if !isCandidate || !slices.ContainsFunc(backedUp, hasPrefix) {
 			continue
 		}
-		if err := r.refillNamespace(ctx, store, target); err != nil {
-			return fmt.Errorf("load namespace %q: %w", target.Name, err)
+		if err := r.refillNamespace(ctx, store, target); ctx.Err() != nil || err != nil && r.hasOnlyNamespaces() {
+			return fmt.Errorf("load namespace %q: %w", target.Name, cmp.Or(err, ctx.Err()))
+		} else if err != nil {
+			// The other keys do not depend on the cell of this namespace.
+			r.deviations.addDeviation(fmt.Sprintf("namespaces were not loaded: %v", err), target.Name)
 		}
 	}
 	return nil
@@ -68,10 +71,6 @@ func (r *restorer) refillNamespace(ctx context.Context, store *client.Client, ta
 	}
 	if err == nil {
 		err = c.sendLoad(ctx, &cutlinev1.LoadNamespaceRequest{IsLast: true})
-	}
-	if errors.Is(err, client.ErrInvalid) {
-		r.deviations.addDeviation(fmt.Sprintf("namespaces were not loaded: %v", err), target.Name)
-		return nil
 	}
 	if err == nil {
 		r.refilledPrefixes[string(target.Prefix)] = true

@@ -112,7 +112,7 @@ func (s *rangeService) Revert(
 		SearchedRevision: diff.RevertTime,
 	}
 	if request.DryRun {
-		reverter.FullPrefixes = s.listFullPrefixes(ctx, backend, apimodel.ConvertRange(request.Range))
+		reverter.ExcessBytes = s.measureExcessBytes(ctx, backend, apimodel.ConvertRange(request.Range))
 	}
 	err = s.server.readPages(ctx, diff, func(page *replica.Page) error {
 		return reverter.RevertPage(ctx, page.Differences, page.NextKey, sendEntries)
@@ -123,8 +123,8 @@ func (s *rangeService) Revert(
 	return err
 }
 
-// listFullPrefixes returns the prefixes that are known to have reached their quotas, if one of those overlaps keys.
-func (s *rangeService) listFullPrefixes(ctx context.Context, backend *storeBackend, keys keyspace.Range) (prefixes [][]byte) {
+// measureExcessBytes returns revert.Reverter.ExcessBytes, as far as it is known, if a quota overlaps keys.
+func (s *rangeService) measureExcessBytes(ctx context.Context, backend *storeBackend, keys keyspace.Range) map[string]int64 {
 	hasQuota := slices.ContainsFunc(backend.access.GetDirectory().Rules, func(rule directory.Rule) bool {
 		return rule.QuotaBytes > 0 && keyspace.NewPrefixRange(rule.Prefix).Overlaps(keys)
 	})
@@ -135,12 +135,13 @@ func (s *rangeService) listFullPrefixes(ctx context.Context, backend *storeBacke
 	listed, _ := awaitRead(ctx, s.server, func(_ *storeBackend, done func(*cutlinev1.ListRulesResponse, error)) {
 		backend.placement.ListRules(min(getTimeout(ctx), maxUsageTimeout), done)
 	})
+	excessBytes := make(map[string]int64)
 	for _, rule := range listed.GetRules() {
 		if rule.QuotaBytes > 0 && rule.GetUsedBytes() >= rule.QuotaBytes {
-			prefixes = append(prefixes, rule.Prefix)
+			excessBytes[string(rule.Prefix)] = int64(rule.GetUsedBytes() - rule.QuotaBytes)
 		}
 	}
-	return prefixes
+	return excessBytes
 }
 
 // openRevert checks the history of all keys, so that a snapshot that has expired for some of them changes none.

@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,8 +48,9 @@ type Reverter struct {
 	Timeout time.Duration
 	// Difference.IsWrittenLater covers all writes through SearchedRevision.
 	SearchedRevision int64
-	// FullPrefixes have reached their quotas. A dry run fails at a write that would grow one of them.
-	FullPrefixes [][]byte
+	// ExcessBytes has the usage above the quota of each prefix that has reached it. A dry run subtracts what its writes
+	// would free, and fails at one that would grow a prefix whose excess is not negative.
+	ExcessBytes map[string]int64
 
 	roundSize      int
 	mayHaveWritten bool
@@ -166,11 +166,13 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 	if len(operations) > 0 {
 		r.Backend.Execute(operations, func(result *cutlinev1.Result) {
 			tasks[result.Id].handleResult(result, r.IsDryRun)
-			r.checkQuotas(&tasks[result.Id])
 			running.Done()
 		})
 	}
 	running.Wait()
+	for _, operation := range operations {
+		r.checkQuotas(&tasks[operation.Id])
+	}
 	completedCount := 0
 	for _, finished := range tasks {
 		code := finished.failure.GetCode()
@@ -194,14 +196,26 @@ func (r *Reverter) runRound(tasks []task) (failure *cutlinev1.Error) {
 // checkQuotas fails checked if it is the write of a dry run that its cell would refuse.
 func (r *Reverter) checkQuotas(checked *task) {
 	difference := checked.entry.Difference
-	isGrowth := difference.Row != nil && (difference.Previous == nil || len(difference.Row.Value) > len(difference.Previous.Value))
-	if !r.IsDryRun || !isGrowth || checked.entry.Outcome != cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED {
+	if !r.IsDryRun || checked.entry.Outcome != cutlinev1.RevertOutcome_REVERT_OUTCOME_REVERTED {
 		return
 	}
-	if slices.ContainsFunc(r.FullPrefixes, func(prefix []byte) bool { return bytes.HasPrefix(difference.Key, prefix) }) {
-		checked.entry.Outcome = outcomePending
-		checked.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
-			"the write of key %.200q would be refused, because a prefix of it has reached its quota", difference.Key)
+	getRowBytes := func(row *cutlinev1.Row) int64 {
+		if row == nil {
+			return 0
+		}
+		return int64(len(difference.Key) + len(row.Value))
+	}
+	addedBytes := getRowBytes(difference.Row) - getRowBytes(difference.Previous)
+	for prefix, excessBytes := range r.ExcessBytes {
+		switch {
+		case !bytes.HasPrefix(difference.Key, []byte(prefix)):
+		case addedBytes <= 0:
+			r.ExcessBytes[prefix] += addedBytes
+		case excessBytes >= 0:
+			checked.entry.Outcome = outcomePending
+			checked.failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+				"the write of key %.200q would be refused, because a prefix of it has reached its quota", difference.Key)
+		}
 	}
 }
 

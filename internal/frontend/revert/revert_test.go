@@ -90,11 +90,23 @@ func TestRowIsNotRestoredAfterItsDeadline(t *testing.T) {
 func TestDryRunFailsAtGrowthOfFullPrefix(t *testing.T) {
 	current := &cutlinev1.Row{Value: []byte("now"), Revision: 7}
 	for value, expected := range map[string]cutlinev1.ErrorCode{"old": 0, "longer": cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE} {
-		reverter := Reverter{Backend: &fakeCell{current: current}, IsDryRun: true, FullPrefixes: [][]byte{[]byte("k")}}
+		reverter := Reverter{Backend: &fakeCell{current: current}, IsDryRun: true, ExcessBytes: map[string]int64{"k": 0}}
 		differences := []*cutlinev1.Difference{{Key: []byte("key"), Previous: current, Row: &cutlinev1.Row{Value: []byte(value)}}}
 		err := reverter.RevertPage(t.Context(), differences, nil, func([]*cutlinev1.RevertEntry, []byte) error { return nil })
 		if cutlinev1.FindError(err).GetCode() != expected {
 			t.Errorf("the revert to %q has the error %v; expected %v", value, err, expected)
 		}
+	}
+}
+
+func TestDryRunCountsWhatItsDeletionsFree(t *testing.T) {
+	current := &cutlinev1.Row{Value: []byte("now"), Revision: 7}
+	reverter := Reverter{Backend: &fakeCell{current: current}, IsDryRun: true, ExcessBytes: map[string]int64{"k": 2}}
+	differences := []*cutlinev1.Difference{
+		{Key: []byte("k1"), Previous: current},
+		{Key: []byte("k2"), Previous: current, Row: &cutlinev1.Row{Value: []byte("longer")}},
+	}
+	if err := reverter.RevertPage(t.Context(), differences, nil, func([]*cutlinev1.RevertEntry, []byte) error { return nil }); err != nil {
+		t.Errorf("the dry run has failed: %v", err)
 	}
 }
