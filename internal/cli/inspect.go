@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,8 +12,8 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -22,7 +23,8 @@ func newInspectCommand(options *globalOptions) *cobra.Command {
 		Use:   "inspect DIRECTORY [--after-revision REVISION]",
 		Short: "Print the data that a fenced replica has left",
 		Long: `Print the last rows of a replica that was fenced by a recovery, as changes.
-DIRECTORY is one of the directories data-*/fenced/CELL-* of a node. The command needs no cluster.
+DIRECTORY is one of the directories data-*/fenced/CELL-* of a node, or a checkpoint that the plan of
+recover names. The command needs no cluster.
 With the LOST AFTER of the cell as --after-revision, it prints the writes of the lost interval.
 The writes of transactions across groups that the replica has prepared, but not yet applied, follow.`,
 		Example: "  cutline inspect /var/lib/cutline/data-*/fenced/7-1 --after-revision 1767225600000000",
@@ -31,11 +33,17 @@ The writes of transactions across groups that the replica has prepared, but not 
 	afterRevision := command.Flags().Int64("after-revision", 0, "print every write above `REVISION` instead")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		path, err := filepath.Abs(arguments[0])
-		if err != nil || filepath.Base(filepath.Dir(path)) != multiraft.FencedDirectoryName {
-			// Opening the checkpoint of a running replica would delete the files that it is writing.
-			return newUsageError("%s is not in a directory named %s", arguments[0], multiraft.FencedDirectoryName)
+		if err != nil {
+			return err
 		}
-		fenced, err := replica.OpenFencedHistory(filesystem.System, path)
+		kept, err := node.OpenKeptReplica(filesystem.System, path)
+		if errors.Is(err, node.ErrNotKept) {
+			return newUsageError("%s is %v", arguments[0], err)
+		}
+		var fenced *replica.FencedHistory
+		if err == nil {
+			fenced, err = replica.OpenKeptHistory(kept)
+		}
 		if err != nil {
 			return fmt.Errorf("open %s as the replica of a cell: %w", path, err)
 		}

@@ -119,8 +119,8 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 func formatCheckpoints(groups []*cutlinev1.GroupRecovery) string {
 	table := [][]string{{"GROUP", "IS SOURCE", "CHECKPOINT"}}
 	for _, group := range groups {
-		isSource := group.Source != "" && !group.Empty
-		for _, path := range group.Checkpoints {
+		for index, path := range group.Checkpoints {
+			isSource := index == 0 && group.Source != "" && !group.Empty
 			table = append(table, []string{fmt.Sprintf("cell %d", group.Id), fmt.Sprint(isSource), formatText(path)})
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -72,17 +74,41 @@ type keptData struct {
 }
 
 func (n *Node) newKeptData(diskID string) *keptData {
-	disk := n.config.Disk
-	data := &keptData{disk: disk, diskID: diskID, isAbandoned: diskID != n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID}
+	return n.config.Disk.newKeptData(diskID, diskID != n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID)
+}
+
+// ErrNotKept means that a path is not that of a fenced or abandoned replica.
+var ErrNotKept = errors.New("neither in a directory named " + multiraft.FencedDirectoryName + ", nor in the data of an abandoned disk ID")
+
+// OpenKeptReplica opens the kept checkpoint at path, which is absolute, while its node may run. The caller must close its
+// Store. Opening the checkpoint of a running replica would delete the files that it is writing, and fails as ErrNotKept.
+func OpenKeptReplica(fileSystem filesystem.FS, path string) (replica.KeptReplica, error) {
+	parent := filepath.Dir(path)
+	grandparent := filepath.Dir(parent)
+	disk := &Disk{config: DiskConfig{FS: fileSystem, Path: filepath.Dir(grandparent)}}
+	if filepath.Base(grandparent) == multiraft.FencedDirectoryName {
+		return disk.newKeptData(filepath.Base(parent), true).openReplica(path)
+	}
+	diskID, isData := strings.CutPrefix(filepath.Base(grandparent), dataPrefix)
+	encoded, err := disk.readIdentity()
+	isAbandoned := isData && err == nil && json.Unmarshal(encoded, &disk.identity) == nil && diskID != disk.GetID()
+	if !isAbandoned && filepath.Base(parent) != multiraft.FencedDirectoryName {
+		return replica.KeptReplica{}, ErrNotKept
+	}
+	return disk.newKeptData(diskID, isAbandoned).openReplica(path)
+}
+
+func (d *Disk) newKeptData(diskID string, isAbandoned bool) *keptData {
+	data := &keptData{disk: d, diskID: diskID, isAbandoned: isAbandoned}
 	data.readRecords = sync.OnceValues(func() (map[directory.GroupID][]wal.Record, error) {
 		if !data.isAbandoned {
 			return nil, nil
 		}
-		logPath := filepath.Join(disk.getDivergedPath(diskID), divergedLogName)
-		if _, err := disk.config.FS.Stat(logPath); errors.Is(err, fs.ErrNotExist) {
-			logPath = filepath.Join(disk.getPath(dataPrefix+diskID), logName)
+		logPath := filepath.Join(d.getDivergedPath(diskID), divergedLogName)
+		if _, err := d.config.FS.Stat(logPath); errors.Is(err, fs.ErrNotExist) {
+			logPath = filepath.Join(d.getPath(dataPrefix+diskID), logName)
 		}
-		records, err := wal.ReadRecords(disk.config.FS, logPath)
+		records, err := wal.ReadRecords(d.config.FS, logPath)
 		if errors.Is(err, codec.ErrCorrupt) {
 			// The records before the damage are an earlier state of the replicas.
 			return records, nil
@@ -141,7 +167,7 @@ func (d *keptData) inspectCheckpoint(path string) (*recovery.KeptCheckpoint, err
 		return nil, err
 	}
 	defer kept.Store.Close()
-	outline, err := replica.ReadOutline(kept.Store)
+	outline, err := kept.ReadOutline()
 	if err != nil || outline.Position == 0 && len(kept.Tail.Committed)+len(kept.Tail.Uncommitted) == 0 {
 		return nil, err
 	}

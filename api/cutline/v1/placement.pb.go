@@ -1070,8 +1070,8 @@ type GroupRecovery struct {
 	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// The intervals of the earlier recoveries of these keys, in order.
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
-	// NODE:PATH of the fenced or abandoned checkpoint from which a planned cell continues. For a cell without a
-	// source, or one that starts empty, each checkpoint that has some of its keys.
+	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica. If the cell
+	// has a source and is not empty, it continues from the first one.
 	Checkpoints   []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -58,13 +58,14 @@ func (m *Manager) deriveFromBranch(
 	if err := versions.LoadLatest(donorCopy.LoadRecord); err != nil {
 		return err
 	}
+	err = replayEntries(donorCopy, committed, historyAppender{versions: versions, source: donorCopy}, func(absorbed *cell.Export) {
+		versions.Absorb(absorbed.Spans, donorCopy.GetRevision(), absorbed.ScanVersions)
+	})
+	if err != nil {
+		return err
+	}
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donorCopy}
-	for _, entry := range committed {
-		if err := donorCopy.Apply(entry, appender); err != nil {
-			return err
-		}
-	}
 	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
 	if err != nil {
 		return err

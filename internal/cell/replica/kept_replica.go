@@ -19,8 +19,61 @@ type KeptReplica struct {
 	MayHaveUncommitted bool
 }
 
+// divideTail returns the committed entries before the first split, and all later ones. Those belong to the lost interval,
+// because the writes of the child are in another log.
+func (k *KeptReplica) divideTail() (committed, remaining [][]byte) {
+	committed = k.Tail.Committed
+	if index := slices.IndexFunc(committed, cell.IsSplitEntry); index >= 0 {
+		committed = committed[:index]
+	}
+	return committed, slices.Concat(k.Tail.Committed[len(committed):], k.Tail.Uncommitted)
+}
+
+// ReadOutline returns the Outline of the checkpoint, with the keys that a committed merge has added since.
+func (k *KeptReplica) ReadOutline() (Outline, error) {
+	outline, err := ReadOutline(k.Store)
+	committed, _ := k.divideTail()
+	for _, entry := range committed {
+		if cell.IsMergeEntry(entry) {
+			outline.ApplyMerge(entry)
+		}
+	}
+	return outline, err
+}
+
+// replayEntries applies entries, which are committed and have no split, to a private cell. absorb receives each merge.
+func replayEntries(target *cell.Cell, entries [][]byte, observer cell.Observer, absorb func(*cell.Export)) error {
+	for _, data := range entries {
+		if !cell.IsMergeEntry(data) {
+			if err := target.Apply(data, observer); err != nil {
+				return err
+			}
+			continue
+		}
+		entry, err := cell.DecodeMergeEntry(data)
+		if err != nil {
+			return err
+		}
+		absorbed, err := target.ApplyMerge(entry)
+		if err != nil {
+			return err
+		}
+		if absorbed != nil {
+			absorb(absorbed)
+		}
+	}
+	return nil
+}
+
 // DeriveFromKeptReplica is multiraft.Donor.DeriveCheckpoint with kept as the donor. It blocks, and does not change kept.
 func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Derivation) error {
+	outline, err := kept.ReadOutline()
+	if err != nil {
+		return err
+	}
+	if !outline.Keys.Includes(request.Keys) {
+		return fmt.Errorf("the kept replica has the keys %v, which do not include %v", outline.Keys, request.Keys)
+	}
 	hashSeed := m.newRandom(0).Uint64()
 	stored, donor, err := openHistory(history.Config{Store: kept.Store, Memory: m.memory, SkipsCompression: m.config.UsesTLS}, hashSeed)
 	if err != nil {
@@ -28,18 +81,11 @@ func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Deri
 	}
 	defer stored.Close()
 	defer donor.Release()
-	if !donor.GetRange().Includes(request.Keys) {
-		return fmt.Errorf("the kept checkpoint has the keys %v, which do not include %v", donor.GetRange(), request.Keys)
-	}
 	if kept.MayHaveUncommitted {
 		donor.MarkHistoryLost()
 	}
-	// DeriveState knows how to pass a split or a merge, so the lost interval starts at the first one.
-	committed := kept.Tail.Committed
-	if index := slices.IndexFunc(committed, cell.IsLayoutEntry); index >= 0 {
-		committed = committed[:index]
-	}
-	request.Uncommitted = slices.Concat(kept.Tail.Committed[len(committed):], kept.Tail.Uncommitted)
+	committed, remaining := kept.divideTail()
+	request.Uncommitted = remaining
 	versions, store, err := stored.Branch(donor.GetRange(), request.Path)
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func compareCheckpoints(left, right *KeptCheckpoint) int {
 }
 
 // selectCheckpoint gives lost, which has no source, the most recent kept checkpoint that has all its keys. It names that
-// in described, or else each one that has some of them.
+// in described, followed by each other one that has some of them.
 func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
 	var sourceNode directory.NodeID
 	formatPath := func(node directory.NodeID, kept *KeptCheckpoint) string {
@@ -56,7 +56,9 @@ func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupReco
 		}
 	}
 	if kept := lost.checkpoint; kept != nil {
-		described.Checkpoints = []string{formatPath(sourceNode, kept)}
+		path := formatPath(sourceNode, kept)
+		others := slices.DeleteFunc(described.Checkpoints, func(other string) bool { return other == path })
+		described.Checkpoints = append([]string{path}, others...)
 		lost.isDerived = true
 		lost.source = &replicaReport{Keys: kept.Keys, Position: kept.Position}
 		lost.source.Group, lost.source.ID = lost.ID, directory.NewReplicaID(sourceNode, 1)

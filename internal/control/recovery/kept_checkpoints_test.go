@@ -21,7 +21,7 @@ func TestKeptCheckpointIsSourceOnlyWithAllKeys(t *testing.T) {
 		expectedPaths []string
 	}{
 		"parts_of_merged_cell": {directory.SupportedFeatureLevel, []*KeptCheckpoint{left, right}, nil, []string{"n1:left", "n1:right"}},
-		"older_whole":          {directory.SupportedFeatureLevel, []*KeptCheckpoint{left, whole}, whole, []string{"n1:whole"}},
+		"older_whole":          {directory.SupportedFeatureLevel, []*KeptCheckpoint{left, whole}, whole, []string{"n1:whole", "n1:left"}},
 		"earlier_level":        {directory.FeatureLevelCorrectedApply - 1, []*KeptCheckpoint{whole}, nil, []string{"n1:whole"}},
 	} {
 		t.Run(name, func(t *testing.T) {

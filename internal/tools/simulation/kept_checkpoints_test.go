@@ -9,8 +9,12 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -58,7 +62,7 @@ func TestRecoveryContinuesFromAbandonedReplicas(t *testing.T) {
 		s.startOnOutdatedCopies(images)
 
 		planned := s.planCellRecovery(survivors...)
-		s.require(planned.Source != "" && len(planned.Checkpoints) == 1, "the plan is {%v}; expected a checkpoint as its source", planned)
+		s.require(planned.Source != "" && len(planned.Checkpoints) == 3, "the plan is {%v}; expected a checkpoint as its source", planned)
 		recovered := findRecovery(s.RecoverGroups(newPrefixRecovery("r02"), survivors...), s.cell.ID)
 		s.require(write.Revision <= recovered.LostAfter && recovered.LostAfter < lost.Revision,
 			"the result is {%v}; expected an interval that starts between %d and %d", recovered, write.Revision, lost.Revision)
@@ -70,6 +74,46 @@ func TestRecoveryContinuesFromAbandonedReplicas(t *testing.T) {
 				return strings.Contains(file.Path, fmt.Sprintf("/%d-", s.cell.ID))
 			})
 			s.require(isKept, "%s has deleted its replica of the earlier epoch", holder.Identity.Name)
+		}
+		s.Finish(0)
+	})
+}
+
+// A checkpoint need not follow the commit of a merge, so the right half is only in the staged merge and in the WAL.
+func TestAbandonedReplicaHasKeysOfMergeInItsLog(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		nodes, survivors, boundary := s.ListRegionNodes(2), s.ListRegionNodes(0), formatKey(s.cell, "m")
+		s.splitAt(boundary, nodes...)
+		writes := []*checker.Operation{s.waitForPut(failoverTimeout, formatKey(s.cell, "x"), nodes...)}
+		s.mergeAt(boundary, nodes...)
+		for _, name := range []string{"a", "z"} {
+			writes = append(writes, s.waitForPut(failoverTimeout, formatKey(s.cell, name), nodes...))
+		}
+		s.Scheduler.RunFor(2 * time.Second)
+		images := stopNodes(nodes...)
+		restartNodes(nodes...)
+		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "lost"), nodes...)
+		s.Scheduler.RunFor(witnessDelay)
+		s.startOnOutdatedCopies(images)
+
+		planned := s.planCellRecovery(survivors...)
+		s.require(planned.Source != "", "the plan is {%v}; expected a source", planned)
+		nodeName, storePath, _ := strings.Cut(planned.Checkpoints[0], ":")
+		kept, err := node.OpenKeptReplica(s.nodesByName[nodeName].GetProcess().GetFileSystem(), storePath)
+		s.requireSuccess(err)
+		inspected, err := replica.OpenKeptHistory(kept)
+		s.requireSuccess(err)
+		values := make(map[checker.ByteString]checker.ByteString)
+		s.requireSuccess(inspected.VisitRows(func(row *record.Record) { values[checker.ByteString(row.Key)] = checker.ByteString(row.Value) }))
+		inspected.Close()
+
+		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
+		s.waitForHealth()
+		for _, write := range writes {
+			s.require(values[write.Key] == write.Value, "the inspected replica has %q for %q; expected %q", values[write.Key], write.Key, write.Value)
+			s.requireValue(write, survivors...)
+			s.requireRowAt(survivors[0], Target{AsOf: write.Revision}, write)
 		}
 		s.Finish(0)
 	})
@@ -125,7 +169,7 @@ func TestRecoveryContinuesFromFencedReplica(t *testing.T) {
 		s.loseCellAfterFence()
 
 		planned := s.planCellRecovery(survivors...)
-		isFenced := len(planned.Checkpoints) == 1 && strings.Contains(planned.Checkpoints[0], multiraft.FencedDirectoryName)
+		isFenced := len(planned.Checkpoints) == 3 && strings.Contains(planned.Checkpoints[0], multiraft.FencedDirectoryName)
 		s.require(planned.Source != "" && isFenced, "the plan is {%v}; expected a fenced checkpoint as its source", planned)
 		request := newPrefixRecovery("r02")
 		_, err := s.requestRecovery(request, survivors...)
@@ -162,5 +206,25 @@ func TestChildOfLostSplitIsDeletedAfterInterruptedFence(t *testing.T) {
 		}
 		restartNodes(lostNodes...)
 		s.waitForHealth()
+	})
+}
+
+// The cells have merged after the copy. This test passes while its entry in the README's known issues is true.
+func TestKnownBugMergedCellContinuesFromOneKeptReplica(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		nodes, survivors, boundary := s.ListRegionNodes(2), s.ListRegionNodes(0), formatKey(s.cell, "m")
+		s.splitAt(boundary, nodes...)
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "z"), nodes...)
+		s.Scheduler.RunFor(2 * time.Second)
+		images := stopNodes(nodes...)
+		restartNodes(nodes...)
+		s.mergeAt(boundary, nodes...)
+		s.Scheduler.RunFor(witnessDelay)
+		s.startOnOutdatedCopies(images)
+		request := newPrefixRecovery("r02")
+		request.AllowEmpty = true
+		s.RecoverGroups(request, survivors...)
+		s.requireAbsent(string(write.Key), survivors...)
 	})
 }
