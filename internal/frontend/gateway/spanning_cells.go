@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/muralto/cutline/internal/model/directory"
+import (
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+)
 
 // Any region of its voters may lead a cell that spans regions, and the directory does not tell which. An attempt
 // therefore goes to the first of these that this node reaches:
@@ -37,7 +40,7 @@ func (f *FrontEnd) selectSpanningTarget(c *call) (directory.NodeID, callScope) {
 	}
 	voters := c.route.cell.Membership.Voters
 	// The other attempts of the origin go to this region, unless its own replica shows that to be useless.
-	skipsRegion := c.scope == scopeOrigin && (c.failureCount%3 == 2 || g.hasLostLeader(c.route.cellID))
+	skipsRegion := c.scope == scopeOrigin && (c.failureCount%3 == 2 || g.lacksLeaderLink(c.route.cellID))
 	for offset := range 2 * len(voters) {
 		voter := voters[(int(c.failureCount+1)/3+offset)%len(voters)].GetNode()
 		if skipsRegion && offset < len(voters) && f.config.Endpoint.IsRegional(voter) {
@@ -63,7 +66,8 @@ func (f *FrontEnd) selectHop(c *call, voter directory.NodeID) (directory.NodeID,
 			return paired, scopeRegion
 		}
 	}
-	if !f.config.Endpoint.IsLive(voter) {
+	// The origin can still relay c through another region.
+	if !f.config.Endpoint.IsLive(voter) || c.scope == scopeOrigin && peer.HasSlowRoundTrip(f.config.Endpoint, voter) {
 		return 0, scopeReplica
 	}
 	return voter, scopeReplica
@@ -80,12 +84,22 @@ func (g *Gateway) findKnownLeader(target *route) directory.NodeID {
 // selectRegionalVoter returns a live voter of cell in this region, preferably on this node, or 0.
 func (g *Gateway) selectRegionalVoter(cell *directory.Cell) directory.NodeID {
 	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.IsServingVoter() && !group.IsFarBehind() &&
-		!group.HasLostLeader() {
+		!g.lacksLeaderLink(cell.ID) {
 		return g.self
 	}
 	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
-		return node != g.self && g.isLiveInRegion(node)
+		return node != g.self && g.isLiveInRegion(node) && !peer.HasSlowRoundTrip(g.config.Endpoint, node)
 	})
+}
+
+// lacksLeaderLink reports whether the local replica of the cell has lost its leader, or hears from it too late.
+func (g *Gateway) lacksLeaderLink(cellID directory.GroupID) bool {
+	group := g.config.Host.GetGroup(cellID)
+	if group == nil {
+		return false
+	}
+	leader := group.GetLeader()
+	return group.HasLostLeader() || leader != 0 && leader != g.self && peer.HasSlowRoundTrip(g.config.Endpoint, leader)
 }
 
 func (g *Gateway) isLiveInRegion(node directory.NodeID) bool {

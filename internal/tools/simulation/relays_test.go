@@ -80,3 +80,20 @@ func TestWritesAreRelayedAroundSlowLinkToLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestSpanningCellServesAroundSlowRegionalLink(t *testing.T) {
+	runSeeds(t, newSpanningOptions(), func(s *scenario) {
+		s.spanFirstCell(5)
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		gateway := excludeNodes(followers, excludeNodes(s.Nodes, s.ListRegionNodes(0)...)...)[0]
+		slowLink := s.Network.GetLink(leader.Machine, gateway.Machine)
+		slowLink.Latency = 900 * time.Millisecond
+		s.Network.SetLink(leader.Machine, gateway.Machine, slowLink)
+		s.Scheduler.RunFor(20 * time.Second)
+		startedAt := s.Scheduler.GetTime()
+		s.requireOperations(5*time.Second, gateway)
+		duration := s.Scheduler.GetTime() - startedAt
+		s.require(isLeader(leader, s.cell.ID) && duration < 6*slowLink.Latency/2, "six operations took %v", duration)
+	})
+}
