@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/client/bulk"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/tools/devcluster"
@@ -207,9 +208,7 @@ func requireFields(t *testing.T, result commandResult, expectedLines []jsonObjec
 func requireBackupRestores(t *testing.T, backupDirectory string, source observation) {
 	t.Helper()
 	expectedRows := commandResult{stdout: source.Output}.parseLines(t)
-	var lastRevision int64
 	for _, row := range expectedRows {
-		lastRevision = max(lastRevision, getInteger(t, row, "revision"))
 		if row["source_revision"] == nil {
 			row["source_revision"] = row["revision"]
 		}
@@ -221,8 +220,12 @@ func requireBackupRestores(t *testing.T, backupDirectory string, source observat
 	cluster.runCommand("restore", backupDirectory).requireExitCode(t, 0)
 	result := cluster.runCommand("list", "")
 	rows := result.parseLines(t)
+	content, err := os.ReadFile(filepath.Join(backupDirectory, "manifest.json"))
+	requireNoError(t, err)
+	var manifest bulk.Manifest
+	requireNoError(t, json.Unmarshal(content, &manifest))
 	for index := range min(len(rows), len(expectedRows)) {
-		acceptSuspendedLease(t, rows[index], expectedRows[index], lastRevision)
+		acceptSuspendedLease(t, rows[index], expectedRows[index], manifest.CompleteThrough)
 	}
 	requireFields(t, result, expectedRows)
 	rules := cluster.runCommand("rule", "list").parseLines(t)
@@ -233,18 +236,17 @@ func requireBackupRestores(t *testing.T, backupDirectory string, source observat
 }
 
 // acceptSuspendedLease requires that row, if expected is a lease of an etcd namespace, has no deadline but the time that
-// remained in the snapshot. That snapshot follows lastRevision by less than a minute.
-func acceptSuspendedLease(t *testing.T, row, expected jsonObject, lastRevision int64) {
+// remained at snapshotTime.
+func acceptSuspendedLease(t *testing.T, row, expected jsonObject, snapshotTime int64) {
 	t.Helper()
 	key := decodeBytes(t, expected, "key")
 	if !namespace.IsLeaseKey(key) {
 		return
 	}
 	deadline := getInteger(t, expected, "expires_at")
-	original := namespace.SuspendLease(key, decodeBytes(t, expected, "value"), deadline, lastRevision)
+	original := namespace.SuspendLease(key, decodeBytes(t, expected, "value"), deadline, snapshotTime)
 	restored := namespace.SuspendLease(key, decodeBytes(t, row, "value"), 0, 0)
-	snapshotDelay := time.Duration(original.RemainingMicroseconds-restored.RemainingMicroseconds) * time.Microsecond
-	if row["expires_at"] != nil || restored.TTLSeconds != original.TTLSeconds || snapshotDelay < 0 || snapshotDelay >= time.Minute {
+	if row["expires_at"] != nil || restored != original {
 		t.Fatalf("the restored row %v has the lease %+v; expected %+v without a deadline", row, restored, original)
 	}
 	delete(expected, "expires_at")

@@ -105,6 +105,7 @@ func TestCrashedNodeExitsWithUnreadLog(t *testing.T) {
 			}()
 			t.Cleanup(func() { <-exited })
 			c.waitForHTTPStatus(node.Name, "/readyz?replicas", http.StatusOK)
+			disableCoreDump(t, command.Process.Pid)
 			requireNoError(t, command.Process.Signal(unix.SIGABRT))
 			select {
 			case <-exited:
@@ -115,4 +116,13 @@ func TestCrashedNodeExitsWithUnreadLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// disableCoreDump prevents a dump of several GB, which would delay the exit. The limit 1, unlike 0, also covers a
+// core_pattern with a pipe.
+func disableCoreDump(t *testing.T, processID int) {
+	var limit unix.Rlimit
+	requireNoError(t, unix.Getrlimit(unix.RLIMIT_CORE, &limit))
+	limit.Cur = min(1, limit.Max)
+	requireNoError(t, unix.Prlimit(processID, unix.RLIMIT_CORE, &limit, nil))
 }

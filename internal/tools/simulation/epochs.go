@@ -121,7 +121,8 @@ func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index,
 	isSuperseded := log == nil || log.isLost || epoch != log.getEpoch()
 	// An absorbed cell gets no later epoch, but that of its keys fences its replicas. They then apply their tails in a new
 	// term, also after a restart, and are never admitted.
-	isSuperseded = isSuperseded || log.isMerged && !applier.started.Host.GetGroup(group).IsAdmitted() &&
+	i.hasRecovery = i.hasRecovery || mayStartEpoch || applier.started.GetDirectory().RecoveryVersion > 0
+	isSuperseded = isSuperseded || i.hasRecovery && log.isMerged && !applier.started.Host.GetGroup(group).IsAdmitted() &&
 		len(log.entries) > 0 && term > log.entries[len(log.entries)-1].term
 	if isSuperseded && cell.IsSplitEntry(data) {
 		_, split, err := cell.DecodeSplitEntry(data)

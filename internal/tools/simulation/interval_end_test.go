@@ -195,7 +195,8 @@ func TestLostIntervalCoversStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
 // The cluster time has passed the log of the source, which therefore shows no lead.
 func TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource(t *testing.T) {
 	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
-		lostThrough, _ := s.recoverFromRestartedSource(lostRegionLead)
+		lostThrough, revision := s.recoverFromRestartedSource(lostRegionLead)
+		s.require(lostThrough < revision, "the interval ends at %d, and has revision %d, so the known bug is fixed", lostThrough, revision)
 		s.require(lostThrough <= s.GetTrueTime(), "the interval ends at %d, with a lead, so the known bug is fixed", lostThrough)
 	})
 }

@@ -87,8 +87,13 @@ func TestCutsAndGrantsBypassASourceWithoutTheRoot(t *testing.T) {
 		s.WaitUntil(5*time.Second, "the reader has the grant", func() bool { return listGrants(reader) != "" })
 		// Both sources are unreachable, so the revocation returns only at its timeout.
 		request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "carol", Prefix: []byte("revoked")}}}
-		replica.GetRunning().UpdateAccess(directory.AdminPrincipalID, request, attemptTimeout, func(*cutlinev1.UpdateAccessResponse, error) {})
+		var failure *cutlinev1.Error
+		replica.GetRunning().UpdateAccess(directory.AdminPrincipalID, request, attemptTimeout, func(_ *cutlinev1.UpdateAccessResponse, err error) {
+			failure = cutlinev1.FindError(err)
+		})
 		s.WaitUntil(3*time.Second, "the reader has the revocation", func() bool { return listGrants(reader) == "" })
+		s.WaitUntil(attemptTimeout, "the revocation has failed", func() bool { return failure != nil })
+		s.require(failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the revocation has the error %v; expected OUTCOME_UNKNOWN", failure)
 	})
 }
 

@@ -135,6 +135,7 @@ func TestTwoPhaseCommitsAfterPartition(t *testing.T) {
 				s.WaitUntil(2*failoverTimeout, "the gateway of the reads runs", func() bool { return s.partNodes[0].GetRunning() != nil })
 				s.requireCounters("1", deadline-s.Scheduler.GetTime())
 				s.require(s.Scheduler.GetTime() <= deadline, "the reads end at %v; expected at most %v", s.Scheduler.GetTime(), deadline)
+				s.waitForHealth()
 				s.waitForCleanup()
 			})
 		})
@@ -174,6 +175,25 @@ func TestTwoPhaseReportsKeysInDoubtUntilRecovery(t *testing.T) {
 		s.require(len(listed) == 1 && string(listed[0].Key) == s.partKey && string(listed[0].HomeKey) == s.homeKey, "the plan lists %v", listed)
 		s.RecoverGroups(newPrefixRecovery("r02"), s.partNodes...)
 		s.requireCounters("", 30*time.Second)
+	})
+}
+
+// The coordinator still runs, so it may commit a new attempt in the recovered home.
+func TestTwoPhaseIsAtomicAcrossRecoveryBeforeItsDeadline(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.MirrorPrefix("r02", "r00")
+		s.startTransfer(false)
+		s.Scheduler.RunFor(50 * time.Millisecond)
+		for _, victim := range s.homeNodes {
+			victim.Destroy()
+		}
+		s.Scheduler.RunFor(5 * time.Second)
+		s.RecoverGroups(newPrefixRecovery("r02"), s.partNodes...)
+		s.Scheduler.RunFor(10 * time.Second)
+		home := s.executeUnrecorded(s.partNodes[0], buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.homeKey), 30*time.Second)
+		counter := string(home.Row.GetValue())
+		s.require(home.Error == nil && (counter == "" || counter == "1"), "the home key is %v; expected at most one increment", home)
+		s.requireCounters(counter, 30*time.Second)
 	})
 }
 

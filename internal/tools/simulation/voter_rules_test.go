@@ -408,7 +408,9 @@ func TestElectionsAcrossClockOffsetShortenNoTTL(t *testing.T) {
 				// A TTL starts at the revision of its write, which the load of the other region may have put ahead of the leader's time.
 				measureLead := func(revision int64) time.Duration {
 					leaderTime := s.GetTrueTime() + int64(1-aheadIndex)*offset.Microseconds()
-					return max(0, time.Duration(revision-leaderTime)*time.Microsecond)
+					lead, maxLead := time.Duration(revision-leaderTime)*time.Microsecond, time.Duration(aheadIndex)*offset+maxTimeError
+					s.require(lead <= maxLead, "revision %d is %v ahead of the leader's time; expected at most %v", revision, lead, maxLead)
+					return max(0, lead)
 				}
 				store.requirePut(keys[0], &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
 				putLead := measureLead(s.History.Operations[len(s.History.Operations)-1].Revision)
