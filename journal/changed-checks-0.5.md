@@ -1,0 +1,68 @@
+# Changed checks of release 0.5
+
+An independent review read each removed or edited line of the tests, checkers, simulation helpers and deliberate faults since a6f3282a. It asked whether the former check was wrong or its
+contract had changed, and whether the new one is as strict. The reviewer wrote none of those changes. Names without a package are in `internal/tools/simulation`.
+
+## Looser, and tightened
+
+| Check | Change and reason | Verdict |
+| --- | --- | --- |
+| `tests.TestFixturesOpen` | A restored etcd lease is suspended, and has no deadline. | New contract. It accepted any remaining time within a minute; it now requires the exact one at the time of the manifest. |
+| `TestCutsAndGrantsBypassASourceWithoutTheRoot` | A revocation that a node has not saved no longer succeeds. | New contract. It ignored the response; it now requires `OUTCOME_UNKNOWN`. |
+| `TestTwoPhaseReportsKeysInDoubtUntilRecovery` | It waits for the deadline of the transfer before the recovery. | The former test was wrong: the coordinator may commit a new attempt. The early recovery was lost, and is now `TestTwoPhaseIsAtomicAcrossRecoveryBeforeItsDeadline`. |
+| `TestTwoPhaseCommitsAfterPartition` | The reads must end within 10 s of the heal. | Stricter in time, but it had dropped the health of the cluster, which it requires again. |
+| `TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource` | It replaces a test whose case is fixed, and which is now an ordinary one. | It did not show an omitted revision; it now does. |
+
+## Still looser
+
+| Check | Change and reason | Verdict |
+| --- | --- | --- |
+| `TestElectionsAcrossClockOffsetShortenNoTTL` | The bound on lateness adds the lead of the write's revision, at which the TTL starts. | The former bound omitted that lead. The measured lead had no limit; it is now limited to the offset of the regions, 2 s, plus 0.3 s. The bound against early expiry is unchanged. |
+| `invariants.isOutsideLog` | It skips entries that an unadmitted replica of an absorbed cell applies in a later term. | The former invariant was wrong for a fenced replica, which applies its uncommitted tail. The exemption now also needs a recovery in the run, but not one of those keys. |
+| `invariants.recordKeptSource` | The reference state of a source from a kept checkpoint is read from the checkpoint that the node has derived. | Only for this new kind of source. The checker verifies that state, and the reference log does not. |
+| `tests.TestClusterRestartsOnNewAddresses` | It waits until the resumed original answers before it starts the copy. | The former test had a race, and the assertions are the same. A copy asks only once, so it starts if its original is silent then; [witnesses](changed-addresses.md#safety) protect I10. |
+| `forwardReadsPastRemovedVoter` | The fault ends early if a split has moved its key. | The former step was wrong: it stalled two of three voters, and then required a put. Such runs now omit the step. |
+
+## As strict, or stricter
+
+| Check | Change and reason | Verdict |
+| --- | --- | --- |
+| `TestNodeThatMissedRevocationCatchesUp` | `OUTCOME_UNKNOWN` instead of success with a pending node. | New contract. It still names exactly that node. |
+| `tests.changeAccess` | New message, and no further wait after exit code 3. | New contract: that code now covers all nodes. |
+| `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated` | The lease of the deleted key must end. | The former test required the bug. |
+| `TestRecoveryOfRootReportsLostPinWithinWindow` | The acknowledged pin must exist. | The former test required the bug. The check of the report is unchanged. |
+| `TestRecoveredRootKeepsPinThatSurvivorsHold` | The request passes through a lost node. | Stricter; the former case remains as a second test. |
+| `TestBoundedReadsBeforeRecoveryRepeatsSplit` | Its minimum revisions are above the lost interval. | New contract: one inside is `EXPIRED`. The new ones still cover the write. |
+| `confirmCopies`, `tests.confirmCopy` | They create `CONFIRM_CURRENT_COPY`. | That file has the former meaning. Only the simulation tests the new meaning of `CONFIRM_COPY`. |
+| `planPinLoss` | It ignores a pin of the load only for a reason. | Stricter. |
+| `requireSurvivingCut` in reads, scans and feeds | No node may serve a cut whose loss it knows. | Stricter. |
+| `TestOnlyAutomaticBoundariesMergeAutomatically` | It has its own pin, which must prevent the merge. | Stricter. |
+| `TestQuickElectionInRegionAheadShortensNoTTL` | A second case. | Stricter. |
+| `TestRecoveredRootPinsNoSnapshotOfLostPinDeletion` | It waits until the history is collected. | It ensures its precondition; the assertions are the same. |
+| `TestCopyWithUnsavedChildBecomesItsSource` | The result must name the parent. | Stricter. |
+| `Node.handleFailure` | It calls `AbandonAfter`. | It follows the server. |
+| `tests.TestMirrorRegionTakesBackupWithoutRoot`, `tests.TestBackupOfMirrorHasLeasedRowsWithoutTheirLeaseCell`, `tests.TestRowsWithoutRecordAreListedAndAdopted` | An incomplete backup exits 1. | New contract. The checks of the restores are unchanged. |
+| `tests.TestPrefixAdministratorCannotEraseAuditTrail` | The restore exits 0, and reports the kept retention. | New contract. The checks of the retentions are unchanged. |
+| `tests.TestPartitionedExportResumesFromCheckpoint` | The output is a file. | New contract: a pipe is refused, which `cli.TestCheckpointRefusesPipe` requires. |
+| `tests.TestRangeCommands` | An unknown principal exits 3 only for an administrator. | New contract. Both callers are checked. |
+| `tests.TestPinRangeIsNotDisclosed` | `get` through an invisible pin exits 7. | New contract. An absent pin has the same code. |
+| `tests.TestEtcdGatewayNeedsGrants` | An absent namespace is 403 for a tenant. | New contract. 404 is still required for a reader of all namespaces. |
+| `tests.TestRetryUnderNewPrincipalIDHasNoSecondEffect` | One lost node first rejoins with an empty disk. | New contract: a root with one voter accepts no grant. The assertion is the same. |
+| `tests.TestRuleMovesPrefixToAnotherRegion` | The load has transfers, whose rules the count omits. | Stricter. |
+| `tests.TestPlacementExampleBillsWholeTransfers` | The example has another prefix. | As strict. |
+| `tests.TestEarlierReleaseIsUpgradedUnderLoad`, `tests.TestEarlierReleaseClients` | They add release 0.4, and the first requires the last feature level. | Stricter. |
+| `tests.TestSQLiteExampleIsExactAcrossKills`, `tests.TestSnapshotCommands`, the tests of unread logs, `comparison.TestKubernetesManifestsStartCluster` | Further assertions. | Stricter. |
+| `promisecheck`, `own-list` | It uses the revision of each page instead of a lower bound. | Stricter. |
+| Deliberate faults `treat_restored_copy_as_restart`, `merge_other_lost_intervals`, `decide_after_lost_marker`, `await_lost_region_after_restart` | They quote changed lines. | The same faults, with the same scenarios. |
+| Deliberate fault `date_proof_by_its_result`, and the directory of the mutants | It needs a safety violation, and mutants run beside their test data. | Stricter. |
+| `wal.TestOpenRejectsNewerFormat` | It writes format 3. | Format 2 now exists. |
+| `cli.TestCommandOutput`, `cli.TestVersionAndCompletion` | A new field, and the new release. | New contract; still exact. |
+| `cell` tests of lost intervals and derivation | The comparison covers the new fields. | As strict. |
+| `client.TestRevocationRaisesOnlyLeasedKeys` | It adds a second lease and a fence. | Stricter. |
+| Fakes and harnesses in `client`, `bulk`, `cell`, `etcdapi`, `grpcapi`, `stream` and `root/state` | New methods, arguments and options. | No assertion changed. The fake of `etcdapi` has the corrected rules, and the harnesses of `cell` default to the earlier ones. |
+| Harness of `tests/knownbugs` | Shared, with free ports; unused code is deleted. | No assertion changed. |
+
+## Dependence on the machine
+
+A crash now ends by `SIGABRT`. Where core dumps are enabled, `tests.TestCrashedNodeExitsWithUnreadLog` with the race detector therefore wrote a sparse file of 8 GB within its limit of 30 s.
+The test now disables the dump of that process.
