@@ -21,11 +21,16 @@ const (
 	splitTimeout = 10 * time.Second
 	// maxReportedSplitCount bounds the splits in one change of the root.
 	maxReportedSplitCount = 64
+	// followerReportDelay is how long a follower leaves a report to its leader, which may not reach the root.
+	followerReportDelay = time.Second
 )
 
 type splitState struct {
 	// splitReports belongs to controlLoop. It has an entry for each cell with a split that the directory lacks.
 	splitReports map[directory.GroupID]*splitReport
+	// membershipUnrecordedSince belongs to controlLoop. It has an elapsed time for each group without such an entry whose
+	// membership the directory lacks.
+	membershipUnrecordedSince map[directory.GroupID]time.Duration
 	// savedHints belongs to diskLoop.
 	savedHints []gateway.Hint
 }
@@ -34,6 +39,10 @@ type splitReport struct {
 	isRunning bool
 	// recordedCount splits of the cell are known to be committed by the root.
 	recordedCount int
+	// unrecorded holds the splits after those, as of the last call of reportSplits.
+	unrecorded []directory.Split
+	// createdAt is an elapsed time.
+	createdAt time.Duration
 }
 
 // SplitCell is gateway.Gateway.SplitCell with a default timeout.
@@ -69,46 +78,77 @@ func (n *Node) handleSplits(splits []directory.Split) {
 	n.Gateway.AddHints(hints)
 	n.controlLoop.Post(func() {
 		if n.splitReports[parent] == nil {
-			n.splitReports[parent] = new(splitReport)
+			n.splitReports[parent] = &splitReport{createdAt: n.clock.GetElapsed()}
 		}
-		n.reportSplitsOf(parent)
+		n.reportSplits()
 	})
 }
 
-// reportSplits resends splits until the root has them.
+// reportSplits resends splits until the root has them. The root rejects the splits of a cell that it does not have, so
+// those are part of the report of an ancestor.
 func (n *Node) reportSplits() {
+	current, now := n.GetDirectory(), n.clock.GetElapsed()
+	isUnrecorded := make(map[directory.GroupID]bool)
+	for parent, report := range n.splitReports {
+		splits := current.OmitLostSplits(n.Replicas.ListSplits(parent))
+		for report.recordedCount < len(splits) && current.HasRecordedSplit(splits[report.recordedCount]) {
+			report.recordedCount++
+		}
+		report.unrecorded = splits[min(report.recordedCount, len(splits)):]
+		if !report.isRunning && (len(report.unrecorded) == 0 || n.Host.GetGroup(parent) == nil) {
+			delete(n.splitReports, parent)
+			continue
+		}
+		for _, split := range report.unrecorded {
+			if split.Merge == nil && current.FindCellByID(split.Child) == nil {
+				isUnrecorded[split.Child] = true
+			}
+		}
+	}
 	for _, parent := range slices.Sorted(maps.Keys(n.splitReports)) {
-		n.reportSplitsOf(parent)
+		report, group := n.splitReports[parent], n.Host.GetGroup(parent)
+		if report.isRunning || group == nil || isUnrecorded[parent] {
+			continue
+		}
+		if group.IsLeader() || group.GetLeader() == 0 || now-report.createdAt >= followerReportDelay {
+			n.sendSplitReport(parent)
+		}
 	}
 }
 
-// reportSplitsOf leaves the report to the leader of parent, if that has one.
-func (n *Node) reportSplitsOf(parent directory.GroupID) {
-	report, group, current := n.splitReports[parent], n.Host.GetGroup(parent), n.GetDirectory()
-	splits := current.OmitLostSplits(n.Replicas.ListSplits(parent))
-	for ; report.recordedCount < len(splits); report.recordedCount++ {
-		if !current.HasRecordedSplit(splits[report.recordedCount]) {
-			break
+// sendSplitReport sends the unrecorded splits of ancestor, and then those of its descendants, as one change.
+func (n *Node) sendSplitReport(ancestor directory.GroupID) {
+	var splits []directory.Split
+	recordedCounts := make(map[*splitReport]int)
+	for queue := []directory.GroupID{ancestor}; len(queue) > 0 && len(splits) < maxReportedSplitCount; queue = queue[1:] {
+		report := n.splitReports[queue[0]]
+		if _, isIncluded := recordedCounts[report]; report == nil || isIncluded {
+			continue
+		}
+		included := report.unrecorded[:min(len(report.unrecorded), maxReportedSplitCount-len(splits))]
+		splits = append(splits, included...)
+		recordedCounts[report] = report.recordedCount + len(included)
+		for _, split := range included {
+			if split.Merge == nil {
+				queue = append(queue, split.Child)
+			}
 		}
 	}
-	switch {
-	case report.isRunning:
-	case report.recordedCount >= len(splits) || group == nil:
-		delete(n.splitReports, parent)
-	case group.IsLeader() || group.GetLeader() == 0:
-		end := min(len(splits), report.recordedCount+maxReportedSplitCount)
-		report.isRunning = true
-		n.Root.RecordSplits(splits[report.recordedCount:end], rootCallTimeout, func(err error) {
-			n.controlLoop.Post(func() {
-				report.isRunning = false
-				// A recovery of the root replaces the report.
-				if err == nil && n.splitReports[parent] == report {
-					report.recordedCount = max(report.recordedCount, end)
-					n.reportSplitsOf(parent)
-				}
-			})
+	running := n.splitReports[ancestor]
+	running.isRunning = true
+	n.Root.RecordSplits(splits, rootCallTimeout, func(err error) {
+		n.controlLoop.Post(func() {
+			running.isRunning = false
+			if err != nil {
+				return
+			}
+			// A recovery of the root replaces the reports, so this does not affect the new ones.
+			for report, recordedCount := range recordedCounts {
+				report.recordedCount = max(report.recordedCount, recordedCount)
+			}
+			n.reportSplits()
 		})
-	}
+	})
 }
 
 // loadHints restores the routes that the directory lacked. They are a cache, so a corrupt file is ignored.
