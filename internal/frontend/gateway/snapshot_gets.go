@@ -42,6 +42,19 @@ type waitingSnapshotGet struct {
 	snapshot *cutlinev1.Snapshot
 }
 
+// snapshotGetOwner is the unit that can become unavailable: a cell of this region, or another region.
+type snapshotGetOwner struct {
+	cellID directory.GroupID
+	region string
+}
+
+func getSnapshotGetOwner(target *route) snapshotGetOwner {
+	if target.remoteNodes != nil && !target.spansRegions {
+		return snapshotGetOwner{region: target.cell.Region}
+	}
+	return snapshotGetOwner{cellID: target.cellID}
+}
+
 // snapshotGets is the state of a FrontEnd for gets at a cut or a time.
 type snapshotGets struct {
 	// snapshot is the immutable result of decoding encodedSnapshot, or nil. Consecutive gets mostly have the same one.
@@ -51,6 +64,8 @@ type snapshotGets struct {
 	// waitingCount includes the gets of byMissingCut.
 	waitingCount int
 	byMissingCut map[uint64][]waitingSnapshotGet
+	// countByOwner counts the other gets of waitingCount. It has no zero values.
+	countByOwner map[snapshotGetOwner]int
 	// largeBytes counts from the elapsed time countedFrom.
 	largeBytes  int
 	countedFrom time.Duration
@@ -188,11 +203,16 @@ func (f *FrontEnd) findPosition(snapshot *cutlinev1.Snapshot, key []byte) (posit
 
 // awaitSnapshotGet finishes c as a unary get, which waits for the cut, tries every replica and reads files.
 func (f *FrontEnd) awaitSnapshotGet(c *call, snapshot *cutlinev1.Snapshot) {
-	gets := &f.snapshotGets
-	if gets.waitingCount == maxWaitingSnapshotGets {
-		c.failCall(errSnapshotGetsOverloaded)
+	gets, owner := &f.snapshotGets, getSnapshotGetOwner(c.route)
+	// An owner holds at most as many gets as remain free, so unavailable owners cannot exclude the others.
+	if gets.countByOwner[owner] >= maxWaitingSnapshotGets-gets.waitingCount {
+		c.failCall(f.newSnapshotGetRefusal(c.route))
 		return
 	}
+	if gets.countByOwner == nil {
+		gets.countByOwner = make(map[snapshotGetOwner]int)
+	}
+	gets.countByOwner[owner]++
 	gets.waitingCount++
 	request := &cutlinev1.GetRequest{Key: bytes.Clone(c.operation.Key), Snapshot: snapshot}
 	c.operation = sharedGet
@@ -204,6 +224,9 @@ func (f *FrontEnd) awaitSnapshotGet(c *call, snapshot *cutlinev1.Snapshot) {
 		f.port.GetLoop().Post(func() {
 			f.openTurn()
 			gets.waitingCount--
+			if gets.countByOwner[owner]--; gets.countByOwner[owner] == 0 {
+				delete(gets.countByOwner, owner)
+			}
 			if err != nil {
 				c.failCall(cutlinev1.ConvertError(err))
 				return
@@ -214,6 +237,16 @@ func (f *FrontEnd) awaitSnapshotGet(c *call, snapshot *cutlinev1.Snapshot) {
 			f.finishSnapshotGet(c, response.Row, response.Revision)
 		})
 	})
+}
+
+// newSnapshotGetRefusal makes the gets for an unreachable region wait in their client, as failUnreachable does.
+func (f *FrontEnd) newSnapshotGetRefusal(target *route) *cutlinev1.Error {
+	if target.remoteNodes == nil || target.hasLocalMember || f.gateway.selectVoter(target.cell, 0) != 0 {
+		return errSnapshotGetsOverloaded
+	}
+	err := newUnreachableError(target)
+	err.RetryAfterMs = lostRegionRetryAfterMs
+	return err
 }
 
 func (f *FrontEnd) finishSnapshotGet(c *call, row *cutlinev1.Row, position int64) {

@@ -18,14 +18,17 @@ const (
 	unreachableLookupInterval = 10 * time.Millisecond
 )
 
+func newUnreachableError(target *route) *cutlinev1.Error {
+	return cutlinev1.Errorf(codeUnavailable, "no node of cell %d in region %s is reachable", target.cellID, target.cell.Region)
+}
+
 // failUnreachable ends an attempt of c for which no node is reachable.
 //
 // During a partition, every call for another region fails until its timeout. In the retry queue, those calls would
 // displace the local ones. Returned without a delay, they would be repeated a dozen times each, and saturate this
 // node and its clients. All but a few therefore wait in their client (journal/partitioned-regions.md).
 func (f *FrontEnd) failUnreachable(c *call) {
-	const format = "no node of cell %d in region %s is reachable"
-	err := cutlinev1.Errorf(codeUnavailable, format, c.route.cellID, c.route.cell.Region)
+	err := newUnreachableError(c.route)
 	remoteNodes := c.route.remoteNodes
 	if remoteNodes != nil {
 		f.lookUpUnreachableRoute(c)
