@@ -107,12 +107,14 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	}
 	firstCut, positions := request.FromCut, []rangePosition(nil)
 	if len(request.ResumeToken) > 0 {
+		tokens := f.selectResumeCodec(request.ResumeToken)
 		var token []byte
-		if token, err = f.tokens.splitLegacyRestoreTime(request.ResumeToken); err != nil {
+		if token, err = tokens.splitLegacyRestoreTime(request.ResumeToken); err != nil {
 			return err
 		}
+		f.tokens.legacyRestoredAt = tokens.legacyRestoredAt
 		firstCut = new(uint64)
-		*firstCut, positions, err = f.tokens.decodeToken(token, f.getMaxTokenParts())
+		*firstCut, positions, err = tokens.decodeToken(token, f.getMaxTokenParts())
 		f.isMidCut = len(positions) > 0
 	}
 	lookup := &cutlinev1.GetCutRequest{Ranges: f.getRangeMessage()}
@@ -333,8 +335,9 @@ func (f *ChangeFeed) sendResponse() bool {
 	if hub.positions = hub.positions[:0]; f.isMidCut {
 		hub.positions = f.appendDelivered(hub.positions)
 	}
-	response.CompletedCut, response.ResumeToken = f.completedCut, f.tokens.appendToken(nil, f.completedCut, hub.positions)
-	response.ResumeToken = f.tokens.appendLegacyRestoreTime(response.ResumeToken, 0)
+	tokens := f.selectResponseCodec()
+	response.CompletedCut, response.ResumeToken = f.completedCut, tokens.appendToken(nil, f.completedCut, hub.positions)
+	response.ResumeToken = tokens.appendLegacyRestoreTime(response.ResumeToken, 0)
 	response.Incomplete = f.isMidCut
 	f.state.isDirty = f.state.isDirty || !f.hasResponded || dueErr != nil
 	f.hasResponded, f.hasSentHeartbeat, f.isHeartbeatDue = true, isUnchanged, false

@@ -105,6 +105,11 @@ func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, uint32(xxh3.HashSeed(buffer[start:], t.seed)))
 }
 
+func (t *tokenCodec) hasValidChecksum(token []byte) bool {
+	end := len(token) - tokenChecksumBytes
+	return end >= 0 && binary.LittleEndian.Uint32(token[end:]) == uint32(xxh3.HashSeed(token[:end], t.seed))
+}
+
 // getMaxTokenParts bounds a token of s, since a part of 8 bytes can become a cursor with a key of 4 KiB. A token
 // has a part for each cell, and one for each key within a revision at which a feed has stopped and not yet caught up.
 func (s *subscription) getMaxTokenParts() int {
@@ -119,11 +124,10 @@ func computeMaxTokenParts(cluster *directory.Directory, boundaryCount int) int {
 }
 
 func (t *tokenCodec) decodeToken(token []byte, maxPartCount int) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {
-	end := len(token) - tokenChecksumBytes
-	if end < 0 || binary.LittleEndian.Uint32(token[end:]) != uint32(xxh3.HashSeed(token[:end], t.seed)) {
+	if !t.hasValidChecksum(token) {
 		return 0, nil, newInvalidError("resume_token is damaged, or belongs to another cluster, kind of feed or range than %v", t.keys)
 	}
-	reader := codec.NewReader(token[:end])
+	reader := codec.NewReader(token[:len(token)-tokenChecksumBytes])
 	completedCut = reader.ReadUint()
 	part, startBytes := rangePosition{start: t.keys.Start}, 0
 	for reader.HasMore() {
