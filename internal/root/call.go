@@ -131,6 +131,9 @@ func (c *Client) callMethod(
 		} else if cluster := config.GetDirectory(); received.err == nil && !received.isProvisional && isRegional(cluster, config.Endpoint.GetNodeID(), target) {
 			c.remoteSyncAt.Store(0)
 		}
+		if received.isDelayed {
+			c.slowReplicas.MarkSlow(target)
+		}
 		config.Loop.Post(func() { done(received) })
 	})
 }

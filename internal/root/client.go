@@ -61,6 +61,8 @@ type Client struct {
 	largeAnswers largeAnswerQueue
 	// cutReadCount and childCallCount count the unanswered requests for cuts, and calls of peer.MethodTree.
 	cutReadCount, childCallCount atomic.Int64
+	// laggingReadCount counts the requests that wait for a lagging range, which cutReadCount then omits.
+	laggingReadCount atomic.Int64
 }
 
 // NewClient returns a Client.

@@ -13,6 +13,8 @@ const (
 	// The window holds at most maxWindowCutCount cuts, with at most maxWindowPositionCount positions in all.
 	maxWindowCutCount      = 2048
 	maxWindowPositionCount = 1 << 20
+	// maxWindowDeclaredBytes bounds the cross-cell prefixes in the window, of which each cut has its own copy.
+	maxWindowDeclaredBytes = 32 << 20
 	// maxWindowAge is how long a window is used after its last cut arrived. An idle cluster seals one each second.
 	maxWindowAge = cut.LagThreshold
 	// subscriptionIdleTimeout is how long a node receives cuts after the last use of its window.
@@ -179,6 +181,7 @@ func (c *cutCache) extendWindow(batch *cutBatch) {
 		cuts = append(previous.cuts, cuts[knownCount:]...)
 	}
 	maxCutCount := min(maxWindowCutCount, maxWindowPositionCount/len(latest.Positions.Values))
+	maxCutCount = min(maxCutCount, maxWindowDeclaredBytes/max(getDeclaredBytes(latest), 1))
 	for len(cuts) > 1 && (len(cuts) > maxCutCount || cuts[0].Number < batch.floorNumber) {
 		cuts = cuts[1:]
 	}
@@ -187,6 +190,15 @@ func (c *cutCache) extendWindow(batch *cutBatch) {
 	c.resumeWaiters(c.loadUsable(&c.window, now), func(waiting *cacheWaiter) bool {
 		return waiting.query.IsSatisfiedBy(latest)
 	})
+}
+
+// getDeclaredBytes returns the memory of the cross-cell prefixes of a packedCut, which has them encoded and decoded.
+func getDeclaredBytes(source *cut.Cut) (sizeBytes int) {
+	const rangeHeaderBytes = 48
+	for _, keys := range source.CrossCellKeys {
+		sizeBytes += 2*(len(keys.Start)+len(keys.End)) + rangeHeaderBytes
+	}
+	return sizeBytes
 }
 
 // waitForCut resumes waiting exactly once, possibly inline.

@@ -46,7 +46,9 @@ func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration,
 			return
 		}
 		read.query, _ = buildQuery(request)
-		c.waitForWindow(read.query, timeout, read.searchWindow)
+		if !read.waitForLaggingRange() {
+			c.waitForWindow(read.query, timeout, read.resumeRead)
+		}
 	}
 }
 
@@ -89,6 +91,12 @@ type cutRead struct {
 	query    cut.Query
 	deadline time.Duration
 	done     func(*cutlinev1.Cut, error)
+}
+
+func (r *cutRead) resumeRead(window *cachedBatch) {
+	if window != nil || !r.waitForLaggingRange() {
+		r.searchWindow(window)
+	}
 }
 
 func (r *cutRead) searchWindow(window *cachedBatch) {

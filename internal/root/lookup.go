@@ -76,7 +76,7 @@ func (m *machine) expireWaiters() {
 	now, isCurrent := m.getElapsed(), !m.isClosed && m.isCurrent()
 	m.waiters = slices.DeleteFunc(m.waiters, func(waiting waiter) bool {
 		age := now - waiting.startedAt
-		isExpired := m.isClosed || age >= maxWait || age >= maxStaleWait && !isCurrent
+		isExpired := m.isClosed || age >= maxWait || age >= maxStaleWait && (!isCurrent || waiting.request.response.isDelayed)
 		if isExpired {
 			m.failUnpublished(waiting.request, isCurrent)
 		}

@@ -27,6 +27,8 @@ const (
 	// entry. Idle cells advance about once a second, so a root with a leader is
 	// normally never silent for that long.
 	maxSilence = 3 * time.Second
+	// Callers prefer other replicas to one whose round trip to the leader exceeds maxLeaderRoundTrip.
+	maxLeaderRoundTrip = time.Second
 )
 
 // raftGroup is the part of multiraft.Group that a machine uses.
@@ -235,12 +237,21 @@ func (m *machine) isCurrent() bool {
 	return m.hasCaughtUp && m.getElapsed()-m.appliedAt < maxSilence && m.getReachableLeader() != 0
 }
 
+// isDelayed reports whether entries reach this replica over a slow link from leader, which may be 0. The replica still
+// answers, because its caller may have no better one.
+func (m *machine) isDelayed(leader directory.NodeID) bool {
+	endpoint := m.service.config.Endpoint
+	return m.state.Directory.FeatureLevel >= directory.FeatureLevelCorrectedApply &&
+		leader != 0 && leader != endpoint.GetNodeID() && endpoint.GetRoundTrip(leader) > maxLeaderRoundTrip
+}
+
 func (m *machine) handleRequest(incoming *request) {
 	if m.isClosed || !m.group.IsAdmitted() {
 		incoming.sendError(m.service.newNoReplicaError())
 		return
 	}
 	incoming.response.leader, incoming.response.rootIndex = m.getReachableLeader(), m.state.Index
+	incoming.response.isDelayed = m.isDelayed(incoming.response.leader)
 	reader := codec.NewReader(incoming.payload)
 	header, argument := reader.ReadUint(), reader.ReadRest()
 	incoming.canWait = header&flagNoWait == 0

@@ -72,6 +72,9 @@ type response struct {
 	isProvisional bool
 	// isPending marks the end of the wait for a future cut on a replica that is receiving cuts.
 	isPending bool
+	// isDelayed marks each answer of a replica with a slow link to its leader. It needs
+	// directory.FeatureLevelCorrectedApply.
+	isDelayed bool
 	// isFromSource is not encoded. It marks the answer of a source in the tree.
 	isFromSource bool
 	err          *cutlinev1.Error
@@ -81,9 +84,22 @@ type response struct {
 // reasonShift puts the reason of an error above the 32 bits of its code, which are all that v0.3 reads.
 const reasonShift = 32
 
+// The flags of a response share one field, which is the bool isPending in earlier releases.
+const (
+	responseFlagPending = 1 << iota
+	responseFlagDelayed
+)
+
 func (r *response) encodeResponse() []byte {
+	var flags uint64
+	if r.isPending {
+		flags |= responseFlagPending
+	}
+	if r.isDelayed {
+		flags |= responseFlagDelayed
+	}
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 32+len(r.body)), uint64(r.leader)), r.rootIndex)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, r.isProvisional), r.isPending)
+	buffer = codec.AppendUint(codec.AppendBool(buffer, r.isProvisional), flags)
 	buffer = codec.AppendUint(buffer, uint64(r.err.GetReason())<<reasonShift|uint64(r.err.GetCode()))
 	if r.err != nil {
 		return append(buffer, r.err.Message...)
@@ -95,8 +111,10 @@ func decodeResponse(encoded []byte) (*response, error) {
 	reader := codec.NewReader(encoded)
 	decoded := &response{
 		leader: directory.NodeID(reader.ReadUint()), rootIndex: reader.ReadUint(),
-		isProvisional: reader.ReadBool(), isPending: reader.ReadBool(),
+		isProvisional: reader.ReadBool(),
 	}
+	flags := reader.ReadUint()
+	decoded.isPending, decoded.isDelayed = flags&responseFlagPending != 0, flags&responseFlagDelayed != 0
 	if status := reader.ReadUint(); status != 0 {
 		decoded.err = &cutlinev1.Error{
 			Code: cutlinev1.ErrorCode(uint32(status)), Reason: cutlinev1.ErrorReason(status >> reasonShift),

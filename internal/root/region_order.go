@@ -12,8 +12,27 @@ import (
 // minLagGain is the gain in cut lag for which the root is rearranged.
 const minLagGain = 15 * time.Millisecond
 
+// maxCommitRoundTrip is the round trip from the leader to a majority above which the root moves even during an outage.
+const maxCommitRoundTrip = 500 * time.Millisecond
+
 // roundTripMatrix holds the round-trip time for each ordered pair of regions.
 type roundTripMatrix map[string]map[string]time.Duration
+
+// listMeasured returns the elements of regions that r has.
+func (r roundTripMatrix) listMeasured(regions []string) []string {
+	return slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return r[region] == nil })
+}
+
+// hasSlowCommits reports whether r has a majority of voterRegions, and the first needs more than maxCommitRoundTrip to
+// reach one.
+func (r roundTripMatrix) hasSlowCommits(voterRegions []string) bool {
+	fromLeader, measured := r[voterRegions[0]], r.listMeasured(voterRegions)
+	if fromLeader == nil || len(measured) <= len(voterRegions)/2 {
+		return false
+	}
+	near := slices.DeleteFunc(measured, func(region string) bool { return fromLeader[region] > maxCommitRoundTrip })
+	return len(near) <= len(voterRegions)/2
+}
 
 // estimateCutLag returns the lag of the worst region with root voters in voterRegions and the
 // leader in the first: to the leader, a commit by the nearest majority, and back.

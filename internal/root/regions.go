@@ -73,7 +73,7 @@ func (s *Service) receiveRoundTrips(from directory.NodeID, payload []byte) {
 }
 
 // recordRoundTrips proposes a better order of regions, if every pair is measured. An outage
-// therefore moves nothing.
+// therefore moves nothing, unless commits are slow. The order then omits the unmeasured regions, which ranks them last.
 func (m *machine) recordRoundTrips(from directory.NodeID, roundTrips map[string]time.Duration) {
 	cluster := m.state.Directory
 	sender := cluster.GetNode(from)
@@ -88,19 +88,29 @@ func (m *machine) recordRoundTrips(from directory.NodeID, roundTrips map[string]
 	for _, replica := range cluster.Root.ListReplicas() {
 		regions = append(regions, cluster.GetNode(replica.GetNode()).Region)
 	}
+	measured := slices.DeleteFunc(slices.Clone(regions), func(region string) bool {
+		row, isReceived := m.regions.received[region]
+		return !isReceived || m.getElapsed()-row.receivedAt > maxRoundTripAge
+	})
 	matrix := make(roundTripMatrix)
-	for _, region := range regions {
-		row := m.regions.received[region]
+	for _, region := range measured {
 		matrix[region] = make(map[string]time.Duration)
-		for _, other := range regions {
-			roundTrip, isMeasured := row.roundTrips[other]
-			if !isMeasured || m.getElapsed()-row.receivedAt > maxRoundTripAge {
+		for _, other := range measured {
+			roundTrip, isMeasured := m.regions.received[region].roundTrips[other]
+			if !isMeasured {
 				return
 			}
 			matrix[region][other] = roundTrip
 		}
 	}
-	order := planRegionOrder(matrix, regions[:len(cluster.Root.Voters)])
+	voterRegions := regions[:len(cluster.Root.Voters)]
+	if len(measured) < len(regions) {
+		if !matrix.hasSlowCommits(voterRegions) {
+			return
+		}
+		voterRegions = matrix.listMeasured(voterRegions)
+	}
+	order := planRegionOrder(matrix, voterRegions)
 	if order != nil && !slices.Equal(order, cluster.RegionOrder) && m.group.Propose(state.EncodeChangeEntry(0, &state.Change{RegionOrder: order})) == nil {
 		m.regions.received = nil
 		m.service.config.Logger.Info("proposed an order of regions for the root", "regions", order)

@@ -86,6 +86,13 @@ func (s *SlowPeers) TrackCall(node directory.NodeID, maxWait time.Duration) (fin
 	}
 }
 
+// MarkSlow has the effect of a slow call to node. It must follow a TrackCall for node.
+func (s *SlowPeers) MarkSlow(node directory.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.byNode[node].slowUntil = s.clock.GetElapsed() + slowPeerDuration
+}
+
 // IsSlow reports whether a call should prefer another node to node.
 func (s *SlowPeers) IsSlow(node directory.NodeID) bool {
 	if HasSlowRoundTrip(s.monitor, node) {
