@@ -385,7 +385,10 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	if isLastHeartbeat {
 		state.heartbeatAttemptCount++
 	}
-	if input.share != nil && cutlinev1.FindError(err).IsUnreadStreams() {
+	if failure := cutlinev1.FindError(err); failure.IsUnreadStreams() && failure.RetryAfterMs > 0 {
+		// The stream waits for its turn under a rate limit, which serves the others of its principal meanwhile.
+		state.expiresAt = max(state.expiresAt, state.client.getElapsed()+state.timeout)
+	} else if input.share != nil && failure.IsUnreadStreams() {
 		// The stream is queued behind the others of this client, so their progress counts as its own.
 		state.expiresAt = max(state.expiresAt, input.share.reclaimShare(state.client.getElapsed())+state.timeout)
 	}

@@ -27,6 +27,8 @@ func (r *WaitReservation) ReserveBytes(byteCount int) error {
 		"the responses that wait for the rate limit of this principal exceed its share of %d bytes; "+
 			"open fewer streams at once", MaxInputBytes)
 	failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_UNREAD_STREAMS
+	// With this delay, the Go client waits for its turn beyond its timeout.
+	failure.RetryAfterMs = uint32(heartbeatInterval.Milliseconds())
 	return failure
 }
 
