@@ -45,11 +45,10 @@ func (c *Client) LoadNamespace(ctx context.Context, request *cutlinev1.LoadNames
 	return err
 }
 
-// RefillNamespace is LoadNamespace for the rows of a backup. It reports false if the namespace has rows of its own.
-func (c *Client) RefillNamespace(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) (isRefilled bool, _ error) {
+// RefillNamespace is LoadNamespace for the rows of a backup. It changes no namespace that has rows of its own.
+func (c *Client) RefillNamespace(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) (*cutlinev1.LoadNamespaceResponse, error) {
 	request.IsRefill = true
-	response, err := callChange[cutlinev1.LoadNamespaceResponse](ctx, c, cutlinev1.Namespaces_LoadNamespace_FullMethodName, request)
-	return response.GetIsRefilled(), err
+	return callChange[cutlinev1.LoadNamespaceResponse](ctx, c, cutlinev1.Namespaces_LoadNamespace_FullMethodName, request)
 }
 
 // DeleteNamespace closes the namespace with name, destroys its keys, and removes it and its grants. It returns

@@ -47,6 +47,8 @@ type backupPart struct {
 	leases []*cutlinev1.LeaseDefinition
 	// namespacePrefixes holds those of the etcd namespaces that exist in the snapshot.
 	namespacePrefixes []string
+	// loadingPrefixes holds those of namespacePrefixes whose load has not ended.
+	loadingPrefixes []string
 }
 
 // copyRows writes the differences between parent, which has no rows for a full backup, and the rows of scanRows.
@@ -99,7 +101,11 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 		p.leaseKeys[client.LeaseID(row.Lease)] = string(row.Key)
 	}
 	if namespace.IsLiveState(row.Key, row.Value) {
-		p.namespacePrefixes = append(p.namespacePrefixes, string(keyspace.FindNamespacePrefix(row.Key)))
+		prefix := string(keyspace.FindNamespacePrefix(row.Key))
+		p.namespacePrefixes = append(p.namespacePrefixes, prefix)
+		if namespace.IsLoadingState(row.Value) {
+			p.loadingPrefixes = append(p.loadingPrefixes, prefix)
+		}
 	}
 	p.rowCount++
 	if p.rowCount%progressRowCount == 0 {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -103,9 +102,8 @@ type converter struct {
 	namespace *client.Namespace
 	// leases holds those of the rows so far. Unless it stands for a TTL, each has only its ID.
 	leases map[int64]*cutlinev1.LoadedLease
-	// isRefill is set if the rows are those of a backup, and isRefilled once the namespace has accepted a request.
-	isRefill   bool
-	isRefilled atomic.Bool
+	// refillID is 0 unless the rows are those of a backup.
+	refillID int64
 }
 
 // scanPrefix passes the rows of the source prefix to addRow, except those of other namespaces.
@@ -243,16 +241,21 @@ func (c *converter) readLease(ctx context.Context, loaded *cutlinev1.LoadedLease
 }
 
 func (c *converter) sendLoad(ctx context.Context, request *cutlinev1.LoadNamespaceRequest) error {
-	request.Prefix = c.namespace.Prefix
-	retrier := overloadRetrier{timeout: c.store.GetTimeout()}
-	return retrier.runRequest(ctx, func() error {
-		return retryRequest(ctx, c.store.GetTimeout(), func() error {
-			if !c.isRefill {
-				return c.store.LoadNamespace(ctx, request)
-			}
-			isRefilled, err := c.store.RefillNamespace(ctx, request)
-			c.isRefilled.CompareAndSwap(false, isRefilled)
-			return err
-		})
+	request.Prefix, request.RefillId = c.namespace.Prefix, c.refillID
+	return c.retryLoad(ctx, func() error {
+		if c.refillID == 0 {
+			return c.store.LoadNamespace(ctx, request)
+		}
+		response, err := c.store.RefillNamespace(ctx, request)
+		// An earlier attempt of the last request may have opened the namespace.
+		if err == nil && !response.IsRefilled && !request.IsLast {
+			return newInvalidError("another restore has opened the namespace")
+		}
+		return err
 	})
+}
+
+func (c *converter) retryLoad(ctx context.Context, sendRequest func() error) error {
+	retrier := overloadRetrier{timeout: c.store.GetTimeout()}
+	return retrier.runRequest(ctx, func() error { return retryRequest(ctx, c.store.GetTimeout(), sendRequest) })
 }

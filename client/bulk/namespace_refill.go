@@ -53,10 +53,9 @@ func (r *restorer) refillNamespace(ctx context.Context, store *client.Client, ta
 	} else if state.err != nil {
 		return state.err
 	}
-	c := converter{store: store, namespace: target, isRefill: true}
-	// This request decides whether the namespace accepts the others.
-	err := c.sendLoad(ctx, new(cutlinev1.LoadNamespaceRequest))
-	if errors.Is(err, client.ErrPermissionDenied) || err == nil && !c.isRefilled.Load() {
+	c := converter{store: store, namespace: target}
+	err := c.startRefill(ctx)
+	if errors.Is(err, client.ErrPermissionDenied) || err == nil && c.refillID == 0 {
 		return nil
 	}
 	r.hasEffect = r.hasEffect || err == nil
@@ -76,6 +75,20 @@ func (r *restorer) refillNamespace(ctx context.Context, store *client.Client, ta
 		r.refilledPrefixes[string(target.Prefix)] = true
 	}
 	return err
+}
+
+// startRefill removes the rows of an earlier, incomplete refill, and sets c.refillID unless the namespace has rows of its own.
+func (c *converter) startRefill(ctx context.Context) error {
+	for {
+		var response *cutlinev1.LoadNamespaceResponse
+		err := c.retryLoad(ctx, func() (err error) {
+			response, err = c.store.RefillNamespace(ctx, &cutlinev1.LoadNamespaceRequest{Prefix: c.namespace.Prefix})
+			return err
+		})
+		if c.refillID = response.GetRefillId(); err != nil || !response.IsRefilled || c.refillID != 0 {
+			return err
+		}
+	}
 }
 
 // namespaceBackup reads the keys and the leases of one namespace from a backup.

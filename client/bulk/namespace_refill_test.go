@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -43,5 +44,26 @@ func TestFailedRefillOfNamespaceDoesNotStopRestore(t *testing.T) {
 	r := &restorer{check: chainCheck{backups: chain{backup}}}
 	if err := r.refillNamespaces(t.Context(), store); err != nil || r.deviations.buildError() == nil {
 		t.Errorf("the refill returned %v, with the deviations %v; expected only a deviation", err, r.deviations.buildError())
+	}
+}
+
+func TestBackupOmitsNamespacesThatAwaitRefill(t *testing.T) {
+	var listed []*client.Namespace
+	for index, name := range []string{"emptied", "partial", "refilled", "unused"} {
+		listed = append(listed, &client.Namespace{
+			Name: name, Prefix: keyspace.BuildNamespacePrefix("r02", uint64(index+1)),
+			State: cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN, WasEmptied: name != "unused",
+		})
+	}
+	var manifest Manifest
+	requireNoError(t, manifest.addNamespaces(t.Context(), nil, listed, nil))
+	partial, refilled := string(listed[1].Prefix), string(listed[2].Prefix)
+	manifest.checkUnnamedRows([]backupPart{{namespacePrefixes: []string{partial, refilled}, loadingPrefixes: []string{partial}}})
+	var names []string
+	for _, named := range manifest.Namespaces {
+		names = append(names, named.Name)
+	}
+	if !slices.Equal(names, []string{"refilled", "unused"}) || len(manifest.Omissions) != 2 {
+		t.Errorf("the backup names %q, with the omissions %q; expected it to omit the first two", names, manifest.Omissions)
 	}
 }

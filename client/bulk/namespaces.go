@@ -23,8 +23,9 @@ type Namespace struct {
 	Prefix     []byte `json:"prefix"`
 	QuotaBytes int64  `json:"quota_bytes"`
 
-	// createdAt is set while the backup is written.
-	createdAt int64
+	// createdAt and wasEmptied are set while the backup is written.
+	createdAt  int64
+	wasEmptied bool
 }
 
 // addNamespaces adds the namespaces of listed whose rows are all in the snapshot of m, and the defaults that name them.
@@ -52,7 +53,7 @@ func (m *Manifest) addNamespaces(
 			continue
 		}
 		isSelected[namespace.Name] = true
-		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes, namespace.CreatedAt})
+		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes, namespace.CreatedAt, namespace.WasEmptied})
 	}
 	m.DefaultNamespaces = slices.DeleteFunc(slices.Clone(defaults), func(selection *cutlinev1.DefaultNamespace) bool {
 		return !isSelected[selection.Namespace] && m.getRange() != client.Range{}
@@ -62,13 +63,16 @@ func (m *Manifest) addNamespaces(
 
 // checkUnnamedRows reports the namespaces that have rows in parts, and no name in m. Such a namespace may have been deleted
 // after the snapshot, and a later one may have its name. That would be restored as an empty store, so m then omits it.
+// It also omits each namespace that awaits a refill in the snapshot.
 func (m *Manifest) checkUnnamedRows(parts []backupPart) {
 	hasRows := map[string]bool{}
 	for index := range parts {
 		for _, prefix := range parts[index].namespacePrefixes {
 			hasRows[prefix] = containsPrefix(m.getRange(), []byte(prefix))
 		}
+		m.loadingPrefixes = append(m.loadingPrefixes, parts[index].loadingPrefixes...)
 	}
+	m.omitEmptiedNamespaces(hasRows)
 	isUnnamed := maps.Clone(hasRows)
 	for _, named := range m.Namespaces {
 		delete(isUnnamed, string(named.Prefix))
@@ -86,6 +90,25 @@ func (m *Manifest) checkUnnamedRows(parts []backupPart) {
 			m.addLoss("namespace %q is newer than the snapshot, so the backup omits it", named.Name)
 		}
 		return mayBeSuccessor
+	})
+}
+
+// omitEmptiedNamespaces removes the namespaces that a recovery has emptied, and no restore has completely loaded, from m.
+// A restore of m would otherwise open them without their keys, after which no other backup can be loaded.
+func (m *Manifest) omitEmptiedNamespaces(hasRows map[string]bool) {
+	m.Namespaces = slices.DeleteFunc(m.Namespaces, func(named Namespace) bool {
+		isClosed := named.wasEmptied && !hasRows[string(named.Prefix)] || slices.Contains(m.loadingPrefixes, string(named.Prefix))
+		if !isClosed {
+			return false
+		}
+		const format = "namespace %q was emptied by a recovery and not yet restored, so the backup omits it; keep an earlier backup"
+		m.Omissions = append(m.Omissions, fmt.Sprintf(format, named.Name))
+		if m.getRange() != (client.Range{}) {
+			m.DefaultNamespaces = slices.DeleteFunc(m.DefaultNamespaces, func(selection *cutlinev1.DefaultNamespace) bool {
+				return selection.Namespace == named.Name
+			})
+		}
+		return true
 	})
 }
 

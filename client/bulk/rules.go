@@ -280,9 +280,13 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 	for _, prefix := range conflictingPrefixes {
 		r.addOmission("the cluster's rule of prefix %q has other settings than the backup, and keeps them", prefix)
 	}
+	if r.isLive {
+		for index := range planned {
+			r.keepLongerRetention(&planned[index], planned[:index], listed)
+		}
+	}
 	for _, rule := range planned {
 		if r.isLive {
-			r.keepLongerRetention(&rule, listed)
 			r.deferQuota(&rule)
 		}
 		if err := r.removeMissingRegions(&rule, listRegions); err != nil {
@@ -296,12 +300,16 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 }
 
 // keepLongerRetention removes the retention of rule if that would expire history which the cluster, with listed, has.
-func (r *settingsRestorer) keepLongerRetention(rule *Rule, listed []client.Rule) {
+// If an enclosing rule of preceding raises the retention, rule gets the current one instead.
+func (r *settingsRestorer) keepLongerRetention(rule *Rule, preceding []Rule, listed []client.Rule) {
 	current := findEffectiveRule(listed, string(rule.Prefix)).Retention
 	if backedUp := time.Duration(rule.RetentionMs) * time.Millisecond; backedUp != 0 && backedUp < current {
 		r.addOmission("prefix %q keeps its retention of %v, because the %v of the backup would expire its history",
 			rule.Prefix, current, backedUp)
 		rule.RetentionMs = 0
+		if mergeEnclosingRules(preceding, string(rule.Prefix)).RetentionMs > current.Milliseconds() {
+			rule.RetentionMs = current.Milliseconds()
+		}
 	}
 }
 

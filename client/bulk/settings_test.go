@@ -217,3 +217,18 @@ type electingNode struct {
 func (n *electingNode) GetSettings(context.Context, *cutlinev1.GetSettingsRequest) (*cutlinev1.GetSettingsResponse, error) {
 	return &cutlinev1.GetSettingsResponse{Confirmed: n.callCount.Add(1) > 1, Schedules: new(cutlinev1.ListPinSchedulesResponse)}, nil
 }
+
+func TestInnerPrefixKeepsRetentionBelowRaisedOuterRule(t *testing.T) {
+	restorer, listRequests := newRuleRestorer(t, func(int, *cutlinev1.SetRuleRequest) error { return nil })
+	restorer.isLive = true
+	rules := []Rule{
+		{Prefix: []byte("app/"), RetentionMs: (720 * time.Hour).Milliseconds()},
+		{Prefix: []byte("app/inner/"), RetentionMs: time.Minute.Milliseconds()},
+	}
+	listed := []client.Rule{{Retention: time.Hour, Inherited: []string{"retention_ms"}}}
+	requireNoError(t, restorer.setMissingRules(t.Context(), rules, listed))
+	requests := listRequests()
+	if len(requests) != 2 || requests[1].GetRetentionMs() != uint64(time.Hour.Milliseconds()) {
+		t.Errorf("the requests are %v; expected the second to set a retention of 1h", requests)
+	}
+}

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -68,4 +69,35 @@ func TestNamespaceOfEmptiedCellStaysClosedUntilItsLoad(t *testing.T) {
 
 	// The log of an earlier release has opened the namespace.
 	newEmptiedHarness(false).execute(purge)
+}
+
+func TestRefillReplacesRowsOfIncompleteRefill(t *testing.T) {
+	h := newNamespaceHarness(t, 1<<20)
+	h.hasCorrectedRules = true
+	h.now += time.Minute.Microseconds()
+	h.applyEntry(EncodeLossEntry(h.now - 1))
+	startRefill := func() (refillID int64) {
+		for {
+			if response := h.execute(&namespace.Request{Kind: namespace.KindLoad, Revision: namespace.StartRefill}); !response.HasMore {
+				return response.Revision
+			}
+		}
+	}
+	newLoad := func(refillID int64, key, value string) *namespace.Request {
+		row := &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value), CreateRevision: 2, ModRevision: 3, Version: 2}
+		return &namespace.Request{Kind: namespace.KindLoad, Revision: refillID, Rows: []*mvccpb.KeyValue{row}}
+	}
+	firstID := startRefill()
+	// The removal of these rows takes several commands.
+	for index := range 1500 {
+		h.execute(newLoad(firstID, strconv.Itoa(index), "old"))
+	}
+	secondID := startRefill()
+	h.execute(newLoad(secondID, "0", "new"))
+	h.requireStatus(namespace.StatusSuperseded, newLoad(firstID, "late", "old"))
+	h.requireStatus(namespace.StatusSuperseded, &namespace.Request{Kind: namespace.KindFinishLoad, Revision: firstID})
+	h.execute(&namespace.Request{Kind: namespace.KindFinishLoad, Revision: secondID})
+	h.requireKeys(0, "0=new@3")
+	h.requireStatus(namespace.StatusOpen, &namespace.Request{Kind: namespace.KindLoad, Revision: namespace.StartRefill})
+	h.requireKeys(0, "0=new@3")
 }

@@ -275,7 +275,12 @@ func (m *machine) handleRequest(incoming *request) {
 	case callListPinSchedules:
 		m.confirmRead(incoming, func() { incoming.sendBody(marshalMessage(m.listPinSchedules())) })
 	case callGetSettings:
-		m.group.ConfirmRead(func(err error) { m.serveGetSettings(incoming, err == nil) })
+		if incoming.response.leader == 0 {
+			// The caller keeps the provisional answer, and asks another replica at once.
+			m.serveGetSettings(incoming, false)
+		} else {
+			m.group.ConfirmRead(func(err error) { m.serveGetSettings(incoming, err == nil) })
+		}
 	case callListRules:
 		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
 	case callGetDirectoryVersion:

@@ -98,7 +98,9 @@ type Namespace struct {
 	// If present, a loading namespace receives the keys of this etcd instead of native ones.
 	EtcdSource *EtcdSource `protobuf:"bytes,11,opt,name=etcd_source,json=etcdSource,proto3" json:"etcd_source,omitempty"`
 	// The cluster time of the creation, or 0 if the rows are older than the name.
-	CreatedAt     int64 `protobuf:"varint,12,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt int64 `protobuf:"varint,12,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// A recovery has started the cell without rows since the creation. The namespace is closed until a restore has loaded it.
+	WasEmptied    bool `protobuf:"varint,13,opt,name=was_emptied,json=wasEmptied,proto3" json:"was_emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Namespace) GetCreatedAt() int64 {
 		return x.CreatedAt
 	}
 	return 0
+}
+
+func (x *Namespace) GetWasEmptied() bool {
+	if x != nil {
+		return x.WasEmptied
+	}
+	return false
 }
 
 // EtcdSource is one revision of an etcd cluster.
@@ -605,7 +614,10 @@ type LoadNamespaceRequest struct {
 	// Opens the namespace after these rows, with a revision above source_time.
 	IsLast bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// The rows are those of a backup, for an open namespace whose cell a recovery has started without rows.
-	IsRefill      bool `protobuf:"varint,5,opt,name=is_refill,json=isRefill,proto3" json:"is_refill,omitempty"`
+	IsRefill bool `protobuf:"varint,5,opt,name=is_refill,json=isRefill,proto3" json:"is_refill,omitempty"`
+	// LoadNamespaceResponse.refill_id. With 0, the request starts a refill, and has only prefix and is_refill.
+	// That removes the rows of an earlier, incomplete refill, whose further requests fail.
+	RefillId      int64 `protobuf:"varint,6,opt,name=refill_id,json=refillId,proto3" json:"refill_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,10 +687,19 @@ func (x *LoadNamespaceRequest) GetIsRefill() bool {
 	return false
 }
 
+func (x *LoadNamespaceRequest) GetRefillId() int64 {
+	if x != nil {
+		return x.RefillId
+	}
+	return 0
+}
+
 type LoadNamespaceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The namespace has accepted a request with is_refill. Otherwise it has rows of its own, and is unchanged.
-	IsRefilled    bool `protobuf:"varint,1,opt,name=is_refilled,json=isRefilled,proto3" json:"is_refilled,omitempty"`
+	IsRefilled bool `protobuf:"varint,1,opt,name=is_refilled,json=isRefilled,proto3" json:"is_refilled,omitempty"`
+	// Set for a request that starts a refill. It is 0 while earlier rows remain, and the caller repeats the request.
+	RefillId      int64 `protobuf:"varint,2,opt,name=refill_id,json=refillId,proto3" json:"refill_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +739,13 @@ func (x *LoadNamespaceResponse) GetIsRefilled() bool {
 		return x.IsRefilled
 	}
 	return false
+}
+
+func (x *LoadNamespaceResponse) GetRefillId() int64 {
+	if x != nil {
+		return x.RefillId
+	}
+	return 0
 }
 
 type DeleteNamespaceRequest struct {
@@ -815,7 +843,7 @@ var File_cutline_v1_namespaces_proto protoreflect.FileDescriptor
 const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\n" +
 	"\x1bcutline/v1/namespaces.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xac\x03\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xcd\x03\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -833,7 +861,9 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\vetcd_source\x18\v \x01(\v2\x16.cutline.v1.EtcdSourceR\n" +
 	"etcdSource\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\f \x01(\x03R\tcreatedAt\"G\n" +
+	"created_at\x18\f \x01(\x03R\tcreatedAt\x12\x1f\n" +
+	"\vwas_emptied\x18\r \x01(\bR\n" +
+	"wasEmptied\"G\n" +
 	"\n" +
 	"EtcdSource\x12\x1d\n" +
 	"\n" +
@@ -867,16 +897,18 @@ const file_cutline_v1_namespaces_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\x03R\texpiresAt\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"\xba\x01\n" +
+	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\"\xd7\x01\n" +
 	"\x14LoadNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.cutline.v1.LoadedLeaseR\x06leases\x12#\n" +
 	"\x04rows\x18\x03 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1b\n" +
-	"\tis_refill\x18\x05 \x01(\bR\bisRefill\"8\n" +
+	"\tis_refill\x18\x05 \x01(\bR\bisRefill\x12\x1b\n" +
+	"\trefill_id\x18\x06 \x01(\x03R\brefillId\"U\n" +
 	"\x15LoadNamespaceResponse\x12\x1f\n" +
 	"\vis_refilled\x18\x01 \x01(\bR\n" +
-	"isRefilled\"0\n" +
+	"isRefilled\x12\x1b\n" +
+	"\trefill_id\x18\x02 \x01(\x03R\brefillId\"0\n" +
 	"\x16DeleteNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\":\n" +
 	"\x17DeleteNamespaceResponse\x12\x1f\n" +

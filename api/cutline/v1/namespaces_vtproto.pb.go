@@ -35,6 +35,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.IsMoving = m.IsMoving
 	r.EtcdSource = m.EtcdSource.CloneVT()
 	r.CreatedAt = m.CreatedAt
+	r.WasEmptied = m.WasEmptied
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -191,6 +192,7 @@ func (m *LoadNamespaceRequest) CloneVT() *LoadNamespaceRequest {
 	r := new(LoadNamespaceRequest)
 	r.IsLast = m.IsLast
 	r.IsRefill = m.IsRefill
+	r.RefillId = m.RefillId
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -227,6 +229,7 @@ func (m *LoadNamespaceResponse) CloneVT() *LoadNamespaceResponse {
 	}
 	r := new(LoadNamespaceResponse)
 	r.IsRefilled = m.IsRefilled
+	r.RefillId = m.RefillId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -305,6 +308,16 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasEmptied {
+		i--
+		if m.WasEmptied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.CreatedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedAt))
@@ -742,6 +755,11 @@ func (m *LoadNamespaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefillId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsRefill {
 		i--
 		if m.IsRefill {
@@ -825,6 +843,11 @@ func (m *LoadNamespaceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefillId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.IsRefilled {
 		i--
@@ -969,6 +992,9 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.CreatedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedAt))
+	}
+	if m.WasEmptied {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1125,6 +1151,9 @@ func (m *LoadNamespaceRequest) SizeVT() (n int) {
 	if m.IsRefill {
 		n += 2
 	}
+	if m.RefillId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefillId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1137,6 +1166,9 @@ func (m *LoadNamespaceResponse) SizeVT() (n int) {
 	_ = l
 	if m.IsRefilled {
 		n += 2
+	}
+	if m.RefillId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefillId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1517,6 +1549,26 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasEmptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2461,6 +2513,25 @@ func (m *LoadNamespaceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefill = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillId", wireType)
+			}
+			m.RefillId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2532,6 +2603,25 @@ func (m *LoadNamespaceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefilled = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillId", wireType)
+			}
+			m.RefillId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3060,6 +3150,26 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasEmptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4007,6 +4117,25 @@ func (m *LoadNamespaceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRefill = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillId", wireType)
+			}
+			m.RefillId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4078,6 +4207,25 @@ func (m *LoadNamespaceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRefilled = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillId", wireType)
+			}
+			m.RefillId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,13 @@ func IsLiveState(key, value []byte) bool {
 	return decoded.phase != phaseDestroyed
 }
 
+// IsLoadingState reports whether value, that of a state row, belongs to a namespace whose load has not ended.
+func IsLoadingState(value []byte) bool {
+	var decoded state
+	decoded.decode(value)
+	return decoded.phase == phaseLoading
+}
+
 // IsCompleteState reports whether value, that of a state row, belongs to an open namespace without a partly applied write.
 func IsCompleteState(value []byte) bool {
 	var decoded view

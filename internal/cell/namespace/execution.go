@@ -86,8 +86,16 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 	isLoadable := !e.isStored && e.state.phase != phaseTruncated || e.state.phase == phaseLoading
 	switch {
 	case request.Kind == KindDestroy:
-		response.HasMore = e.destroyRows()
+		e.state = state{phase: phaseDestroyed}
+		response.HasMore = e.deleteRows()
 		return StatusOK
+	case request.Kind == KindLoad && isLoadable && request.Revision == StartRefill:
+		// Until the namespace opens, its revision identifies the refill.
+		e.state = state{phase: phaseLoading, revision: e.store.GetRevision(), floor: noFloor}
+		response.HasMore = e.deleteRows()
+		return StatusOK
+	case (request.Kind == KindLoad || request.Kind == KindFinishLoad) && isLoadable && request.Revision != 0 && request.Revision != e.state.revision:
+		return StatusSuperseded
 	case request.Kind == KindLoad && isLoadable:
 		return e.loadRows(request)
 	case e.isEmptied && request.Kind != KindFinishLoad:

@@ -37,7 +37,7 @@ const (
 	// KindPurge executes a step of a pending write, or else removes compacted events. Like every write, it first reopens a discontinued namespace.
 	KindPurge
 	// KindLoad adds Rows and Leases to a namespace that has had no other write. KindFinishLoad opens it, above the
-	// after_revision of its operation. Both can be repeated.
+	// after_revision of its operation. Both can be repeated. Their Revision is 0, or that of the response to StartRefill.
 	KindLoad
 	KindFinishLoad
 	// KindDestroy ends a namespace for good, and deletes some rows. It sets HasMore until none is left.
@@ -57,6 +57,10 @@ const (
 
 // The array has this length only if the constant covers all kinds.
 var _ [KindListLeases + 1]struct{} = [cutlinev1.NamespaceKindCount]struct{}{}
+
+// StartRefill, as the Revision of a KindLoad, removes some rows of an earlier load, and sets HasMore until none is left.
+// It needs directory.FeatureLevelCorrectedApply.
+const StartRefill = -1
 
 // Target identifies a namespace. Each request carries it, so a cell needs no copy of the directory.
 type Target struct {

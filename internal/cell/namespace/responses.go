@@ -33,6 +33,8 @@ const (
 	StatusTruncated
 	// StatusEmptied refuses all writes but a load and KindDestroy once the cell has started again without rows.
 	StatusEmptied
+	// StatusSuperseded refuses the requests of a refill after the StartRefill of another one.
+	StatusSuperseded
 )
 
 // Response is the result of a Request. See Kind for the fields after IsPending.

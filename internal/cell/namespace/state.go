@@ -318,9 +318,8 @@ func (e *editor) measureLoad(request *Request) (addedBytes int64) {
 	return addedBytes
 }
 
-// destroyRows deletes some rows, and reports whether more remain.
-func (e *editor) destroyRows() (hasMore bool) {
-	e.state = state{phase: phaseDestroyed}
+// deleteRows deletes some rows other than the state row, and reports whether more remain.
+func (e *editor) deleteRows() (hasMore bool) {
 	stateKey := BuildStateKey(e.prefix)
 	var keys [][]byte
 	for row := range e.rows.ScanRows(keyspace.NewPrefixRange(e.prefix)) {

@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -202,7 +203,10 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 	})
 }
 
-func hasDeadline(row *cutlinev1.Row) bool { return row.ExpiresAt != 0 }
+// hasDeadline excludes the record of a lease, whose TTL bounds the estimate of its remaining time.
+func hasDeadline(row *cutlinev1.Row) bool {
+	return row.ExpiresAt != 0 && !lease.IsRecordKey(row.Key, row.Lease)
+}
 
 func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
 	if !request.Range.IsEmpty() && !owned.Contains(request.GetFirstKey()) {

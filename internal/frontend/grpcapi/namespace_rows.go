@@ -18,6 +18,8 @@ type namespaceRows struct {
 	target  namespace.Target
 	// afterRevision is below the revision of each write.
 	afterRevision int64
+	// refillID is the Request.Revision of a load, which is 0 for a conversion.
+	refillID int64
 }
 
 func newNamespaceRows(backend *storeBackend, record *directory.Namespace) *namespaceRows {
@@ -89,9 +91,22 @@ func (r *namespaceRows) destroyRows(ctx context.Context) (isEmpty bool, _ error)
 	return !response.HasMore, r.convertStatus(response.Status)
 }
 
+// startRefill removes some rows of an earlier refill, and returns the ID of a new one if those were the last.
+func (r *namespaceRows) startRefill(ctx context.Context) (*cutlinev1.LoadNamespaceResponse, error) {
+	response, _, err := r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindLoad, Revision: namespace.StartRefill})
+	if err != nil {
+		return nil, err
+	}
+	started := &cutlinev1.LoadNamespaceResponse{IsRefilled: response.Status == namespace.StatusOK}
+	if started.IsRefilled && !response.HasMore {
+		started.RefillId = response.Revision
+	}
+	return started, r.convertStatus(response.Status)
+}
+
 // loadRows stores the rows and the leases of message, unless the namespace is open.
 func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNamespaceRequest) (isStored bool, _ error) {
-	request := &namespace.Request{Kind: namespace.KindLoad}
+	request := &namespace.Request{Kind: namespace.KindLoad, Revision: r.refillID}
 	for _, row := range message.Rows {
 		if len(row.Key) > namespace.MaxKeyBytes {
 			return false, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "key %.100q has %d bytes; the limit of a namespace is %d",
@@ -121,7 +136,7 @@ func (r *namespaceRows) loadRows(ctx context.Context, message *cutlinev1.LoadNam
 
 // finishLoad returns a revision of the cell at which the load has ended.
 func (r *namespaceRows) finishLoad(ctx context.Context) (loadedAt int64, _ error) {
-	response, revision, err := r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindFinishLoad})
+	response, revision, err := r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindFinishLoad, Revision: r.refillID})
 	if err != nil {
 		return 0, err
 	}
@@ -139,6 +154,8 @@ func (r *namespaceRows) convertStatus(status namespace.Status) error {
 			"the keys exceed the quota of %d bytes", r.target.QuotaBytes)
 	case namespace.StatusDestroyed:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the namespace was deleted")
+	case namespace.StatusSuperseded:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "another restore has started to load the namespace")
 	case namespace.StatusTruncated:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "a recovery of the cell may have lost loaded keys")
 	default:

@@ -83,6 +83,10 @@ func refillNamespace(
 	ctx context.Context, backend *storeBackend, record *directory.Namespace, request *cutlinev1.LoadNamespaceRequest,
 ) (*cutlinev1.LoadNamespaceResponse, error) {
 	response := new(cutlinev1.LoadNamespaceResponse)
+	if request.RefillId < 0 || request.RefillId == 0 && (request.IsLast || len(request.Rows)+len(request.Leases) > 0) {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			"refill_id is %d; rows, leases and is_last need that of the first response", request.RefillId)
+	}
 	// An earlier release would ignore a part of the requests.
 	if record.State != directory.NamespaceOpen || backend.namespaces.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
 		return response, nil
@@ -93,6 +97,9 @@ func refillNamespace(
 	described, _, err := rows.sendRequest(ctx, &namespace.Request{Kind: namespace.KindDescribe})
 	if err != nil || described.Status == namespace.StatusOK {
 		return response, err
+	}
+	if rows.refillID = request.RefillId; rows.refillID == 0 {
+		return rows.startRefill(ctx)
 	}
 	if response.IsRefilled, err = rows.loadRows(ctx, request); err == nil && response.IsRefilled && request.IsLast {
 		_, err = rows.finishLoad(ctx)

@@ -165,6 +165,8 @@ func describeNamespace(current *directory.Directory, namespace *directory.Namesp
 	if namespace.SourceRevision != 0 {
 		source = &cutlinev1.EtcdSource{ClusterId: namespace.SourceClusterID, Revision: namespace.SourceRevision}
 	}
+	cell := &current.Cells[current.FindCellIndex(namespace.GetPrefix())]
+	createdAt := max(namespace.CreatedAt, -namespace.CreatedAt)
 	return &cutlinev1.Namespace{
 		Name:         namespace.Name,
 		Region:       current.GetHomeRegion(namespace),
@@ -173,9 +175,10 @@ func describeNamespace(current *directory.Directory, namespace *directory.Namesp
 		State:        cutlinev1.NamespaceState(namespace.State),
 		SourcePrefix: namespace.GetSourcePrefix(),
 		SourceTime:   namespace.SourceTime,
-		IsMoving:     current.Cells[current.FindCellIndex(namespace.GetPrefix())].Region != current.GetHomeRegion(namespace),
+		IsMoving:     cell.Region != current.GetHomeRegion(namespace),
 		LoadedAt:     namespace.LoadedAt,
-		CreatedAt:    max(namespace.CreatedAt, -namespace.CreatedAt),
+		CreatedAt:    createdAt,
+		WasEmptied:   current.FeatureLevel >= directory.FeatureLevelCorrectedApply && createdAt < cell.GetEmptiedThrough(),
 		EtcdSource:   source,
 	}
 }

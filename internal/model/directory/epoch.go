@@ -145,6 +145,17 @@ type Losses struct {
 	Intervals []LostInterval `json:"intervals,omitempty"`
 }
 
+// GetEmptiedThrough returns the end of the lost interval after which c has started again without rows, or 0.
+func (c *Cell) GetEmptiedThrough() int64 {
+	switch {
+	case !c.HasCurrentLosses() && c.Recovery != nil && c.Recovery.SourceCell == 0:
+		return c.Recovery.LostThrough
+	case c.Losses != nil && len(c.Losses.Intervals) > 0 && c.Losses.Intervals[0].After == 0:
+		return c.Losses.Intervals[0].Through
+	}
+	return 0
+}
+
 // HasCurrentLosses reports whether c.Losses has every lost interval of c.
 func (c *Cell) HasCurrentLosses() bool {
 	return c.Membership.GetEpoch() == 0 || c.Losses != nil && c.Losses.Epoch >= c.Membership.GetEpoch()

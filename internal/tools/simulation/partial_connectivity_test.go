@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -43,6 +45,20 @@ func TestRootChangeIsRelayedAroundBrokenLinkToLeader(t *testing.T) {
 		s.blockLinks([]*Node{leader}, followers[:1])
 		s.Scheduler.RunFor(failoverTimeout)
 		s.requireSuccess(s.createPin("relayed", Target{Cut: s.getLatestCut(leader).Number}, followers[0]))
+	})
+}
+
+func TestSettingsAreConfirmedAroundBrokenLinkToRootLeader(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		leader, followers := s.getRoles(rootID)
+		s.blockLinks([]*Node{leader}, followers[:1])
+		s.Scheduler.RunFor(failoverTimeout)
+		for _, entry := range s.Nodes {
+			settings, err := awaitRequest(s, entry, func(running *node.Node, respond func(*cutlinev1.GetSettingsResponse, error)) {
+				running.GetSettings(time.Second, respond)
+			})
+			s.require(err == nil && settings.Confirmed, "the settings are {%v}, with the error %v; expected confirmed ones", settings, err)
+		}
 	})
 }
 
