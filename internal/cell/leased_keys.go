@@ -53,6 +53,16 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 	return Outcome{revision: c.revision}
 }
 
+// ListReleasedKeys returns the keys that release, an OperationReleaseKeys, would delete now.
+func (c *Cell) ListReleasedKeys(release *cutlinev1.Operation) [][]byte {
+	arguments, err := lease.DecodeArguments(release.Value)
+	if err != nil || arguments.Action != lease.ActionDefault {
+		return nil
+	}
+	keys, _ := c.selectLeaseKeys(&arguments, keyspace.Range{Start: release.Key, End: arguments.End})
+	return keys
+}
+
 // selectLeaseKeys returns the first keys of an ended lease in requested, and the key at which to continue, or nil.
 func (c *Cell) selectLeaseKeys(arguments *lease.Arguments, requested keyspace.Range) (keys [][]byte, nextKey []byte) {
 	batch := deletionBatch{groups: c.keyGroups}

@@ -49,7 +49,7 @@ func (r *replica) waitForLock(attempt Attempt) {
 		attempt = proposal.attempt
 	}
 	lock := r.cell.GetBlockingLock()
-	r.reserveLockedKey(attempt.Operation, lock)
+	r.reserveWrittenKeys(attempt.Operation, lock)
 	r.addLockWaiter(attempt, lock)
 }
 

@@ -6,23 +6,28 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
 // Shared locks overlap, and the Prepares of a contended key follow each other directly, so a key may never be unlocked.
-// A write that has found a lock, and a key that is due, therefore reserve the key. The leader proposes no new Prepare
-// for it until the write has run. Reservations affect no safety property.
+// A write that has found a lock, and a key that is due, therefore reserve their keys. The leader proposes no new Prepare
+// for them until the write has run. Reservations affect no safety property.
 
 const (
 	// reservationTimeout outlasts one wait for a lock, the delay of the gateway and the commit of the next attempt.
 	reservationTimeout = time.Second
 	// maxReservationCount bounds the work for each Prepare.
 	maxReservationCount = 256
+	// maxReservedBytes bounds the keys of the reservations that precede a new one.
+	maxReservedBytes = 4 * cutlinev1.MaxTxnBytes
 )
 
 // reservation gives one write, or an expiry, the next turn on keys.
 type reservation struct {
-	keys cutlinev1.TxnAccess
+	// keys is a single key for an expiry.
+	keys     keyspace.Set
+	keyBytes int
 	// requestID is that of the first waiting write, and is empty for an expiry.
 	requestID []byte
 	// admitsWriters is set for a Prepare or a Decide, which competes with other writers by its priority.
@@ -30,11 +35,8 @@ type reservation struct {
 	timeoutAt     time.Duration
 }
 
-func (v *reservation) blocksAccess(access cutlinev1.TxnAccess) bool {
-	if v.admitsWriters && access.IsWrite {
-		return false
-	}
-	return v.keys.Contains(access.Key) || access.Contains(v.keys.Key)
+func (v *reservation) overlapsAccess(access cutlinev1.TxnAccess) bool {
+	return v.keys.Overlaps(twophase.GetKeys(access))
 }
 
 // listAccesses returns those of a transaction or of the part of a step, and otherwise nil.
@@ -49,19 +51,39 @@ func listAccesses(operation *cutlinev1.Operation) []cutlinev1.TxnAccess {
 	return accesses
 }
 
-// reserveLockedKey follows an attempt of write that has found lock. The reservations of write accumulate until it runs.
-func (r *replica) reserveLockedKey(write *cutlinev1.Operation, lock twophase.Lock) {
+// listWrittenKeys returns the keys that write needs unlocked at once. They may alias write.
+func (r *replica) listWrittenKeys(write *cutlinev1.Operation) (written []cutlinev1.TxnAccess) {
+	switch {
+	case write.Type == cutlinev1.OperationReleaseKeys:
+		for _, key := range r.cell.ListReleasedKeys(write) {
+			written = append(written, cutlinev1.TxnAccess{Key: key, IsWrite: true})
+		}
+	case write.Type.IsRowWrite():
+		for rows := cutlinev1.NewRowReader(write.Value); rows.ReadRow(); {
+			written = append(written, cutlinev1.TxnAccess{Key: bytes.Clone(rows.Row.Key), IsWrite: true})
+		}
+	default:
+		written = slices.DeleteFunc(listAccesses(write), func(access cutlinev1.TxnAccess) bool { return !access.IsWrite })
+	}
+	return written
+}
+
+// reserveWrittenKeys follows an attempt of write that has found lock. It reserves all keys of write, because one wait
+// for each of them would outlast its timeout. The reservations of write accumulate until it runs.
+func (r *replica) reserveWrittenKeys(write *cutlinev1.Operation, lock twophase.Lock) {
 	isStep := write.Type.IsCommitStep()
 	// An intent in doubt would outlast the write, and its shared locks must not exclude other readers meanwhile.
 	if isStep && lock.IsExclusive || r.isInDoubt(lock.Holder) {
 		return
 	}
-	added := reservation{keys: cutlinev1.TxnAccess{Key: lock.Key}, requestID: write.RequestId, admitsWriters: isStep}
-	for _, access := range listAccesses(write) {
-		if access.IsWrite && len(access.End) > 0 && access.Contains(lock.Key) {
-			added.keys = cutlinev1.TxnAccess{Key: bytes.Clone(access.Key), End: bytes.Clone(access.End)}
+	ranges := []keyspace.Range{keyspace.NewKeyRange(lock.Key)}
+	for _, access := range r.listWrittenKeys(write) {
+		if other, isLocked := r.cell.GetCommitState().FindConflict(access); isLocked && r.isInDoubt(other.Holder) {
+			return
 		}
+		ranges = append(ranges, twophase.GetKeys(cutlinev1.TxnAccess{Key: bytes.Clone(access.Key), End: bytes.Clone(access.End)}))
 	}
+	added := reservation{keys: keyspace.NewSet(ranges), requestID: write.RequestId, admitsWriters: isStep}
 	r.txns.locks.addReservation(added, r.config.Clock.GetElapsed())
 }
 
@@ -72,17 +94,20 @@ func (r *replica) isInDoubt(holder *twophase.Intent) bool {
 // addReservation also extends the earlier reservations of the same write. It does not retain added.requestID.
 func (q *lockQueue) addReservation(added reservation, now time.Duration) {
 	added.timeoutAt = now + reservationTimeout
-	exists := false
+	exists, reservedBytes := false, 0
 	for index := range q.reservations {
 		existing := &q.reservations[index]
-		isEqual := bytes.Equal(existing.keys.Key, added.keys.Key) && bytes.Equal(existing.keys.End, added.keys.End) &&
-			existing.admitsWriters == added.admitsWriters && existing.isExpiry() == added.isExpiry()
+		isEqual := existing.keys.Equal(added.keys) && existing.admitsWriters == added.admitsWriters && existing.isExpiry() == added.isExpiry()
 		if !added.isExpiry() && bytes.Equal(existing.requestID, added.requestID) || added.isExpiry() && isEqual {
 			existing.timeoutAt = added.timeoutAt
 		}
 		exists = exists || isEqual
+		reservedBytes += existing.keyBytes
 	}
-	if !exists && len(q.reservations) < maxReservationCount {
+	if !exists && len(q.reservations) < maxReservationCount && reservedBytes < maxReservedBytes {
+		for _, keys := range added.keys {
+			added.keyBytes += len(keys.Start) + len(keys.End)
+		}
 		added.requestID = bytes.Clone(added.requestID)
 		q.reservations = append(q.reservations, added)
 	}
@@ -109,7 +134,7 @@ func (r *replica) updateReservations(now time.Duration) {
 	queue := &r.txns.locks
 	clusterTime, isValid := r.config.Clock.GetClusterTime()
 	queue.removeReservations(func(existing reservation) bool {
-		return existing.timeoutAt <= now || existing.isExpiry() && !r.cell.IsKeyDue(existing.keys.Key, clusterTime)
+		return existing.timeoutAt <= now || existing.isExpiry() && !r.cell.IsKeyDue(existing.keys[0].Start, clusterTime)
 	})
 	if !isValid || !r.leadsExpiries() {
 		return
@@ -117,7 +142,7 @@ func (r *replica) updateReservations(now time.Duration) {
 	for _, key := range r.cell.ListLockedDueKeys(clusterTime, maxReservationCount/2) {
 		access := cutlinev1.TxnAccess{Key: key, IsWrite: true}
 		if lock, _ := r.cell.GetCommitState().FindConflict(access); !r.isInDoubt(lock.Holder) {
-			queue.addReservation(reservation{keys: access}, now)
+			queue.addReservation(reservation{keys: keyspace.Set{keyspace.NewKeyRange(key)}}, now)
 		}
 	}
 }
@@ -126,11 +151,11 @@ func (r *replica) updateReservations(now time.Duration) {
 func (q *lockQueue) findReservedKey(accesses []cutlinev1.TxnAccess) []byte {
 	for index := range q.reservations {
 		existing := &q.reservations[index]
-		isOwnWrite := func(access cutlinev1.TxnAccess) bool { return access.IsWrite && access.Contains(existing.keys.Key) }
+		isOwnWrite := func(access cutlinev1.TxnAccess) bool { return access.IsWrite && existing.overlapsAccess(access) }
 		if existing.admitsWriters && slices.ContainsFunc(accesses, isOwnWrite) {
 			continue
 		}
-		if blocked := slices.IndexFunc(accesses, existing.blocksAccess); blocked >= 0 {
+		if blocked := slices.IndexFunc(accesses, existing.overlapsAccess); blocked >= 0 {
 			// The reserved key may be that of another principal.
 			return accesses[blocked].Key
 		}

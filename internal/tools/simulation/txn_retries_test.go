@@ -132,6 +132,38 @@ func TestTwoPhaseSharedLocksStarveNoWrite(t *testing.T) {
 	}
 }
 
+func TestTwoPhaseReadersOfManyKeysStarveNoWrite(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		const keyCount = 48
+		formatKey := func(index int) string { return fmt.Sprint(s.partKey, "/", index) }
+		operator := s.NewClient("operator", s.partNodes...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetGroupDepth(s.partKey+"/", 2, done) }))
+		store := s.newLeaseStore(s.partNodes...)
+		id := store.requireLease(time.Minute)
+		var puts []client.Op
+		for index := range keyCount {
+			store.requirePut(formatKey(index), &cutlinev1.PutRequest{Lease: id})
+			puts = append(puts, client.OpPut(formatKey(index), nil))
+		}
+		stop := s.startClosedLoops(keyCount, s.homeNodes, func(caller int) *cutlinev1.Operation {
+			operation, _ := client.Txn{Then: []client.Op{
+				client.OpIncrement(fmt.Sprint(s.homeKey, caller), 1), client.OpGet(formatKey(caller)),
+			}}.BuildOperation()
+			return operation
+		})
+		startedAt := s.Scheduler.GetTime()
+		s.requireSuccess(store.RevokeLease(id))
+		duration := s.Scheduler.GetTime() - startedAt
+		s.require(duration < time.Second, "the revocation took %v", duration)
+		for _, operations := range [][]client.Op{puts, append(puts, client.OpIncrement(s.homeKey, 1))} {
+			s.Scheduler.RunFor(time.Second)
+			result := s.executeUnrecorded(s.partNodes[0], s.buildRequest(operations...), 2*time.Second)
+			s.require(result.Error == nil, "a transaction of %d operations ended with %v", len(operations), result.Error)
+		}
+		stop()
+	})
+}
+
 func TestTwoPhaseLocksPostponeNoExpiry(t *testing.T) {
 	for name, isShared := range map[string]bool{"exclusive": false, "shared": true} {
 		t.Run(name, func(t *testing.T) {
