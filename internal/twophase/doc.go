@@ -31,5 +31,5 @@
 //     recovery of the home has lost the response.
 //
 // A command that holds locks waits only for a transaction of lower Priority, and otherwise aborts (wait-die). No
-// cycle of waiting transactions can therefore form.
+// cycle of transactions that wait for locks can therefore form.
 package twophase

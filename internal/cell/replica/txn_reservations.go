@@ -32,7 +32,9 @@ type reservation struct {
 	requestID []byte
 	// admitsWriters is set for a Prepare or a Decide, which competes with other writers by its priority.
 	admitsWriters bool
-	timeoutAt     time.Duration
+	// priority is that of such a step.
+	priority  twophase.Priority
+	timeoutAt time.Duration
 }
 
 func (v *reservation) overlapsAccess(access cutlinev1.TxnAccess) bool {
@@ -49,6 +51,16 @@ func listAccesses(operation *cutlinev1.Operation) []cutlinev1.TxnAccess {
 	}
 	_, accesses, _ := twophase.DecodePart(encoded, nil) // Apply refuses an invalid one.
 	return accesses
+}
+
+// getStepPriority takes a valid Prepare or Decide.
+func getStepPriority(step *cutlinev1.Operation) twophase.Priority {
+	if step.Type == cutlinev1.OperationPrepare {
+		prepare, _ := twophase.DecodePrepare(step.Value)
+		return twophase.Priority{Deadline: step.Deadline, RequestID: prepare.RequestID}
+	}
+	decide, _ := twophase.DecodeDecide(step.Value)
+	return twophase.Priority{Deadline: step.Deadline, RequestID: decide.RequestID}
 }
 
 // listWrittenKeys returns the keys that write needs unlocked at once. They may alias write.
@@ -84,6 +96,9 @@ func (r *replica) reserveWrittenKeys(write *cutlinev1.Operation, lock twophase.L
 		ranges = append(ranges, twophase.GetKeys(cutlinev1.TxnAccess{Key: bytes.Clone(access.Key), End: bytes.Clone(access.End)}))
 	}
 	added := reservation{keys: keyspace.NewSet(ranges), requestID: write.RequestId, admitsWriters: isStep}
+	if isStep {
+		added.priority = getStepPriority(write)
+	}
 	r.txns.locks.addReservation(added, r.config.Clock.GetElapsed())
 }
 
@@ -147,17 +162,22 @@ func (r *replica) updateReservations(now time.Duration) {
 	}
 }
 
+// findBlockedKey returns a key of accesses, those of a Prepare, that v keeps from being locked, or nil. It does not return
+// a key of v, which may be that of another principal.
+func (v *reservation) findBlockedKey(accesses []cutlinev1.TxnAccess) []byte {
+	isOwnWrite := func(access cutlinev1.TxnAccess) bool { return access.IsWrite && v.overlapsAccess(access) }
+	blocked := slices.IndexFunc(accesses, v.overlapsAccess)
+	if blocked < 0 || v.admitsWriters && slices.ContainsFunc(accesses, isOwnWrite) {
+		return nil
+	}
+	return accesses[blocked].Key
+}
+
 // findReservedKey returns a key that the Prepare with accesses must not lock now, or nil.
 func (q *lockQueue) findReservedKey(accesses []cutlinev1.TxnAccess) []byte {
 	for index := range q.reservations {
-		existing := &q.reservations[index]
-		isOwnWrite := func(access cutlinev1.TxnAccess) bool { return access.IsWrite && existing.overlapsAccess(access) }
-		if existing.admitsWriters && slices.ContainsFunc(accesses, isOwnWrite) {
-			continue
-		}
-		if blocked := slices.IndexFunc(accesses, existing.overlapsAccess); blocked >= 0 {
-			// The reserved key may be that of another principal.
-			return accesses[blocked].Key
+		if key := q.reservations[index].findBlockedKey(accesses); key != nil {
+			return key
 		}
 	}
 	return nil
@@ -165,7 +185,7 @@ func (q *lockQueue) findReservedKey(accesses []cutlinev1.TxnAccess) []byte {
 
 // isWaiterBlocked reports whether waiter is a Prepare that yieldToReservation would keep waiting.
 func (q *lockQueue) isWaiterBlocked(waiter *lockWaiter) bool {
-	if !waiter.isPrepare || waiter.mayHoldLocks || len(q.reservations) == 0 {
+	if !waiter.isPrepare || waiter.mayHoldLocks && waiter.lock.Holder != nil || len(q.reservations) == 0 {
 		return false
 	}
 	if waiter.accesses == nil {
@@ -174,8 +194,19 @@ func (q *lockQueue) isWaiterBlocked(waiter *lockWaiter) bool {
 	return q.findReservedKey(waiter.accesses) != nil
 }
 
+// conflictsWithOlderTxn reports whether wait-die aborts step, a Prepare with accesses, because of a lock or of the
+// reservation of another step. A holder that only shares the key may still wait for step in another group. The timeouts
+// of both end that deadlock.
+func (r *replica) conflictsWithOlderTxn(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
+	priority := getStepPriority(step)
+	_, hasOlderHolder := r.cell.GetCommitState().FindOlderConflict(priority, accesses)
+	return hasOlderHolder || slices.ContainsFunc(r.txns.locks.reservations, func(existing reservation) bool {
+		return existing.admitsWriters && !priority.IsOlderThan(existing.priority) && existing.findBlockedKey(accesses) != nil
+	})
+}
+
 // yieldToReservation reports whether it has taken over attempt, a Prepare, because it would lock a reserved key. It lets
-// a repeated Prepare pass. It aborts one whose transaction may hold other locks, which could otherwise deadlock.
+// a repeated Prepare pass. It aborts one whose transaction may hold other locks, if it conflicts with an older one.
 func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	step := attempt.Operation
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted || len(r.txns.locks.reservations) == 0 {
@@ -183,11 +214,12 @@ func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	}
 	var id twophase.AttemptID
 	copy(id[:], step.RequestId)
-	key := r.txns.locks.findReservedKey(listAccesses(step))
+	accesses := listAccesses(step)
+	key := r.txns.locks.findReservedKey(accesses)
 	if key == nil || r.cell.GetCommitState().FindIntent(id, step.Key) != nil {
 		return false
 	}
-	if prepare, _ := twophase.DecodePrepare(step.Value); prepare.IsOnlyPrepare {
+	if prepare, _ := twophase.DecodePrepare(step.Value); prepare.IsOnlyPrepare || !r.conflictsWithOlderTxn(step, accesses) {
 		r.addLockWaiter(*attempt, twophase.Lock{Key: bytes.Clone(key)})
 	} else {
 		attempt.finishWithResult(&cutlinev1.Result{Counter: int64(twophase.Aborted), NextKey: bytes.Clone(key)})

@@ -164,6 +164,28 @@ func TestTwoPhaseReadersOfManyKeysStarveNoWrite(t *testing.T) {
 	})
 }
 
+func TestTwoPhaseWritesOfComparedKeyStarveNoTxnOfThreeGroups(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		stopWrites := s.startClosedLoops(2, s.partNodes, func(int) *cutlinev1.Operation {
+			return buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, s.partKey)
+		})
+		startedAt := make([]time.Duration, 32)
+		stopTxns := s.startClosedLoops(len(startedAt), s.partNodes, func(caller int) *cutlinev1.Operation {
+			now := s.Scheduler.GetTime()
+			s.require(startedAt[caller] == 0 || now-startedAt[caller] < 4*time.Second, "a transaction took %v", now-startedAt[caller])
+			startedAt[caller] = now
+			operation, _ := client.Txn{Then: []client.Op{
+				client.OpIncrement(fmt.Sprint(s.homeKey, "a", caller), 1), client.OpIncrement(fmt.Sprint(s.homeKey, "b", caller), 1),
+				client.OpGet(s.partKey),
+			}}.BuildOperation()
+			return operation
+		})
+		s.Scheduler.RunFor(8 * time.Second)
+		stopTxns()
+		stopWrites()
+	})
+}
+
 func TestTwoPhaseLocksPostponeNoExpiry(t *testing.T) {
 	for name, isShared := range map[string]bool{"exclusive": false, "shared": true} {
 		t.Run(name, func(t *testing.T) {
