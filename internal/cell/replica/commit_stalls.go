@@ -49,13 +49,15 @@ func (r *replica) detectStall() {
 	if !current.isLeader || previous.clusterTime == 0 {
 		return
 	}
-	start := previous.clusterTime
-	if !previous.isLeader {
+	start, interval := previous.clusterTime, current.elapsed-previous.elapsed
+	firstEntryTime := r.expiry.timing.firstEntryTime
+	isOwnEntry := firstEntryTime != 0 && r.getLastEntryTime() >= firstEntryTime
+	// The log shows the gap before the first entry of a leader, but no restart within it.
+	if !previous.isLeader && (!isOwnEntry || !r.group.HasQuorumRestartedWithin(interval)) {
 		// A follower may not have learned of the last commit of its leader, which was no earlier than this entry.
 		start = max(start, r.getLastEntryTime())
 	}
 	// A step of cluster time is no stall.
-	interval := current.elapsed - previous.elapsed
 	length := min(now-start, interval.Microseconds())
 	if length > maxEntryInterval || length > cell.TimingTolerance && r.group.HasQuorumRestartedWithin(interval) {
 		skippedTime := max(previous.skippedTime, detector.minSkippedTime)

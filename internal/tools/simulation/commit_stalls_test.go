@@ -88,3 +88,17 @@ func TestRestartOfFollowersMovesDeadlinesIfTheyAreMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartOfLeaderAndFollowerMovesDeadlines(t *testing.T) {
+	const downtime = 1200 * time.Millisecond
+	runSeeds(t, scenarioOptions{seedCount: 24}, func(s *scenario) {
+		shift := s.measureDeadlineShift(func(leader *Node, followers []*Node) {
+			// After the puts, the cell commits at each full second.
+			s.Scheduler.RunFor(9150*time.Millisecond - time.Duration(s.GetTrueTime())*time.Microsecond%time.Second)
+			startMajority := cutPower([]*Node{leader, followers[0]})
+			s.Scheduler.RunFor(downtime)
+			startMajority()
+		})
+		s.require(shift >= downtime, "the deadline has moved by %v", shift)
+	})
+}
