@@ -16,9 +16,10 @@ import (
 
 const (
 	defaultCacheStaleness = 5 * time.Second
-	// minCacheStaleness exceeds the age that a healthy cache of idle cells reaches. Such cells advance once a second,
-	// and a watch reports that once a second.
-	minCacheStaleness = 3 * time.Second
+	// maxHealthyCacheAge is what a cache of idle cells reaches. Such cells advance once a second, and a watch reports
+	// that once a second.
+	maxHealthyCacheAge = 2500 * time.Millisecond
+	minCacheStaleness  = 3 * time.Second
 )
 
 // CacheOptions modifies Client.NewCache.
@@ -70,11 +71,17 @@ func (c *Client) NewCache(ctx context.Context, prefix string, options CacheOptio
 	if err := updater.loadRows(ctx); err != nil {
 		return nil, err
 	}
+	loadedAt := cache.state.Load().currentAt
 	var background context.Context
 	background, cache.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	go updater.runUpdates(background)
-	// A long load leaves the rows older than the bound.
-	_, err := cache.awaitState(ctx, func(state *cacheState) bool { return cache.getStateAge(state) <= maxStaleness })
+	// After a long load, the rows could exceed the bound before the watch has reached the next probe.
+	_, err := cache.awaitState(ctx, func(state *cacheState) bool {
+		if state.currentAt == loadedAt {
+			return cache.getStateAge(state) <= maxStaleness-maxHealthyCacheAge
+		}
+		return cache.getStateAge(state) <= maxStaleness
+	})
 	if err != nil {
 		cache.Close()
 		return nil, err

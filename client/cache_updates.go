@@ -167,7 +167,9 @@ func (u *cacheUpdater) watchRows(ctx context.Context) error {
 	// pending holds the changes above revision, in order. They may be a part of a transaction.
 	var pending []Change
 	options := WatchOptions{FromRevision: new(revision), Ordered: true}
-	for update, err := range u.cache.client.Watch(ctx, u.cache.keys, options) {
+	// A lower bound leaves too little time for both idle cells and an offset between the clocks of their regions.
+	hasFrequentProgress := u.cache.maxStaleness < defaultCacheStaleness
+	for update, err := range u.cache.client.watchRange(ctx, u.cache.keys, options, hasFrequentProgress) {
 		if err != nil {
 			return err
 		}

@@ -62,10 +62,15 @@ type WatchUpdate struct {
 // with ErrExpired. It ends with ErrRefused when ctx ends, or when no part of keys has progressed for
 // Config.Timeout and at least 4 s. A wait for the rate limit, or behind other data of the Client, is no silence.
 func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) iter.Seq2[WatchUpdate, error] {
+	return c.watchRange(ctx, keys, options, false)
+}
+
+func (c *Client) watchRange(ctx context.Context, keys Range, options WatchOptions, hasFrequentProgress bool) iter.Seq2[WatchUpdate, error] {
 	return func(yield func(WatchUpdate, error) bool) {
 		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, yield: yield, request: &cutlinev1.StartWatch{
 			Range: keys.buildMessage(), FromRevision: options.FromRevision, ResumeToken: options.ResumeToken,
 			Ordered: options.Ordered, WithPrevious: options.WithPrevious, Replica: options.Replica,
+			FrequentProgress: hasFrequentProgress,
 		}}
 		err := ConvertError(cutlinev1.ValidateBounds(w.request.Range.Start, w.request.Range.End))
 		if err == nil {

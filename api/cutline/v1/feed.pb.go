@@ -529,9 +529,12 @@ type StartWatch struct {
 	Ordered      bool `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	WithPrevious bool `protobuf:"varint,6,opt,name=with_previous,json=withPrevious,proto3" json:"with_previous,omitempty"`
 	// The name of the node whose replicas must answer.
-	Replica       string `protobuf:"bytes,7,opt,name=replica,proto3" json:"replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replica string `protobuf:"bytes,7,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Requests up to four updates a second, for which idle cells are advanced to the
+	// time of the node. Nodes of release 0.4 ignore it.
+	FrequentProgress bool `protobuf:"varint,8,opt,name=frequent_progress,json=frequentProgress,proto3" json:"frequent_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StartWatch) Reset() {
@@ -611,6 +614,13 @@ func (x *StartWatch) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *StartWatch) GetFrequentProgress() bool {
+	if x != nil {
+		return x.FrequentProgress
+	}
+	return false
 }
 
 // WatchUpdate is a progress event if it has no changes. A watch gets an update about
@@ -956,7 +966,7 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\tpartition\x18\x05 \x01(\v2\x19.cutline.v1.FeedPartitionR\tpartition\"T\n" +
 	"\fWatchRequest\x12,\n" +
 	"\x05start\x18\x01 \x03(\v2\x16.cutline.v1.StartWatchR\x05start\x12\x16\n" +
-	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\"\x80\x02\n" +
+	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\"\xad\x02\n" +
 	"\n" +
 	"StartWatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
@@ -965,7 +975,8 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\fresume_token\x18\x04 \x01(\fR\vresumeToken\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12#\n" +
 	"\rwith_previous\x18\x06 \x01(\bR\fwithPrevious\x12\x18\n" +
-	"\areplica\x18\a \x01(\tR\areplicaB\x10\n" +
+	"\areplica\x18\a \x01(\tR\areplica\x12+\n" +
+	"\x11frequent_progress\x18\b \x01(\bR\x10frequentProgressB\x10\n" +
 	"\x0e_from_revision\"\xa0\x02\n" +
 	"\vWatchUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +

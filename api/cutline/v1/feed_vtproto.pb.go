@@ -201,6 +201,7 @@ func (m *StartWatch) CloneVT() *StartWatch {
 	r.Ordered = m.Ordered
 	r.WithPrevious = m.WithPrevious
 	r.Replica = m.Replica
+	r.FrequentProgress = m.FrequentProgress
 	if rhs := m.FromRevision; rhs != nil {
 		tmpVal := *rhs
 		r.FromRevision = &tmpVal
@@ -806,6 +807,16 @@ func (m *StartWatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FrequentProgress {
+		i--
+		if m.FrequentProgress {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Replica) > 0 {
 		i -= len(m.Replica)
 		copy(dAtA[i:], m.Replica)
@@ -1345,6 +1356,9 @@ func (m *StartWatch) SizeVT() (n int) {
 	l = len(m.Replica)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FrequentProgress {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2834,6 +2848,26 @@ func (m *StartWatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Replica = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrequentProgress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FrequentProgress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4870,6 +4904,26 @@ func (m *StartWatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Replica = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrequentProgress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FrequentProgress = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

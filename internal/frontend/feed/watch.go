@@ -14,6 +14,8 @@ import (
 const (
 	// progressInterval is how long a watch goes without an update.
 	progressInterval = time.Second
+	// frequentProgressInterval replaces it for a watch with frequent_progress.
+	frequentProgressInterval = progressInterval / 4
 	// watchStallTimeout is how long silent cells may block a whole watch before it fails, so that the client
 	// can try another node. It exceeds the advance interval of an idle cell plus a change of its leader.
 	watchStallTimeout = 5 * time.Second
@@ -40,6 +42,8 @@ type watch struct {
 	id        uint64
 	isOrdered bool
 	tokens    tokenCodec
+	// hasFrequentProgress is the field frequent_progress of the request.
+	hasFrequentProgress bool
 	// While requiredRevision is not 0, an update is due once all changes through it are delivered.
 	requiredRevision int64
 	// resumedRevision is the revision within which the resume token was issued, or 0.
@@ -108,10 +112,14 @@ func (s *Session) SetRangeCheck(check func(keyspace.Range) *cutlinev1.Error) { s
 func (s *Session) RequestProgress(id uint64) {
 	s.consumer.hub.postTask(0, func() {
 		if w := s.byID[id]; w != nil {
-			w.requiredRevision = s.consumer.hub.config.Gateway.GetClusterTime()
-			w.markDirty()
+			w.requireCurrentRevision()
 		}
 	})
+}
+
+func (w *watch) requireCurrentRevision() {
+	w.requiredRevision = w.consumer.hub.config.Gateway.GetClusterTime()
+	w.markDirty()
 }
 
 // ReadNext passes the next response to done. Calls must not overlap. A response is valid until the
@@ -160,6 +168,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		return err
 	}
 	w.replica, w.withPrevious, w.isOrdered = request.Replica, request.WithPrevious, request.Ordered
+	w.hasFrequentProgress = request.FrequentProgress
 	w.isStarting, w.isProgressDue = len(request.ResumeToken) == 0, true
 	w.markDirty()
 	w.tokens = newTokenCodec(watchToken, config.GetDirectory(), w.keys)
@@ -217,7 +226,11 @@ func (w *watch) markDirty() {
 func (s *Session) checkTimers() {
 	s.dropEndedWatches()
 	for _, w := range s.watches {
-		if s.consumer.hub.now-w.updatedAt >= progressInterval {
+		silence := s.consumer.hub.now - w.updatedAt
+		if w.hasFrequentProgress && w.requiredRevision == 0 && silence >= frequentProgressInterval {
+			w.requireCurrentRevision()
+		}
+		if silence >= progressInterval {
 			w.isProgressDue = true
 			w.markDirty()
 		}

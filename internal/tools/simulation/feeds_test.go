@@ -205,6 +205,35 @@ func TestOrderedWatchAdvancesIdleCells(t *testing.T) {
 	})
 }
 
+func TestFrequentProgressFollowsTimeOfNode(t *testing.T) {
+	const maxLag = 1200 * time.Millisecond
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}, seedCount: 2}, func(s *scenario) {
+		s.StopLoad()
+		var session *feed.Session
+		var revision int64
+		_, _ = awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(struct{}, error)) {
+			session = running.Feeds.OpenSession()
+			session.StartWatch(&cutlinev1.StartWatch{Ordered: true, FrequentProgress: true})
+			var handleResponse func(*cutlinev1.WatchResponse, error)
+			handleResponse = func(response *cutlinev1.WatchResponse, err error) {
+				if err == nil {
+					revision = response.Updates[0].Revision
+					session.ReadNext(handleResponse)
+				}
+			}
+			session.ReadNext(handleResponse)
+			respond(struct{}{}, nil)
+		})
+		s.Scheduler.RunFor(2 * time.Second)
+		for range 500 {
+			s.Scheduler.RunFor(10 * time.Millisecond)
+			lag := time.Duration(s.Nodes[0].GetRunning().Gateway.GetClusterTime()-revision) * time.Microsecond
+			s.require(lag <= maxLag, "the revision of the watch is %v behind; expected at most %v", lag, maxLag)
+		}
+		session.Close()
+	})
+}
+
 func TestUnreadWatchesDelayNoWriterAndNoWatch(t *testing.T) {
 	const unreadCount, watchesPerStream, pageBytes = 2000, 100, 8 << 10
 	runScenario(t, scenarioOptions{Config: Config{Tuning: node.Tuning{PageBytes: pageBytes, FlushBytes: 1 << 20}}}, func(s *scenario) {
