@@ -13,10 +13,11 @@ const (
 	// The entries of an idle group are below minChunkedBytes, so that it holds no chunk.
 	minChunkedBytes = 32
 	maxChunkedBytes = 1 << 20
-	// The size of a chunk is a power of two, and holds at least minEntriesPerChunk entries like its first, unless
-	// it has maxChunkedBytes.
+	// The size of a chunk is a power of two, and holds at least minEntriesPerChunk entries like its first.
 	minChunkBytes      = 8 << 10
 	minEntriesPerChunk = 4
+	// A larger entry has its own allocation. It could leave half of a chunk unused, which no limit of a log counts.
+	maxChunkedEntryBytes = maxChunkedBytes / minEntriesPerChunk
 )
 
 // chunkPools[i] holds chunks of 2^i bytes.
@@ -74,12 +75,12 @@ type chunkList struct {
 
 // copyData returns a copy of data, which belongs to the entry at index.
 func (l *chunkList) copyData(index uint64, data []byte) []byte {
-	if len(data) < minChunkedBytes || len(data) > maxChunkedBytes {
+	if len(data) < minChunkedBytes || len(data) > maxChunkedEntryBytes {
 		return bytes.Clone(data)
 	}
 	if len(data) > len(l.unused) {
 		l.closeChunk()
-		l.current.chunk = acquireChunk(min(max(minChunkBytes, minEntriesPerChunk*len(data)), maxChunkedBytes))
+		l.current.chunk = acquireChunk(max(minChunkBytes, minEntriesPerChunk*len(data)))
 		l.unused = l.current.chunk.data
 	}
 	copied := l.unused[:len(data):len(data)]
