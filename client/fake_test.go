@@ -43,6 +43,7 @@ type fakeNode struct {
 	handleRenewPin  func(*cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error)
 	handleCreatePin func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error)
 
+	handleGet         func(context.Context) (*cutlinev1.GetResponse, error)
 	handleTxn         func(context.Context) (*cutlinev1.TxnResponse, error)
 	handleLocateCells func() (*cutlinev1.LocateCellsResponse, error)
 
@@ -175,6 +176,13 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 
 func (f *fakeNode) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
 	return f.handleScan(request, stream)
+}
+
+func (f *fakeNode) Get(ctx context.Context, request *cutlinev1.GetRequest) (*cutlinev1.GetResponse, error) {
+	if f.handleGet == nil {
+		return f.UnimplementedStoreServer.Get(ctx, request)
+	}
+	return f.handleGet(ctx)
 }
 
 func (f *fakeNode) Txn(ctx context.Context, request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, error) {

@@ -62,6 +62,71 @@ func (c *Client) RenewLease(ctx context.Context, id LeaseID) (ttl time.Duration,
 	return renewals[0].TTL, renewals[0].Err
 }
 
+// renewSessionLease is RenewLease with overlapping attempts.
+func (c *Client) renewSessionLease(ctx context.Context, id LeaseID) error {
+	request := &cutlinev1.RenewLeasesRequest{Ids: []int64{int64(id)}}
+	checkResponse := func(response *cutlinev1.RenewLeasesResponse) *cutlinev1.Error {
+		if len(response.Renewals) != 1 {
+			return newRenewalCountError(len(response.Renewals), 1)
+		}
+		return response.Renewals[0].Error
+	}
+	_, err := callOverlapping(ctx, c, cutlinev1.Leases_RenewLeases_FullMethodName, request, checkResponse)
+	return convertRenewalError(ctx, err, isTransient(err))
+}
+
+// callOverlapping is callUnary for a call that must succeed before a TTL ends. An attempt continues while the next one
+// starts on another node, because the node that has waited longest is the first to find a new leader. checkResponse
+// returns the error that a response holds, or nil.
+func callOverlapping[Response any](
+	ctx context.Context, c *Client, method string, request any, checkResponse func(*Response) *cutlinev1.Error,
+) (response *Response, err error) {
+	state := rpc{client: c, timeout: c.getTimeout(ctx)}
+	attemptContext, cancel := context.WithTimeout(ctx, state.timeout)
+	defer cancel()
+	successes := make(chan *Response)
+	err = state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+		failures := make(chan error, 1)
+		// The connection must stay open after runAttempts has released it.
+		carrier := state.carrier
+		c.mutex.Lock()
+		carrier.rpcCount++
+		c.mutex.Unlock()
+		go func() {
+			defer func() {
+				c.mutex.Lock()
+				defer c.unlockAndFlush()
+				c.releaseConnection(carrier, false)
+			}()
+			received := new(Response)
+			if err := channel.Invoke(attemptContext, method, request, received); err != nil {
+				failures <- err
+			} else if failure := checkResponse(received); failure != nil {
+				failures <- failure
+			} else {
+				select {
+				case successes <- received:
+				case <-attemptContext.Done():
+					failures <- attemptContext.Err()
+				}
+			}
+		}()
+		select {
+		case response = <-successes:
+			return nil
+		case err := <-failures:
+			return err
+		case <-time.After(state.getRenewalAttemptTimeout()):
+			return context.DeadlineExceeded
+		}
+	})
+	return response, err
+}
+
+func newRenewalCountError(count, expectedCount int) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "the response has %d renewals; expected %d", count, expectedCount)
+}
+
 // renewalCall is one call of RenewLeases. Each attempt has all its leases, so that none expires while the
 // call waits for another.
 type renewalCall struct {
@@ -80,9 +145,13 @@ type renewalOutcome struct {
 	isUncertain bool
 }
 
+// getRenewalAttemptTimeout leaves half of the timeout for another node.
+func (r *rpc) getRenewalAttemptTimeout() time.Duration {
+	return min(r.getAttemptTimeout(), r.timeout/2)
+}
+
 func (r *renewalCall) sendAttempt(ctx context.Context, channel *grpc.ClientConn) error {
-	// Half of the timeout remains for another node.
-	ctx, cancel := context.WithTimeout(ctx, min(r.getAttemptTimeout(), r.timeout/2))
+	ctx, cancel := context.WithTimeout(ctx, r.getRenewalAttemptTimeout())
 	defer cancel()
 	response := new(cutlinev1.RenewLeasesResponse)
 	if err := channel.Invoke(ctx, cutlinev1.Leases_RenewLeases_FullMethodName, r.request, response); err != nil {
@@ -92,8 +161,7 @@ func (r *renewalCall) sendAttempt(ctx context.Context, channel *grpc.ClientConn)
 		return err
 	}
 	if len(response.Renewals) != len(r.outcomes) {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
-			"the response has %d renewals; expected %d", len(response.Renewals), len(r.outcomes))
+		return newRenewalCountError(len(response.Renewals), len(r.outcomes))
 	}
 	r.hasResponse = true
 	err := r.recordRenewals(response.Renewals)

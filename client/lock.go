@@ -8,6 +8,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/freshness"
 )
@@ -49,7 +51,7 @@ func (s *Session) newLock(token FencingToken, ttl time.Duration, acquiredAt fres
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	go func() {
 		cancel(s.client.confirmUntilEnd(ctx, ttl, acquiredAt, func(ctx context.Context) error {
-			row, err := s.client.Get(ctx, token.Key)
+			row, err := s.client.readLockRow(ctx, token.Key)
 			if err != nil {
 				return fmt.Errorf("read the lock %q: %w", token.Key, err)
 			}
@@ -60,6 +62,18 @@ func (s *Session) newLock(token FencingToken, ttl time.Duration, acquiredAt fres
 		}))
 	}()
 	return &Lock{Session: s, Token: token, ctx: ctx}
+}
+
+// readLockRow is Get, but may omit the value. Like a renewal, it waits neither for the other operations of c nor for the
+// deficit of its rate limit.
+func (c *Client) readLockRow(ctx context.Context, key string) (Row, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.LockCheckHeader, "1")
+	response, err := callOverlapping(ctx, c, cutlinev1.Store_Get_FullMethodName, &cutlinev1.GetRequest{Key: []byte(key)},
+		func(*cutlinev1.GetResponse) *cutlinev1.Error { return nil })
+	if err != nil {
+		return Row{}, err
+	}
+	return convertOptionalRow(key, response.Row, response.Revision)
 }
 
 // AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters queue,

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -49,8 +51,10 @@ func TestLockContextEndsAfterTakeover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := connectClient(t, startNode(t, &fakeNode{
-				leases:          newFakeSessions(),
-				handleOperation: func(*cutlinev1.Operation) *cutlinev1.Result { return &cutlinev1.Result{Revision: 30, Row: row} },
+				leases: newFakeSessions(),
+				handleGet: func(context.Context) (*cutlinev1.GetResponse, error) {
+					return &cutlinev1.GetResponse{Revision: 30, Row: row}, nil
+				},
 			}))
 			step := advanceWallClock(c)
 			session, err := c.OpenSession(t.Context(), ttl)
@@ -60,6 +64,75 @@ func TestLockContextEndsAfterTakeover(t *testing.T) {
 			step(ttl / 2)
 			waitUntil(t, func() bool { return lock.GetContext().Err() != nil })
 			checkError(t, session.GetContext().Err(), nil)
+		})
+	}
+}
+
+func TestLockCheckPassesOtherOperations(t *testing.T) {
+	const ttl = time.Hour
+	var checkCount atomic.Int64
+	node := startNode(t, &fakeNode{
+		leases:          newFakeSessions(),
+		handleOperation: respondInSequence(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED),
+		handleGet: func(ctx context.Context) (*cutlinev1.GetResponse, error) {
+			checkCount.Add(int64(len(metadata.ValueFromIncomingContext(ctx, cutlinev1.LockCheckHeader))))
+			return &cutlinev1.GetResponse{Revision: 30, Row: &cutlinev1.Row{Lease: 1, CreateRevision: 10, Revision: 10}}, nil
+		},
+	})
+	c := connectClient(t, node)
+	step := advanceWallClock(c)
+	session, err := c.OpenSession(t.Context(), ttl)
+	checkError(t, err, nil)
+	defer session.cancel(nil)
+	lock := session.newLock(FencingToken{Lease: 1, Revision: 10, Key: "lock"}, ttl, c.getInstant())
+	step(ttl / 2)
+	waitUntil(t, func() bool { return checkCount.Load() > 0 || len(node.getAttempts()) > 0 })
+	if attempts := node.getAttempts(); len(attempts) > 0 {
+		t.Errorf("the check of the lock was the ordinary operation %v", attempts[0])
+	}
+	checkError(t, lock.GetContext().Err(), nil)
+}
+
+func TestAttemptOfLockCheckOutlastsStartOfNext(t *testing.T) {
+	// Each attempt succeeds once the next one has started.
+	var latest atomic.Pointer[chan struct{}]
+	handleGet := func(ctx context.Context) (*cutlinev1.GetResponse, error) {
+		hasSuccessor := make(chan struct{})
+		if previous := latest.Swap(&hasSuccessor); previous != nil {
+			close(*previous)
+		}
+		select {
+		case <-hasSuccessor:
+			return &cutlinev1.GetResponse{Row: &cutlinev1.Row{Lease: 1}}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	c := connectClient(t, startNode(t, &fakeNode{handleGet: handleGet}))
+	_, err := c.readLockRow(t.Context(), "lock")
+	checkError(t, err, nil)
+}
+
+// A cell across regions needs commitDuration for a renewal, and starts none during a failover.
+func TestShortSessionOutlastsFailoverAcrossRegions(t *testing.T) {
+	const ttl, commitDuration, failoverDuration = 3 * time.Second, 200 * time.Millisecond, 1700 * time.Millisecond
+	for failsAt := ttl; failsAt < 2*ttl; failsAt += 30 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			c := &Client{getElapsed: func() time.Duration { return time.Since(start) }, getWallTime: time.Now}
+			err := c.confirmUntilEnd(limitTime(t, 4*ttl), ttl, c.getInstant(), func(ctx context.Context) error {
+				duration := commitDuration
+				if now := c.getElapsed(); now+commitDuration > failsAt {
+					duration += max(0, failsAt+failoverDuration-now)
+				}
+				if !sleepFor(ctx, duration) {
+					return ErrOutcomeUnknown
+				}
+				return nil
+			})
+			if c.getElapsed() < 4*ttl {
+				t.Errorf("with a failover at %v, the session ended at %v: %v", failsAt, c.getElapsed(), err)
+			}
 		})
 	}
 }

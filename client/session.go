@@ -16,6 +16,8 @@ const (
 	// apart. Those of all clients then share the entries, fsyncs and wake-ups of the nodes (journal/idle-clients.md).
 	renewalAlignment   = 100 * time.Millisecond
 	minAlignedInterval = 5 * renewalAlignment
+	// failoverDuration is the time without commits that a session outlasts, if its TTL permits.
+	failoverDuration = 2 * time.Second
 	// leaseRetryDelay separates the calls of a session or a lock after a failure.
 	leaseRetryDelay = 50 * time.Millisecond
 	// suspendCheckInterval bounds the time in which a session notices that its machine was suspended.
@@ -62,7 +64,7 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 	session.ctx, session.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		session.cancel(c.confirmUntilEnd(session.ctx, ttl, requestedAt, func(ctx context.Context) error {
-			if _, err := c.RenewLease(ctx, session.Lease); err != nil {
+			if err := c.renewSessionLease(ctx, session.Lease); err != nil {
 				return fmt.Errorf("renew lease %v: %w", session.Lease, err)
 			}
 			return nil
@@ -103,7 +105,8 @@ func (c *Client) confirmUntilEnd(
 	ctx context.Context, ttl time.Duration, confirmedAt freshness.Instant, confirm func(context.Context) error,
 ) error {
 	getDelay := func() time.Duration {
-		return time.Until(getRenewalTime(time.Now().Add(-c.measureAge(confirmedAt)), ttl))
+		duration := c.measureAge(confirmedAt)
+		return time.Until(getRenewalTime(time.Now().Add(-duration), ttl)) - getRenewalLead(ttl, duration)
 	}
 	for dueAt := time.Now().Add(getDelay()); sleepFor(ctx, min(time.Until(dueAt), suspendCheckInterval)); {
 		remaining := ttl - c.measureAge(confirmedAt)
@@ -139,6 +142,17 @@ func getRenewalTime(renewedAt time.Time, ttl time.Duration) time.Time {
 	}
 	// Truncate alone would drop the monotonic reading, and a step of the wall clock could then delay the renewal.
 	return latest.Add(-latest.Sub(latest.Truncate(renewalAlignment)))
+}
+
+// getRenewalLead returns how long before getRenewalTime to renew, if the last renewal has taken duration. A failover
+// can interrupt one such renewal, and is followed by another. The lead at most doubles the rate of renewals.
+func getRenewalLead(ttl, duration time.Duration) time.Duration {
+	if ttl <= failoverDuration {
+		return 0
+	}
+	interval := ttl / renewalsPerTTL
+	missing := failoverDuration + 2*duration - (ttl - interval)
+	return min(max(missing, 0), interval/2).Truncate(renewalAlignment)
 }
 
 // Close revokes the lease. If that fails, the lease expires by itself.

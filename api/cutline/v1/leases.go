@@ -20,6 +20,10 @@ const (
 // only their retries have LeaseRegionHeader. Where that is required, the node makes them retry at once.
 const FirstAttemptHeader = "cutline-first-attempt"
 
+// LockCheckHeader is a request header of Store.Get, with any value, by which the holder of a lock checks its key. The
+// rate limit counts such a call as a renewal, and its row has no value.
+const LockCheckHeader = "cutline-lock-check"
+
 // FenceRevisionHeader is a required request header of a call with a fence_lease. Its value is the decimal revision at
 // which that lease acquired its lock. It is no field, because earlier releases refuse unknown fields.
 const FenceRevisionHeader = "cutline-fence-revision"

@@ -10,6 +10,7 @@ import (
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -79,6 +80,20 @@ func TestRateLimitedWatchesTakeTurnsAndGetHeartbeats(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed < (watchCount*responseCount-2)*time.Second {
 			t.Errorf("%d responses took only %v", watchCount*responseCount, elapsed)
 		}
+	})
+}
+
+func TestLockCheckPassesDeficitOfLargeResult(t *testing.T) {
+	const rate, deficitSeconds = 100, 20
+	runRateLimited(t, rate, func(t *testing.T, server *Server, ctx context.Context) {
+		server.getCaller(ctx).ChargeUnits(deficitSeconds * rate)
+		marked := metadata.NewIncomingContext(ctx, metadata.Pairs(cutlinev1.LockCheckHeader, "1"))
+		_, err := server.startCall(marked, cutlinev1.Store_Get_FullMethodName)
+		checkSuccess(t, err)
+		_, err = server.startCall(marked, cutlinev1.Leases_ListLeases_FullMethodName)
+		checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+		_, err = server.startCall(ctx, cutlinev1.Store_Get_FullMethodName)
+		checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
 	})
 }
 

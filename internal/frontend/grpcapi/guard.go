@@ -153,6 +153,7 @@ type guardedCall struct {
 
 func (s *Server) startCall(ctx context.Context, method string) (guardedCall, error) {
 	call := guardedCall{permission: permissions[method], ctx: ctx, server: s, caller: s.getCaller(ctx)}
+	call.isRenewal = call.isRenewal || method == cutlinev1.Store_Get_FullMethodName && isLockCheck(ctx)
 	switch {
 	case call.caller == nil:
 		return call, cmp.Or[error](getCallerInfo(ctx).refusal, errNoCaller)

@@ -3,6 +3,8 @@ package grpcapi
 import (
 	"context"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 )
@@ -15,8 +17,26 @@ type storeService struct {
 
 func (s *storeService) Get(ctx context.Context, request *cutlinev1.GetRequest) (*cutlinev1.GetResponse, error) {
 	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.GetResponse, error)) {
+		if isLockCheck(ctx) {
+			done = omitRowValue(done)
+		}
 		backend.keys.Get(request, getTimeout(ctx), done)
 	})
+}
+
+func isLockCheck(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, cutlinev1.LockCheckHeader)) > 0
+}
+
+// omitRowValue keeps a lock check from using up the share of the rate limit that renewals have.
+func omitRowValue(done func(*cutlinev1.GetResponse, error)) func(*cutlinev1.GetResponse, error) {
+	return func(response *cutlinev1.GetResponse, err error) {
+		if response.GetRow() != nil {
+			response = response.CloneVT()
+			response.Row.Value = nil
+		}
+		done(response, err)
+	}
 }
 
 func (s *storeService) Put(ctx context.Context, request *cutlinev1.PutRequest) (*cutlinev1.WriteResponse, error) {
