@@ -6,6 +6,8 @@
 
 **Fix.** An entry above a quarter of a chunk has its own allocation, so at most a quarter of a chunk is unused. Counting whole chunks was rejected, because an entry has no fixed share of one.
 
+**Not changed.** A cell returns a borrowed allowance only at its next checkpoint, and copies have a second budget. Twelve cells that were busy in turn peaked at 1.9 GiB. Copies were not measured.
+
 **Cost.** Entries above 256 KiB become garbage instead of being reused.
 
 **Test.** `TestChunksExceedTheirEntriesByAtMostAThird`.
