@@ -138,7 +138,7 @@ func (s *rangeService) measureExcessBytes(ctx context.Context, backend *storeBac
 	excessBytes := make(map[string]int64)
 	for _, rule := range listed.GetRules() {
 		if rule.QuotaBytes > 0 && rule.GetUsedBytes() >= rule.QuotaBytes {
-			excessBytes[string(rule.Prefix)] = int64(rule.GetUsedBytes() - rule.QuotaBytes)
+			excessBytes[string(rule.Prefix)] = rule.GetUsedBytes() - rule.QuotaBytes
 		}
 	}
 	return excessBytes
