@@ -135,10 +135,11 @@ func (n *Node) encodePendingRecoveries() (encoded []byte) {
 
 // storePendingRecovery is recovery.Config.StorePending. A repeated command finds the entry durable, and so succeeds
 // even if each write of this node outlasts the call.
-func (n *Node) storePendingRecovery(pending recovery.Pending, done func()) {
+func (n *Node) storePendingRecovery(pending recovery.Pending, confirmsRoot bool, done func()) {
 	entry := n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), true)
-	// The operator has confirmed that the silent nodes are stopped.
-	n.rootKnowledge.isConfirmed.Store(true)
+	if confirmsRoot {
+		n.rootKnowledge.isConfirmed.Store(true)
+	}
 	if entry.isDurable.Load() {
 		done()
 		return

@@ -55,25 +55,31 @@ func (s *Service) RecoverAcceptedCopies(logger *slog.Logger) {
 	if !s.buildCopyReport().IsWaiting || s.copies.isRunning.Swap(true) {
 		return
 	}
+	finishStep := func(err error, next func()) {
+		if err == nil {
+			next()
+			return
+		}
+		if err.Error() != s.copies.lastFailure {
+			s.copies.lastFailure = err.Error()
+			logger.Warn("the groups on confirmed copies cannot be recovered yet", "error", err)
+		}
+		s.copies.isRunning.Store(false)
+	}
 	recoverGroups := func(request *cutlinev1.RecoverRequest, next func()) {
 		request.AcceptDataLoss = true
-		attempt := s.newCommand(0, request, copyRecoveryTimeout, func(_ *cutlinev1.RecoverResponse, err error) {
-			if err == nil {
-				next()
-				return
-			}
-			if err.Error() != s.copies.lastFailure {
-				s.copies.lastFailure = err.Error()
-				logger.Warn("the groups on confirmed copies cannot be recovered yet", "error", err)
-			}
-			s.copies.isRunning.Store(false)
-		})
+		attempt := s.newCommand(0, request, copyRecoveryTimeout, func(_ *cutlinev1.RecoverResponse, err error) { finishStep(err, next) })
 		attempt.survey.isLimitedToCopies = true
 		attempt.start()
 	}
 	recoverGroups(&cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: true}}, func() {
-		recoverGroups(&cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}}, func() {
-			s.copies.isRunning.Store(false)
+		// A Pending holds back the restarted replicas of all cells, and only a leader of the root can resolve it.
+		s.config.Root.GetCommittedDirectory(decisionTimeout, func(_ *directory.Directory, err error) {
+			finishStep(err, func() {
+				recoverGroups(&cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}}, func() {
+					s.copies.isRunning.Store(false)
+				})
+			})
 		})
 	})
 }

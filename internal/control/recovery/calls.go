@@ -33,6 +33,8 @@ type call struct {
 	StorePending    *Pending `json:"store_pending,omitempty"`
 	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
 	StartInterval time.Duration `json:"start_interval,omitempty"`
+	// ConfirmsRoot also comes with StorePending, and is the result of command.confirmsRoot.
+	ConfirmsRoot bool `json:"confirms_root,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory and HeldPins.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
@@ -140,7 +142,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(json.Marshal(s.buildSavedVersion()))
 		case request.StorePending != nil:
 			since := s.config.Clock.GetElapsed() - request.StartInterval
-			s.config.StorePending(*request.StorePending, func() {
+			s.config.StorePending(*request.StorePending, request.ConfirmsRoot, func() {
 				respond(json.Marshal(storedPending{StartingNodes: s.config.Endpoint.ListStartingNodes(since)}))
 			})
 		case request.ReserveEpoch != 0 || request.StartEpoch != nil || request.AbandonEpoch != 0:

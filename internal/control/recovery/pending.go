@@ -76,6 +76,7 @@ func (c *command) storePending(
 	deadline := min(c.deadline, c.config.Clock.GetElapsed()+decisionTimeout)
 	// StartInterval begins between the surveys, so it omits the last queries of nodes that stopped before the command.
 	request := &call{StorePending: &pending, StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2}
+	request.ConfirmsRoot = c.confirmsRoot()
 	c.callNodes(survivors, request, func(responses map[directory.NodeID][]byte) {
 		for _, survivor := range survivors {
 			if err := c.checkStoredPending(planned, survivor, responses[survivor]); err != nil {
@@ -89,6 +90,23 @@ func (c *command) storePending(
 			c.done(nil, newUnavailableError("nothing was changed, because the nodes have not stored the pending recovery in time"))
 		}
 	})
+}
+
+// confirmsRoot reports whether the operator has stated that no silent node runs a later epoch of the root: by recovering
+// the root, or by naming each silent root replica, and a node of each silent region, as stopped.
+func (c *command) confirmsRoot() bool {
+	if c.survey.isLimitedToCopies || c.request.GetRoot() {
+		return !c.survey.isLimitedToCopies
+	}
+	cluster, isCovered := c.survey.cluster, make(map[string]bool)
+	for _, node := range cluster.Nodes {
+		isKnown := c.survey.reports[node.ID] != nil || slices.Contains(c.request.StoppedNodes, node.Name)
+		if !isKnown && node.IsActive() && cluster.Root.HasNode(node.ID) {
+			return false
+		}
+		isCovered[node.Region] = isCovered[node.Region] || isKnown
+	}
+	return !slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool { return node.IsActive() && !isCovered[node.Region] })
 }
 
 // checkStoredPending returns an error if survivor may tell, or may have told, a silent replica of planned that there

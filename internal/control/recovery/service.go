@@ -46,7 +46,8 @@ type Config struct {
 	// GetSavedRecoveryVersion returns the RecoveryVersion of the directory on the disk of the node.
 	GetSavedRecoveryVersion func() uint64
 	// StorePending makes the node report pending to starting nodes, and calls done, on any goroutine, once that is durable.
-	StorePending func(pending Pending, done func())
+	// confirmsRoot makes KnowsRootRecoveries true.
+	StorePending func(pending Pending, confirmsRoot bool, done func())
 	// ListPending returns the stored and received recoveries that are unresolved.
 	ListPending func() []Pending
 	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.

@@ -25,6 +25,8 @@ type recoveryKnowledge struct {
 	reportedVersion atomic.Uint64
 	// hasCompleteReply is set by a reply from another region whose sender knew all recoveries.
 	hasCompleteReply bool
+	// hasCompleteRegionalReply is hasCompleteReply for a reply from this region, which counts only for the root.
+	hasCompleteRegionalReply atomic.Bool
 	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
 	encodePending    func() []byte
@@ -94,7 +96,10 @@ func (e *Endpoint) KnowsRootRecoveries() bool {
 	awaited := slices.DeleteFunc(slices.Clone(cluster.Root.ListReplicas()), func(replica directory.ReplicaID) bool {
 		return !cluster.GetNode(replica.GetNode()).IsActive()
 	})
-	return e.KnowsAllRecoveries() || e.KnowsRecoveriesOf(awaited) && e.haveAllRegionsReplied(cluster)
+	if e.KnowsAllRecoveries() || e.recoveries.hasCompleteRegionalReply.Load() && e.hasReportedRecoveries() {
+		return true
+	}
+	return e.KnowsRecoveriesOf(awaited) && e.haveAllRegionsReplied(cluster)
 }
 
 // haveOtherZonesReplied is false if silent is nil.
@@ -152,6 +157,8 @@ func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64
 	sender.hasRecoveryReply.Store(true)
 	if !e.IsRegional(sender.id) {
 		knowledge.hasCompleteReply = knowledge.hasCompleteReply || knowsAllRecoveries
+	} else if knowsAllRecoveries {
+		knowledge.hasCompleteRegionalReply.Store(true)
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -187,5 +188,41 @@ func TestKnownBugRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesChanges(t *t
 		startMajority()
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), majority...)
 		s.requireRootAcceptsChanges("dropped", majority[0])
+	})
+}
+
+func TestConfirmedCopiesDoNotOpenSupersededRoot(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		survivors := s.ListRegionNodes(2)
+		lostNodes, copies := excludeNodes(s.Nodes, survivors...), excludeNodes(s.ListRegionNodes(1), s.ListReplicaNodes(rootID)...)
+		s.Scheduler.RunFor(time.Second)
+		stopNodes(lostNodes...)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.partitionNodes(survivors...)
+		restartNodes(excludeNodes(lostNodes, copies...)...)
+		for _, copied := range copies {
+			startOnCopy(copied)
+		}
+		createConfirmationFiles(node.ConfirmationFileName, copies...)
+		s.waitForPut(RecoveryTimeout, "r01/key", lostNodes...)
+		s.requireRootRefusesChanges("refused", lostNodes[0])
+	})
+}
+
+func TestConfirmedCopiesWithoutRootLeaderBlockNoOtherRegion(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		intact, copies := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		s.Scheduler.RunFor(time.Second)
+		cutPower(excludeNodes(s.ListReplicaNodes(rootID), append(slices.Clone(intact), copies...)...))
+		stopNodes(copies...)
+		for _, copied := range copies {
+			startOnCopy(copied)
+		}
+		createConfirmationFiles(node.ConfirmationFileName, copies...)
+		s.Scheduler.RunFor(15 * time.Second)
+		restartNodes(intact...)
+		s.waitForPut(2*failoverTimeout, "r00/key", intact...)
 	})
 }
