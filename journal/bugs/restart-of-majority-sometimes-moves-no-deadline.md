@@ -4,7 +4,9 @@
 
 **Cause.** A new leader measures a [stall](restart-of-followers-moves-no-deadline.md) from the time of the first entry that it applies, because its predecessor may have committed that. If the surviving node was elected and had applied all earlier entries, that entry was its own, so the stall had no length.
 
-**Fix.** If that entry is its own and the majority has restarted, the leader measures from its previous apply.
+**Fix.** If that entry is its own and the majority has restarted since the loss of its predecessor, the leader measures from its previous apply.
+
+**Failed attempt.** Counting every restart since that apply also moved deadlines when a follower had returned before the leader failed. `TestFailoversWithinRegionMoveNoDeadline` showed that.
 
 **Cost.** None measured.
 

@@ -52,8 +52,10 @@ func (r *replica) detectStall() {
 	start, interval := previous.clusterTime, current.elapsed-previous.elapsed
 	firstEntryTime := r.expiry.timing.firstEntryTime
 	isOwnEntry := firstEntryTime != 0 && r.getLastEntryTime() >= firstEntryTime
-	// The log shows the gap before the first entry of a leader, but no restart within it.
-	if !previous.isLeader && (!isOwnEntry || !r.group.HasQuorumRestartedWithin(interval)) {
+	// The log shows the gap before the first entry of a leader, but no restart within it. A voter that had returned
+	// before the predecessor was lost has caused no outage.
+	sinceLeaderLoss := min(interval, current.elapsed-r.group.GetLeaderLossTime())
+	if !previous.isLeader && (!isOwnEntry || !r.group.HasQuorumRestartedWithin(sinceLeaderLoss)) {
 		// A follower may not have learned of the last commit of its leader, which was no earlier than this entry.
 		start = max(start, r.getLastEntryTime())
 	}

@@ -95,6 +95,8 @@ func (*fixture) GetFrameInterval(executor.Traffic) time.Duration { return 0 }
 
 func (*fixture) HasQuorumRestartedWithin(time.Duration) bool { return false }
 
+func (*fixture) GetLeaderLossTime() time.Duration { return 0 }
+
 func (*fixture) IsBehind() bool { return false }
 
 func (*fixture) ClaimLeadership(*multiraft.Confirmer, uint32, multiraft.ReadCallback) multiraft.LeaderClaim {

@@ -46,6 +46,7 @@ type raftGroup interface {
 	GetAppliedTerm() uint64
 	HasUnappliedProposals() bool
 	HasQuorumRestartedWithin(interval time.Duration) bool
+	GetLeaderLossTime() time.Duration
 	IsBehind() bool
 	ConfirmReadWith(
 		confirmer *multiraft.Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done multiraft.ReadCallback,

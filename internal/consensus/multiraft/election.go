@@ -56,6 +56,9 @@ type election struct {
 	wonCount atomic.Uint64
 
 	lastLeaderContact time.Duration
+	// leaderLostAt is the end of the last time in which this replica knew a leader. hasLeader is set during such a time.
+	leaderLostAt time.Duration
+	hasLeader    bool
 	// campaignCount counts the campaigns of this replica since a leader was last known.
 	campaignCount int
 	// segmentDeadlines holds the timeout of each outstanding logRequest (log_fetch.go).
@@ -91,11 +94,18 @@ func (g *Group) getTiming() *timing {
 // transfer or a split. It is safe for concurrent use.
 func (g *Group) GetWonElectionCount() uint64 { return g.election.wonCount.Load() }
 
+// GetLeaderLossTime returns the elapsed time at which this replica has last lost or changed its leader, or 0.
+func (g *Group) GetLeaderLossTime() time.Duration { return g.election.leaderLostAt }
+
 // recordNewTerm precedes the handleLeaderChange of each new term.
 func (e *election) recordNewTerm() { e.leaderlessTermCount++ }
 
 // handleLeaderChange follows a change of the leader or of the term. leader is 0 if none is known.
 func (e *election) handleLeaderChange(leader directory.ReplicaID, now time.Duration) {
+	if e.hasLeader {
+		e.leaderLostAt = now
+	}
+	e.hasLeader = leader != 0
 	switch {
 	case leader != 0:
 		if leader == e.group.replicaID && e.campaignCount > 0 {
