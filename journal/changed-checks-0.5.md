@@ -1,6 +1,6 @@
 # Changed checks of release 0.5
 
-An independent review read each removed or edited line of the tests, checkers, simulation helpers and deliberate faults since a6f3282a. It asked whether the former check was wrong or its
+An independent review read each removed or edited line of the tests, checkers, simulation helpers and deliberate faults from a6f3282a to ad0abe84. It asked whether the former check was wrong or its
 contract had changed, and whether the new one is as strict. The reviewer wrote none of those changes. Names without a package are in `internal/tools/simulation`.
 
 ## Looser, and tightened
@@ -18,7 +18,7 @@ contract had changed, and whether the new one is as strict. The reviewer wrote n
 | Check | Change and reason | Verdict |
 | --- | --- | --- |
 | `TestElectionsAcrossClockOffsetShortenNoTTL` | The bound on lateness adds the lead of the write's revision, at which the TTL starts. | The former bound omitted that lead. The measured lead had no limit; it is now limited to the offset of the regions, 2 s, plus 0.3 s. The bound against early expiry is unchanged. |
-| `invariants.isOutsideLog` | It skips entries that an unadmitted replica of an absorbed cell applies in a later term. | The former invariant was wrong for a fenced replica, which applies its uncommitted tail. The exemption now also needs a recovery in the run, but not one of those keys. |
+| `invariants.isOutsideLog` | It skips entries that an unadmitted replica of an absorbed cell applies in a later term. | The former invariant was wrong for a fenced replica, which applies its uncommitted tail (seed 43 of `TestRandomDisasters` at 009b9f1d). The exemption now also needs a recovery in the run, but not one of those keys. |
 | `invariants.recordKeptSource` | The reference state of a source from a kept checkpoint is read from the checkpoint that the node has derived. | Only for this new kind of source. The checker verifies that state, and the reference log does not. |
 | `tests.TestClusterRestartsOnNewAddresses` | It waits until the resumed original answers before it starts the copy. | The former test had a race, and the assertions are the same. A copy asks only once, so it starts if its original is silent then; [witnesses](changed-addresses.md#safety) protect I10. |
 | `forwardReadsPastRemovedVoter` | The fault ends early if a split has moved its key. | The former step was wrong: it stalled two of three voters, and then required a put. Such runs now omit the step. |
@@ -60,6 +60,10 @@ contract had changed, and whether the new one is as strict. The reviewer wrote n
 | `cell` tests of lost intervals and derivation | The comparison covers the new fields. | As strict. |
 | `client.TestRevocationRaisesOnlyLeasedKeys` | It adds a second lease and a fence. | Stricter. |
 | Fakes and harnesses in `client`, `bulk`, `cell`, `etcdapi`, `grpcapi`, `stream` and `root/state` | New methods, arguments and options. | No assertion changed. The fake of `etcdapi` has the corrected rules, and the harnesses of `cell` default to the earlier ones. |
+| `TestRecoveredRootAcknowledgesNoChangeFromOneDisk`, new in 0.5 | The revocation with two nodes down is `OUTCOME_UNKNOWN`. | New contract. It must still be applied. |
+| `TestRecoveryContinuesFromAbandonedReplicas`, `TestRecoveryContinuesFromFencedReplica`, `recovery.TestKeptCheckpointIsSourceOnlyWithAllKeys`, new in 0.5 | The plan lists every kept checkpoint. | New contract; still exact. |
+| `client.TestLostOwnWriteIsReportedOnce`, new in 0.5 | Deleted: only the caller's minimum is checked for a loss. | New contract, which `client.TestOwnWriteHidesNoLostMinRevision` and `TestMinRevisionInLostIntervalIsExpired` require. |
+| `client.TestLockContextEndsAfterTakeover`, new in 0.5 | The fake serves the same rows through the unary `Get`. | No assertion changed. |
 | Harness of `tests/knownbugs` | Shared, with free ports; unused code is deleted. | No assertion changed. |
 
 ## Dependence on the machine
