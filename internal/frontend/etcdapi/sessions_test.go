@@ -233,3 +233,21 @@ func TestWaiterKeepsItsKeyAfterCompaction(t *testing.T) {
 		requireOnlyKey(t, service, "n/2")
 	})
 }
+
+// An Unlock names only the key, which is the same in each acquisition with one lease.
+func TestKnownBugDelayedUnlockReleasesLaterAcquisition(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+		sendUnlock := func() error {
+			_, err := lockService{service: service}.Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: []byte("n/1")})
+			return err
+		}
+		// The second Unlock is a delayed copy of the first.
+		if err := errors.Join(sendUnlock(), acquire(t.Context(), service, 1), sendUnlock()); err != nil {
+			t.Fatal(err)
+		}
+		listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte("n/1")})
+		if err != nil || len(listed.Kvs) != 0 {
+			t.Errorf("the range has the rows %v and the error %v, so the bug no longer shows", listed.GetKvs(), err)
+		}
+	})
+}
