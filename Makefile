@@ -82,7 +82,7 @@ test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
 
 # Requires each known issue of the README to show; see docs/testing.md.
-test-known-bugs: build $(addprefix bin/releases/cutline-,14cca3b 7bd288b)
+test-known-bugs: build $(addprefix bin/releases/cutline-,a6f3282a 14cca3b 7bd288b)
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts

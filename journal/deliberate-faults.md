@@ -141,3 +141,11 @@ A first repair, which counted the message of the scenario, had fixed only the fi
 | `read_straggler_as_reported` | 40 | That step, and a checker rule that a declared key stays at the horizon | 2 |
 
 The latest first seed of any fault is now 7. A fault that 1 seed in 15 catches survives 200 seeds with a probability of one in a million; at 1 in 100 it is 13%.
+
+## Three faults that only scripted tests catch
+
+| Fault | Test | Gap |
+| --- | --- | --- |
+| `grow_spanning_cell_in_one_region` | A recovery into a region of five zones | Not tried against the random runs |
+| `answer_probe_with_cached_term` | The read scripts of `multiraft` | 200 random seeds missed it, and no closing step reaches it yet |
+| `date_proof_by_its_result` | Its scenario, which must end in a safety violation | It needs an idle cell, and has no closing step yet |

@@ -10,6 +10,6 @@
 
 **Cost.** One new field of the API. The backup still exits 0, because it lacks nothing that the cluster has. The backup command of 0.4 does not read the field.
 
-**Open.** By reading, the command of 0.4 still writes such a backup, and the restore does not notice that.
+**Open.** The command of 0.4 still writes such a backup, and the restore does not notice that. The script of this name in `tests/knownbugs/testdata` shows it.
 
 **Tests.** `TestBackupOmitsNamespacesThatAwaitRefill`, `TestGetEmptiedThrough`.
