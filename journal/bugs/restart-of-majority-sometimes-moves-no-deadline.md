@@ -8,6 +8,8 @@
 
 **Failed attempt.** Counting every restart since that apply also moved deadlines when a follower had returned before the leader failed. `TestFailoversWithinRegionMoveNoDeadline` showed that.
 
+**Still open.** On real nodes, one of 18 restarts after this fix left a deadline unmoved. The cause is unknown. The test passes with 700 seeds, so no deterministic test shows that case.
+
 **Cost.** None measured.
 
 **Test.** `TestRestartOfLeaderAndFollowerMovesDeadlines`, of whose seeds two failed.
