@@ -8,7 +8,7 @@
 
 **Failed attempt.** Counting every restart since that apply also moved deadlines when a follower had returned before the leader failed. `TestFailoversWithinRegionMoveNoDeadline` showed that.
 
-**Still open.** On real nodes, one of 18 restarts after this fix left a deadline unmoved. The cause is unknown. The test passes with 700 seeds, so no deterministic test shows that case.
+**Still open.** On real nodes, one of 36 restarts after this fix left a deadline unmoved. The cause is unknown. The test passes with 700 seeds, so no deterministic test shows that case.
 
 **Cost.** None measured.
 
