@@ -6,8 +6,8 @@
 
 **Cause.** The holder read its key with an ordinary get, which waits for the deficit of the rate limit and counts against `MaxOutstanding`.
 
-**Fix.** The read is a unary call with the header `cutline-lock-check`. A node admits it like a renewal, and omits the value. Ignoring `OVERLOADED` was rejected, because the context would then outlive a takeover.
+**Fix.** The read is a unary call with the header `cutline-lock-check`. A node admits it from [a separate bucket](lock-checks-expire-leases-under-rate-limit.md), and omits the value. Ignoring `OVERLOADED` was rejected, because the context would then outlive a takeover.
 
-**Cost.** During a deficit, checks and renewals share half of the rate. Nodes of 0.4 ignore the header.
+**Cost.** Nodes of 0.4 ignore the header.
 
 **Tests.** `TestLockCheckPassesOtherOperations`, `TestLockCheckPassesDeficitOfLargeResult`.

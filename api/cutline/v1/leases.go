@@ -21,7 +21,7 @@ const (
 const FirstAttemptHeader = "cutline-first-attempt"
 
 // LockCheckHeader is a request header of Store.Get, with any value, by which the holder of a lock checks its key. The
-// rate limit counts such a call as a renewal, and its row has no value.
+// rate limit counts such calls separately from all others, and their rows have no value.
 const LockCheckHeader = "cutline-lock-check"
 
 // FenceRevisionHeader is a required request header of a call with a fence_lease. Its value is the decimal revision at

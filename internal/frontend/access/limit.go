@@ -34,6 +34,8 @@ type account struct {
 	feedQueue list.List
 	// renewalUnits is the part of usedUnits that is due to renewals; see renewal_limit.go.
 	renewalUnits float64
+	// lockCheckUnits is the usage of the separate bucket of AdmitLockCheck.
+	lockCheckUnits float64
 	// ungrantedInputBytes counts against MaxUngrantedInputBytes.
 	ungrantedInputBytes int
 }
@@ -49,6 +51,7 @@ func (c *Caller) lockBucket(rate uint32) *account {
 	a.deferredUnits -= movedUnits
 	a.usedUnits, a.refilledAt = max(0, a.usedUnits+movedUnits-refilledUnits), now
 	a.renewalUnits = min(max(0, a.renewalUnits-refilledUnits/2), a.usedUnits)
+	a.lockCheckUnits = max(0, a.lockCheckUnits-refilledUnits)
 	return a
 }
 

@@ -33,6 +33,22 @@ func (c *Caller) AdmitRenewal() *cutlinev1.Error {
 	return nil
 }
 
+// AdmitLockCheck is AdmitCall for the check of a lock by its holder. A holder checks as often as it renews, so checks
+// have a separate bucket of the same rate, and never displace a renewal.
+func (c *Caller) AdmitLockCheck() *cutlinev1.Error {
+	rate := c.GetRights().rate
+	if rate == 0 {
+		return nil
+	}
+	a := c.lockBucket(rate)
+	defer a.mutex.Unlock()
+	if a.lockCheckUnits+1 > float64(rate) {
+		return c.newLimitError(rate, time.Second/time.Duration(rate), 1)
+	}
+	a.lockCheckUnits++
+	return nil
+}
+
 // ChargeRenewal is ChargeUnits for a renewal.
 func (c *Caller) ChargeRenewal(unitCount int) {
 	if rate := c.GetRights().rate; rate != 0 && unitCount > 0 {

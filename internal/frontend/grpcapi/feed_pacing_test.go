@@ -97,6 +97,33 @@ func TestLockCheckPassesDeficitOfLargeResult(t *testing.T) {
 	})
 }
 
+func TestLockChecksDisplaceNoRenewal(t *testing.T) {
+	const rate = 100
+	for deficitUnits, expectedRenewalCount := range map[int]int{0: rate, 20 * rate: rate / 2} {
+		runRateLimited(t, rate, func(t *testing.T, server *Server, ctx context.Context) {
+			countAdmitted := func(ctx context.Context, method string) (admittedCount int) {
+				for range 2 * rate {
+					if _, err := server.startCall(ctx, method); err == nil {
+						admittedCount++
+					}
+				}
+				return admittedCount
+			}
+			marked := metadata.NewIncomingContext(ctx, metadata.Pairs(cutlinev1.LockCheckHeader, "1"))
+			server.getCaller(ctx).ChargeUnits(deficitUnits)
+			for range 3 {
+				checkCount := countAdmitted(marked, cutlinev1.Store_Get_FullMethodName)
+				renewalCount := countAdmitted(ctx, cutlinev1.Leases_RenewLeases_FullMethodName)
+				if checkCount != rate || renewalCount != expectedRenewalCount {
+					t.Errorf("deficit of %d units: %d checks and %d renewals passed, expected %d and %d",
+						deficitUnits, checkCount, renewalCount, rate, expectedRenewalCount)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 func TestRenewalsPassDeficitOfLargeResult(t *testing.T) {
 	const rate, deficitSeconds = 100, 20
 	runRateLimited(t, rate, func(t *testing.T, server *Server, ctx context.Context) {

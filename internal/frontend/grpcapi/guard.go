@@ -153,7 +153,6 @@ type guardedCall struct {
 
 func (s *Server) startCall(ctx context.Context, method string) (guardedCall, error) {
 	call := guardedCall{permission: permissions[method], ctx: ctx, server: s, caller: s.getCaller(ctx)}
-	call.isRenewal = call.isRenewal || method == cutlinev1.Store_Get_FullMethodName && isLockCheck(ctx)
 	switch {
 	case call.caller == nil:
 		return call, cmp.Or[error](getCallerInfo(ctx).refusal, errNoCaller)
@@ -165,6 +164,9 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 		call.waitForLimit()
 		call.chargeUnits(1)
 		return call, nil
+	case method == cutlinev1.Store_Get_FullMethodName && isLockCheck(ctx):
+		markMetered(ctx)
+		return call, call.caller.RecordFailure(call.caller.AdmitLockCheck())
 	case call.isRenewal:
 		markMetered(ctx)
 		return call, call.caller.RecordFailure(call.caller.AdmitRenewal())

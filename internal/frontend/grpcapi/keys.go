@@ -28,7 +28,7 @@ func isLockCheck(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, cutlinev1.LockCheckHeader)) > 0
 }
 
-// omitRowValue keeps a lock check from using up the share of the rate limit that renewals have.
+// omitRowValue keeps a lock check, which passes a deficit of the rate limit, from reading a value.
 func omitRowValue(done func(*cutlinev1.GetResponse, error)) func(*cutlinev1.GetResponse, error) {
 	return func(response *cutlinev1.GetResponse, err error) {
 		if response.GetRow() != nil {
