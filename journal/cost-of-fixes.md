@@ -1,6 +1,6 @@
 # The cost of the correctness fixes
 
-[The comparison with 7bd288b](#against-7bd288b) has the final figures, and each file in [bugs/](bugs) the cost of its fix. Nothing was tuned for it.
+The comparisons [with a6f3282a](#against-a6f3282a) and [with 7bd288b](#against-7bd288b) have the figures, and each file in [bugs/](bugs) the cost of its fix. Nothing was tuned for it.
 
 An earlier comparison with the same commands, of dfd3e8e, ran on a host that kept the CPUs waiting for 71 to 426 s in each run of the three commands. It was repeated for that reason: there the wait was 1 to 10 s.
 The lists are in the order of the runs, and no run had a wrong answer.
@@ -37,3 +37,18 @@ make bench-restart $C KEYS=6000000 RATE=920000 WARMUP=1 DURATION=5
 
 The main job takes about 1% more CPU. The runs of 7bd288b had more steal, so their latencies show no gain. On a host that kept the CPUs waiting, [both versions failed requests](cost-of-fixes.md).
 The job has no leases and no TLS, which the fixes slow down more.
+
+## Against a6f3282a
+
+4ff5bd5d alternated with a6f3282a on an otherwise idle machine with 32 cores, each with its own client. No request failed, and no run had a wrong answer. The differences are within the spread of the runs.
+
+```sh
+make bench CELLS=96 CPUS_PER_NODE=4 KEYS=6000000 RATE=920000 WARMUP=3 DURATION=15
+```
+
+| Figure | 4ff5bd5d | a6f3282a |
+| --- | --- | --- |
+| CPU of the whole command, s | 373, 375, 370 | 420, 371, 371 |
+| Write p99, ms | 6.8, 7.2, 6.6 | 7.5, 6.6, 6.0 |
+| Write p99.9, ms | 16.4, 11.9, 14.9 | 11.1, 16.6, 9.4 |
+| Read p99, ms | 4.1, 4.1, 3.5 | 4.1, 4.0, 3.6 |
