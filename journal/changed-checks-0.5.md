@@ -70,3 +70,7 @@ contract had changed, and whether the new one is as strict. The reviewer wrote n
 
 A crash now ends by `SIGABRT`. Where core dumps are enabled, `tests.TestCrashedNodeExitsWithUnreadLog` with the race detector therefore wrote a sparse file of 8 GB within its limit of 30 s.
 The test now disables the dump of that process.
+
+## A repeated increment after a refusal
+
+Seed 710011 of `TestRandomFaults` at 4ff5bd5d reported a value that no write explained. `retryAcrossSplit` had repeated an increment outside the history although the cell had refused it, and the row had the revision of that repetition. The step now repeats only an increment that was acknowledged or has an unknown outcome.

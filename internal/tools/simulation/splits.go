@@ -276,9 +276,12 @@ func (i *injector) retryAcrossSplit(target faultTarget) {
 	client, key := i.NewClient("correlated", others...), fmt.Sprintf("%s-%d", target.key, len(i.History.Operations))
 	unblock := i.blockLinks([]*Node{stale}, i.Nodes, true)
 	increment := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: []byte(key), Delta: 1}
-	Await(i.Cluster, func(done func(*checker.Operation)) { client.Execute(increment, done) })
+	first := Await(i.Cluster, func(done func(*checker.Operation)) { client.Execute(increment, done) })
 	i.splitAt(key, others...)
-	Await(i.Cluster, func(done func(*cutlinev1.Result)) { client.startAttempt(increment, 2, done) })
+	// The history does not record the repetition, which would be the first effect of a refused increment.
+	if first.Outcome != checker.OutcomeRefused {
+		Await(i.Cluster, func(done func(*cutlinev1.Result)) { client.startAttempt(increment, 2, done) })
+	}
 	Await(i.Cluster, func(done func(*checker.Operation)) { client.Get(key, done) })
 	write := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(key+"/register", done) })
 	reader := i.NewClient("correlated", stale)
