@@ -6,10 +6,10 @@
 
 **Cause.** A holder checks its key as often as it renews, and both calls drew on one share of the rate limit.
 
-**Fix.** Checks have a bucket of their own, with the rate of the principal.
+**Fix.** Checks have a bucket of their own, with the rate of the principal, which also pays for the size of long keys. A review found that the first version left that size to the main bucket.
 
 **Failed attempt.** [Admitting a check like a renewal](rate-limit-ends-context-of-held-lock.md) kept the contexts of five locks, but halved the number of locks that a limit sustains.
 
 **Cost.** A principal can send as many gets without values again as its limit allows calls.
 
-**Test.** `TestLockChecksDisplaceNoRenewal`.
+**Tests.** `TestLockChecksDisplaceNoRenewal`, `TestLockChecksPayForLongKeysFromTheirOwnBucket`.

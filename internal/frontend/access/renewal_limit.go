@@ -49,6 +49,15 @@ func (c *Caller) AdmitLockCheck() *cutlinev1.Error {
 	return nil
 }
 
+// ChargeLockCheck is ChargeUnits for the check of a lock.
+func (c *Caller) ChargeLockCheck(unitCount int) {
+	if rate := c.GetRights().rate; rate != 0 && unitCount > 0 {
+		a := c.lockBucket(rate)
+		a.lockCheckUnits += float64(unitCount)
+		a.mutex.Unlock()
+	}
+}
+
 // ChargeRenewal is ChargeUnits for a renewal.
 func (c *Caller) ChargeRenewal(unitCount int) {
 	if rate := c.GetRights().rate; rate != 0 && unitCount > 0 {

@@ -124,6 +124,25 @@ func TestLockChecksDisplaceNoRenewal(t *testing.T) {
 	}
 }
 
+func TestLockChecksPayForLongKeysFromTheirOwnBucket(t *testing.T) {
+	const rate, keyUnits = 100, 4
+	runRateLimited(t, rate, func(t *testing.T, server *Server, ctx context.Context) {
+		marked := metadata.NewIncomingContext(ctx, metadata.Pairs(cutlinev1.LockCheckHeader, "1"))
+		checkCount := 0
+		for range rate {
+			if call, err := server.startCall(marked, cutlinev1.Store_Get_FullMethodName); err == nil {
+				call.chargeRequest(&cutlinev1.GetRequest{Key: make([]byte, keyUnits<<10)})
+				checkCount++
+			}
+		}
+		if checkCount != rate/keyUnits {
+			t.Errorf("%d checks passed, expected %d", checkCount, rate/keyUnits)
+		}
+		_, err := server.startCall(ctx, cutlinev1.Store_Get_FullMethodName)
+		checkSuccess(t, err)
+	})
+}
+
 func TestRenewalsPassDeficitOfLargeResult(t *testing.T) {
 	const rate, deficitSeconds = 100, 20
 	runRateLimited(t, rate, func(t *testing.T, server *Server, ctx context.Context) {

@@ -149,10 +149,12 @@ type guardedCall struct {
 	caller *access.Caller
 	// hasCheckedPin is set once a request has been passed to resolveSnapshotPin.
 	hasCheckedPin bool
+	isLockCheck   bool
 }
 
 func (s *Server) startCall(ctx context.Context, method string) (guardedCall, error) {
 	call := guardedCall{permission: permissions[method], ctx: ctx, server: s, caller: s.getCaller(ctx)}
+	call.isLockCheck = method == cutlinev1.Store_Get_FullMethodName && isLockCheck(ctx)
 	switch {
 	case call.caller == nil:
 		return call, cmp.Or[error](getCallerInfo(ctx).refusal, errNoCaller)
@@ -164,7 +166,7 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 		call.waitForLimit()
 		call.chargeUnits(1)
 		return call, nil
-	case method == cutlinev1.Store_Get_FullMethodName && isLockCheck(ctx):
+	case call.isLockCheck:
 		markMetered(ctx)
 		return call, call.caller.RecordFailure(call.caller.AdmitLockCheck())
 	case call.isRenewal:
@@ -188,9 +190,12 @@ func (c *guardedCall) waitForLimit() {
 }
 
 func (c *guardedCall) chargeUnits(unitCount int) {
-	if c.isRenewal {
+	switch {
+	case c.isLockCheck:
+		c.caller.ChargeLockCheck(unitCount)
+	case c.isRenewal:
 		c.caller.ChargeRenewal(unitCount)
-	} else {
+	default:
 		c.caller.ChargeUnits(unitCount)
 	}
 }
