@@ -63,7 +63,7 @@ contract had changed, and whether the new one is as strict. The reviewer wrote n
 | `TestRecoveredRootAcknowledgesNoChangeFromOneDisk`, new in 0.5 | The revocation with two nodes down is `OUTCOME_UNKNOWN`. | New contract. It must still be applied. |
 | `TestRecoveryContinuesFromAbandonedReplicas`, `TestRecoveryContinuesFromFencedReplica`, `recovery.TestKeptCheckpointIsSourceOnlyWithAllKeys`, new in 0.5 | The plan lists every kept checkpoint. | New contract; still exact. |
 | `client.TestLostOwnWriteIsReportedOnce`, new in 0.5 | Deleted: only the caller's minimum is checked for a loss. | New contract, which `client.TestOwnWriteHidesNoLostMinRevision` and `TestMinRevisionInLostIntervalIsExpired` require. |
-| `client.TestLockContextEndsAfterTakeover`, new in 0.5 | The fake serves the same rows through the unary `Get`. | No assertion changed. |
+| `client.TestLockContextEndsAfterTakeover`, new in 0.5 | The fake serves the same rows through the unary `Get`. | No assertion changed, and it fails without each part of the comparison. |
 | Harness of `tests/knownbugs` | Shared, with free ports; unused code is deleted. | No assertion changed. |
 
 ## Dependence on the machine
@@ -73,4 +73,4 @@ The test now disables the dump of that process.
 
 ## A repeated increment after a refusal
 
-Seed 710011 of `TestRandomFaults` at 4ff5bd5d reported a value that no write explained. `retryAcrossSplit` had repeated an increment outside the history although the cell had refused it, and the row had the revision of that repetition. The step now repeats only an increment that was acknowledged or has an unknown outcome.
+Seed 710011 of `TestRandomFaults` at 4ff5bd5d reported a value that no write explained. `retryAcrossSplit` had repeated an increment outside the history although the cell had refused it, and the row had the revision of that repetition. The step now repeats only an increment that was acknowledged or has an unknown outcome. A separate review confirmed that the key was absent before the repetition, and found the step as strict.
