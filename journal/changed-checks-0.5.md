@@ -74,3 +74,8 @@ The test now disables the dump of that process.
 ## A repeated increment after a refusal
 
 Seed 710011 of `TestRandomFaults` at 4ff5bd5d reported a value that no write explained. `retryAcrossSplit` had repeated an increment outside the history although the cell had refused it, and the row had the revision of that repetition. The step now repeats only an increment that was acknowledged or has an unknown outcome. A separate review confirmed that the key was absent before the repetition, and found the step as strict.
+
+## Keys in doubt in the promise check
+
+`make test-promises-recover` at 4ff5bd5d reported 11 reads at lost revisions. Each was of keys that no transaction had locked, at or below the revision of the source, which [now read](bugs/key-in-doubt-makes-recovery-expire-later-pins.md).
+The response of `Recover` had only the start of the interval for the keys in doubt. It now has `source_revision` and `keys_in_doubt`, and the check compares the results of such reads, which it used to discard.

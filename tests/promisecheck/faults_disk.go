@@ -13,7 +13,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/client"
 )
 
 // copyDisks copies the data directories of nodes while they are paused.
@@ -232,10 +231,11 @@ func (i *Injector) loseMajority(isWholeRegion bool) {
 			if countByState[group.State]++; group.State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE {
 				i.recorder.logEvent("  {%v}", group)
 			}
-			interval := LostInterval{client.Between(string(group.Start), string(group.End)), group.LostAfter, group.LostThrough}
 			i.recorder.updateHistory(func(history *History) {
-				if interval.Through != 0 && !slices.Contains(history.LostIntervals, interval) {
-					history.LostIntervals = append(history.LostIntervals, interval)
+				for _, interval := range listLostIntervals(group) {
+					if interval.Through != 0 && !slices.Contains(history.LostIntervals, interval) {
+						history.LostIntervals = append(history.LostIntervals, interval)
+					}
 				}
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
 
@@ -11,6 +12,18 @@ import (
 type LostInterval struct {
 	Keys           client.Range
 	After, Through int64
+}
+
+// listLostIntervals returns the interval of the keys of group, and the longer one of each range in doubt.
+func listLostIntervals(group *cutlinev1.GroupRecovery) []LostInterval {
+	keys := client.Between(string(group.Start), string(group.End))
+	intervals := []LostInterval{{keys, max(group.LostAfter, group.SourceRevision), group.LostThrough}}
+	for _, inDoubt := range group.KeysInDoubt {
+		if locked := keys.Intersect(client.Between(string(inDoubt.Start), string(inDoubt.End))); !locked.IsEmpty() {
+			intervals = append(intervals, LostInterval{locked, group.LostAfter, group.LostThrough})
+		}
+	}
+	return intervals
 }
 
 // overlapsLoss reports whether a lost interval of keys has a revision from first through last.

@@ -1072,9 +1072,12 @@ type GroupRecovery struct {
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
 	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica. If the cell
 	// has a source and is not empty, it continues from the first one.
-	Checkpoints   []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checkpoints []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Set once a cell is recovered, if only the keys in doubt have lost the revisions above lost_after through source_revision.
+	SourceRevision int64       `protobuf:"varint,16,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	KeysInDoubt    []*KeyRange `protobuf:"bytes,17,rep,name=keys_in_doubt,json=keysInDoubt,proto3" json:"keys_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
@@ -1173,6 +1176,20 @@ func (x *GroupRecovery) GetEarlierIntervals() []*RecoveryInterval {
 func (x *GroupRecovery) GetCheckpoints() []string {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetSourceRevision() int64 {
+	if x != nil {
+		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetKeysInDoubt() []*KeyRange {
+	if x != nil {
+		return x.KeysInDoubt
 	}
 	return nil
 }
@@ -1541,7 +1558,7 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"allowEmpty\x12%\n" +
 	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSource\x12#\n" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodesB\b\n" +
-	"\x06target\"\xd5\x02\n" +
+	"\x06target\"\xb8\x03\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1553,7 +1570,9 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"lost_after\x18\a \x01(\x03R\tlostAfter\x12!\n" +
 	"\flost_through\x18\b \x01(\x03R\vlostThrough\x12I\n" +
 	"\x11earlier_intervals\x18\t \x03(\v2\x1c.cutline.v1.RecoveryIntervalR\x10earlierIntervals\x12 \n" +
-	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\"T\n" +
+	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\x12'\n" +
+	"\x0fsource_revision\x18\x10 \x01(\x03R\x0esourceRevision\x128\n" +
+	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"T\n" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
@@ -1630,6 +1649,7 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*TransactionInDoubt)(nil),       // 20: cutline.v1.TransactionInDoubt
 	(*PinLoss)(nil),                  // 21: cutline.v1.PinLoss
 	(*ChangeId)(nil),                 // 22: cutline.v1.ChangeId
+	(*KeyRange)(nil),                 // 23: cutline.v1.KeyRange
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
@@ -1638,30 +1658,31 @@ var file_cutline_v1_placement_proto_depIdxs = []int32{
 	1,  // 3: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
 	0,  // 4: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
 	18, // 5: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
-	17, // 6: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	21, // 7: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	20, // 8: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
-	3,  // 9: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 10: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 11: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 12: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 13: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
-	12, // 14: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	14, // 15: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	16, // 16: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 17: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 18: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 19: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 20: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 21: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
-	13, // 22: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	15, // 23: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	19, // 24: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	23, // 6: cutline.v1.GroupRecovery.keys_in_doubt:type_name -> cutline.v1.KeyRange
+	17, // 7: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	21, // 8: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	20, // 9: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 10: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 11: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 12: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 13: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 14: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
+	12, // 15: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	14, // 16: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	16, // 17: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 18: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 19: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 20: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 21: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 22: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
+	13, // 23: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	15, // 24: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	19, // 25: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }

@@ -131,6 +131,10 @@ func (s *survey) describeRecovered(
 	if last := len(intervals) - 1; last >= 0 {
 		described.LostAfter, described.LostThrough = intervals[last].After, intervals[last].Through
 		described.EarlierIntervals = convertIntervals(intervals[:last])
+		for _, keys := range intervals[last].InDoubt {
+			described.SourceRevision = intervals[last].SourceRevision
+			described.KeysInDoubt = append(described.KeysInDoubt, &cutlinev1.KeyRange{Start: keys.Start, End: keys.End})
+		}
 	}
 }
 

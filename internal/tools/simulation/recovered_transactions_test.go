@@ -101,7 +101,10 @@ func TestKeyInDoubtExpiresNoSnapshotOfOtherKeys(t *testing.T) {
 		}
 		restartNodes(s.homeNodes...)
 		survivors := s.ListRegionNodes(0)
-		s.RecoverGroups(newPrefixRecovery("r01"), survivors...)
+		response := s.RecoverGroups(newPrefixRecovery("r01"), survivors...)
+		s.require(slices.ContainsFunc(response.Groups, func(group *cutlinev1.GroupRecovery) bool {
+			return len(group.KeysInDoubt) > 0 && group.LostAfter < write.Revision && write.Revision <= group.SourceRevision
+		}), "the recovery {%v} does not report that the other keys keep revision %d", response, write.Revision)
 		s.waitForPut(30*time.Second, otherKey+"2", survivors...)
 		s.requireRowAt(survivors[0], Target{AsOf: write.Revision}, write)
 	})
