@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
@@ -57,6 +58,13 @@ func (s *namespaceStore) GetEmptiedThrough() int64 {
 		return lost[0].Through
 	}
 	return 0
+}
+
+func (s *namespaceStore) FindLossStart(revision int64) (lostAfter int64, isLost bool) {
+	lost, _ := directory.FindNextLostInterval(s.cell.lostIntervals, revision)
+	// No transaction locks a row of a namespace.
+	lost.After = max(lost.After, lost.SourceRevision)
+	return lost.After, lost.Contains(revision) && s.cell.revision > lost.Through
 }
 
 func (s *namespaceStore) GetAuthor() int64 { return s.author }

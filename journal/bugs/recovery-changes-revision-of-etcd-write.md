@@ -4,6 +4,7 @@ Found by independent testing of recovery at a6f3282a. A put that had returned re
 
 **Cause.** The replayed write saw the lost interval, and so reopened the namespace first.
 
-**Fix and cost.** Those of [the aborted transaction](recovery-aborts-committed-transaction-that-source-has.md).
+**Fix and cost.** Those of [the aborted transaction](recovery-aborts-committed-transaction-that-source-has.md). The write, and each transaction that depends on it, is replayed with its own revision.
+The key [cannot keep that revision](replayed-etcd-write-reuses-acknowledged-revision.md) afterwards, unless the source knows the write as committed.
 
 **Test.** `TestReplayedEtcdWriteKeepsItsRevision`.

@@ -29,7 +29,7 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //     themselves do not see the mark, so each gets the result of its own epoch, unless this replica knows that it has
 //     acknowledged none. Another leader may then have given those results to other writes.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3), and reopen
-//     the etcd namespaces.
+//     the etcd namespaces, which renumbers the keys that step 2 has written.
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
 func (r *replica) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,

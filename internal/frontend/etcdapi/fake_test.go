@@ -82,6 +82,8 @@ func (*fakeStore) GetEmptiedThrough() int64         { return 0 }
 func (*fakeStore) GetAuthor() int64                 { return 0 }
 func (*fakeStore) SetAuthor(int64)                  {}
 
+func (*fakeStore) FindLossStart(int64) (int64, bool) { return 0, false }
+
 // fakeBackend serves one namespace to any caller.
 type fakeBackend struct {
 	Backend

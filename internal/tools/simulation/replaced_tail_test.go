@@ -58,8 +58,8 @@ func TestTailOfRunningDeposedLeaderReusesNoEtcdRevision(t *testing.T) {
 	})
 }
 
-func TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision(t *testing.T) {
+func TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		s.require(s.recoverFromDeposedLeader(true), "a compare with the revision of a lost put fails")
+		s.require(!s.recoverFromDeposedLeader(true), "a compare with the revision of a lost put holds")
 	})
 }
