@@ -10,7 +10,7 @@ A region that moved ahead while it was cut off issued revisions above that end. 
 | How the lost nodes got ahead of the survivors | Bound |
 | --- | --- |
 | Before the root lost contact | The lead that the root has recorded, as before. |
-| Later, while a survivor still received the log | That replica continues its last revisions on its monotonic clock. After a restart, a log that is still ahead of the cluster time continues to the wall time of its node, if that shows a plausible downtime. |
+| Later, while a survivor still received the log | That replica continues its last revisions on its monotonic clock. After a restart, the log [continues to the wall time](bugs/lost-interval-omits-step-below-downtime-of-source.md) of its node, if that shows a plausible downtime. |
 | By small steps after the last contact | The budget of those steps: 1 s, which the delay between the surveys covers, and 1/2000 of the silence. |
 | The survivors are behind, as after a suspend | Their wall clocks show it, and the command refuses until an operator has corrected or accepted them. In the simulation it otherwise recovered with an end a minute too early. |
 | By a large step to a wrong time after the last contact | None. |
@@ -82,7 +82,18 @@ These further options were rejected on paper.
 - Nodes that return could extend the interval to their last revision. The new epoch may have used those revisions by then, and published cuts would stop being readable (I5). Destroyed nodes never return.
 - A source that has restarted could add the whole silence of the cell to its last revision. With correct clocks, a region that was cut off for a day would then accept no write for a further day.
 
-`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` and `TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource` show the remaining cases.
+`TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` shows the remaining case.
 
-The second lies outside the proof. A restarted source whose log is no longer ahead could still use its wall clock. One wrong clock would then stop the writes of the recovered cell for up to 7 days,
-so that needs a durable pair of a revision and a wall time, and the silence of the cell as a limit. It is not built. Nor is the residue option with tokens that start with their epoch, which would remove its last objection.
+## Residues, with tokens that start with their epoch
+
+The best remaining design drops premise 4 in two ways. Revisions of unconfirmed time use one residue modulo 8, which all other revisions skip and a recovered cell refuses. External resources get a new
+token that starts with the number of recoveries. It was worked out against the code, and not built, because it cannot be complete and adds errors to runs with correct clocks.
+
+| Request | Result with that design |
+| --- | --- |
+| A resource that compares `Token.Revision`, as the manual of 0.4 tells it to | Still wrong, by the proof above. Only programs that change to the new token gain. |
+| A read as of a plain time that the lost epoch has answered | Still wrong, unless an unconfirmed region serves no snapshots. Any root replica can become a source, so one dead machine after a power loss would stop backups until it is replaced. |
+| A read as of the present microsecond, after any recovery | One in 8 is `EXPIRED`, without end: the lost nodes can have restarted any number of times. The manual promises that times outside the interval read as before. |
+| A scan as of an acknowledged revision of another cell that was unconfirmed, as after each isolated restart | `EXPIRED` in every recovered cell, for the same reason. |
+
+So it would turn a wrong answer that needs two faults outside the model into refusals after every recovery, and keep two of its forms.

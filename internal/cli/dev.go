@@ -41,8 +41,10 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 			if config.Plan, err = layout.buildPlan(command); err != nil {
 				return err
 			}
+			// All nodes have the wall clock of this machine, and may have been stopped for weeks.
+			config.ServerArguments = []string{"--accept-time", time.Now().UTC().Format(time.RFC3339)}
 			if isProfiling {
-				config.ServerArguments = []string{"--profiling"}
+				config.ServerArguments = append(config.ServerArguments, "--profiling")
 			}
 			if command.Flags().Changed("replace-after") {
 				config.ServerArguments = append(config.ServerArguments, "--replace-after", replacementDelay.String())

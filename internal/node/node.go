@@ -336,7 +336,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, ClientLoops: n.Loops.Client,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 		BuildHealthReport: n.BuildHealthReport, RefreshDirectory: n.newDirectoryRefresh(),
-		StatusWorkers: executors.NewExecutor("status", 1),
+		StatusWorkers: executors.NewExecutor("status", 1), GetUnconfirmedDowntime: n.clock.GetUnconfirmedDowntime,
 	}, n.GetDirectory())
 	n.traces = tracing.NewService(tracing.Config{
 		Endpoint: n.endpoint, Clock: n.clock, Recorders: n.Gateway.ListRecorders(), GetDirectory: n.GetDirectory,

@@ -140,7 +140,11 @@ func (n *Node) describeClockOffset() string {
 	if offset.Abs() <= health.MaxClockOffset {
 		return ""
 	}
-	return "has a clock offset: its wall clock is " + health.DescribeOffset(offset) + " cluster time"
+	message := "has a clock offset: its wall clock is " + health.DescribeOffset(offset) + " cluster time"
+	if n.clock.GetUnconfirmedDowntime() != 0 {
+		message += "; it refuses writes until the clocks are corrected, or one node is restarted with --accept-time"
+	}
+	return message
 }
 
 // getClockOffset returns the wall clock minus cluster time, or 0 while cluster time is not valid.

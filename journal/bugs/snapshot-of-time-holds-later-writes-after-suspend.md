@@ -9,9 +9,17 @@
 **Fix.** The elapsed time of a node includes the difference between `CLOCK_BOOTTIME` and that clock, so a suspend is a pause. Each reading compares the wall
 clock with the monotonic one, and measures the difference again when they diverge, so not even the first write after a resume is behind.
 
-**Failed attempts and what remains.** If a hypervisor stops both clocks, or after 7 days of downtime, the nodes see only wall clocks that have jumped, as when
-those are wrong (`TestKnownBugOnlyRegionStaysBehindAfterUnmeasuredSuspend`). Both options were rejected on paper. Following wrong clocks makes snapshots of
-times wrong too, and for good. Refusing reads of times refuses those of revisions as well, and with them every backup.
+**What remains.** [A start after a long downtime](only-region-writes-at-recorded-time-after-long-downtime.md) is fixed for a cluster of one region. Two cases have no complete fix.
+
+- A hypervisor stops all clocks (`TestKnownBugOnlyRegionStaysBehindAfterUnmeasuredSuspend`). Until time synchronization corrects the wall clocks, the nodes have the inputs of a run without
+  the stop, and must acknowledge writes. Afterwards they see only wall clocks that have jumped, as when those are wrong.
+- A region starts in a partition after 7 days. It has the inputs of a start with wrong clocks in a minority of regions, which is tolerated, so it must accept writes (I8) and must not follow those clocks.
+
+| Option for the time after the jump | Why it was rejected, on paper |
+| --- | --- |
+| Follow the wall clocks | Wrong ones make snapshots of times wrong too, and [for good](clock-step-was-permanent.md). |
+| Refuse reads of times | Requests for a time and for a revision are identical, so it refuses every backup too. |
+| Refuse writes, as after a start | One step of the time server would stop a running cluster until an operator acts, and the writes before the step stay misdated. |
 
 **Cost.** Each reading of the elapsed time also reads the wall clock. That was not measured.
 

@@ -30,18 +30,36 @@ func (s *survey) boundLostRevisions(lost lostCell) (bound int64) {
 	return bound
 }
 
-// continueLogAcrossDowntime returns the wall time of the node of survivor if the lost voters may have followed it, or
-// else 0. LogTime omits the downtime of a replica that has restarted. A log that is ahead of the cluster time shows that
-// its region has stepped to wall clocks which are ahead, and those have kept running.
+// continueLogAcrossDowntime returns the time that the lost voters can have reached if they have followed the wall clock
+// of the node of survivor, or else 0. LogTime omits the downtime of a replica that has restarted.
 func (s *survey) continueLogAcrossDowntime(survivor *replicaReport) int64 {
 	report := s.reports[survivor.ID.GetNode()]
 	logTime := max(survivor.Position, survivor.LogTime)
 	clusterTime, _ := s.findMedianTimes()
-	isLogAhead := clusterTime != 0 && logTime > clusterTime+clock.MaxRegionOffset
-	if isLogAhead && clock.IsPlausibleDowntime(report.WallTime-logTime) {
+	if clusterTime == 0 || !clock.IsPlausibleDowntime(report.WallTime-logTime) {
+		return 0
+	}
+	if logTime > clusterTime+clock.MaxRegionOffset {
+		// The region has stepped to wall clocks which are ahead, and those have kept running.
 		return report.WallTime
 	}
-	return 0
+	if survivor.Position > report.RecordedTime+clock.MaxRegionOffset || report.WallTime <= clusterTime+clock.MaxRegionOffset {
+		// The log has continued since the start of the node, or no clock shows a step.
+		return 0
+	}
+	// The wall clock may also have become wrong on this node alone. A step that the log has and the root lacks is at most
+	// the distance of their positions.
+	return min(report.WallTime, clusterTime+survivor.Position-s.findReportedPosition(survivor.Keys.Start))
+}
+
+// findReportedPosition returns the highest position of key in the latest cuts of the survivors, or 0.
+func (s *survey) findReportedPosition(key []byte) (position int64) {
+	for _, report := range s.reports {
+		if len(report.CutPositions.Values) > 0 {
+			position = max(position, report.CutPositions.GetPosition(key))
+		}
+	}
+	return position
 }
 
 // findMedianTimes returns the lower medians of the nodes with a valid cluster time, or zeros.

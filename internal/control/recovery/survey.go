@@ -7,6 +7,7 @@ import (
 
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -22,6 +23,10 @@ type nodeReport struct {
 	// ClusterTime is 0 unless the cluster time of the node is valid.
 	ClusterTime int64 `json:"cluster_time,omitempty"`
 	WallTime    int64 `json:"wall_time,omitempty"`
+	// RecordedTime is clock.Cluster.GetRecordedTime.
+	RecordedTime int64 `json:"recorded_time,omitempty"`
+	// CutPositions holds those of the latest cut, if the node has a replica of the root.
+	CutPositions cut.Positions `json:"cut_positions,omitzero"`
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 	// PendingRoots holds the unresolved recoveries of the root, and IsRootAdmitted whether its replica serves despite them.
@@ -89,7 +94,10 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 				CorruptCheckpoints: s.config.ListCorruptCheckpoints(),
 			}
 			reading := s.config.Clock.GetReading()
-			report.WallTime = reading.WallTime
+			report.WallTime, report.RecordedTime = reading.WallTime, s.config.Clock.GetRecordedTime()
+			if latest := s.config.GetLatestCut(); latest != nil {
+				report.CutPositions = latest.Positions
+			}
 			if reading.Trust == clock.TrustValid {
 				report.ClusterTime = reading.ClusterTime
 			}

@@ -97,6 +97,8 @@ func (f *fixture) createGateway(t testing.TB, endpoint *peer.Endpoint, node peer
 		t.Fatal(err)
 	}
 	f.Gateway = New(Config{
+		GetUnconfirmedDowntime: func() time.Duration { return 0 },
+
 		Background:  flow.NewThrottle(flow.ThrottleConfig{GetElapsed: node.Clock.GetElapsed, PostAfter: node.Loop.PostAfter}),
 		Endpoint:    endpoint,
 		Host:        host,

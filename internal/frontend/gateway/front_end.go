@@ -258,6 +258,9 @@ func (f *FrontEnd) prepareWrite(c *call) *cutlinev1.Error {
 	const maxDeadlineLead = int64(cutlinev1.MaxTimeout/time.Microsecond) + clock.MaxSkew
 	operation, now := c.operation, f.clusterTime
 	afterRevision := operation.AfterRevision
+	if err := f.gateway.checkDowntime(operation); err != nil {
+		return err
+	}
 	switch {
 	case now == 0:
 		return errClockNotValid

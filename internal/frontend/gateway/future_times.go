@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
@@ -22,4 +24,15 @@ func (g *Gateway) selectFutureTimeCode(requested, maxLead int64) cutlinev1.Error
 		return cutlinev1.ErrorCode_ERROR_CODE_INVALID
 	}
 	return codeUnavailable
+}
+
+// checkDowntime refuses a write whose revision may be days before its real time. Reads wait for advances and for the
+// cleanup of transactions, which decide no new write.
+func (g *Gateway) checkDowntime(operation *cutlinev1.Operation) *cutlinev1.Error {
+	downtime := g.config.GetUnconfirmedDowntime()
+	if downtime == 0 || operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type.IsCleanupStep() {
+		return nil
+	}
+	return cutlinev1.Errorf(codeUnavailable, "the cluster has started with wall clocks that are %v ahead of its recorded time; "+
+		"correct them, or if they are right, restart one node with --accept-time", downtime.Round(time.Hour))
 }

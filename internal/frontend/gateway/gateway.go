@@ -53,6 +53,8 @@ type Config struct {
 	Background *flow.Throttle
 	// ClientLoops are those of Endpoint. There is at least one.
 	ClientLoops []executor.Loop
+	// GetUnconfirmedDowntime is clock.Cluster.GetUnconfirmedDowntime.
+	GetUnconfirmedDowntime func() time.Duration
 	// GetDiskFreeBytes is safe for concurrent use.
 	GetDiskFreeBytes func() int64
 	// BuildHealthReport is safe for concurrent use.

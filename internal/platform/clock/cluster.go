@@ -70,6 +70,8 @@ type Cluster struct {
 	mayStartAlone       atomic.Bool
 	// isRecordedTimeNeeded is set once the wall clocks of a starting region have been below start.lastTime.
 	isRecordedTimeNeeded atomic.Bool
+	// unconfirmedDowntime is the result of GetUnconfirmedDowntime, in microseconds.
+	unconfirmedDowntime atomic.Int64
 
 	// The remaining fields belong to the caller of Adjust.
 	start startState
@@ -166,7 +168,12 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 		adjusted = min(adjusted, own.ClusterTime-tolerance)
 		c.requestSurvey()
 	}
+	adjusted, downtime := c.settleDowntime(adjusted, own, readings, regions)
 	c.updateMajorityTime(adjusted, regions)
+	// A write must not get the earlier time, so the downtime is set before the new time, and cleared after it.
+	if downtime != 0 {
+		c.unconfirmedDowntime.Store(downtime)
+	}
 	switch lead := own.ClusterTime - adjusted; {
 	case own.Trust != TrustValid:
 	case lead > maxStep:
@@ -182,6 +189,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	}
 	c.offset.Store(adjusted - readAt.Microseconds())
 	c.trust.Store(uint32(TrustValid))
+	c.unconfirmedDowntime.Store(downtime)
 }
 
 // catchUpAlone steps a valid clock without regional readings to the time of most regions, if it is far behind that,

@@ -17,7 +17,12 @@ type startState struct {
 	waitingSince time.Duration
 	// rejectedOffset, unless 0, is the higher time of a tie at the start, minus elapsed time.
 	rejectedOffset int64
+	// isDowntimeUnknown is set while the wall clocks of the only region have been implausible since the start.
+	isDowntimeUnknown bool
 }
+
+// GetRecordedTime returns the last cluster time that the node had recorded before its start.
+func (c *Cluster) GetRecordedTime() int64 { return c.start.lastTime }
 
 // PermitStartAlone lets the clock become valid without a regional peer. The source of a recovery may be the
 // last node of its region, and no other can join before the root has a valid time.
@@ -90,6 +95,32 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 		selected = max(usedTime, corrected)
 	}
 	return joinTime(own, selected, selected), isAgreed || hasTimedOut
+}
+
+// GetUnconfirmedDowntime returns the lead of most wall clocks if the only region has started at its recorded time
+// although they show a downtime above maxPlausibleDowntime, and otherwise 0. Either time may be the right one, so a
+// revision of either could put a write on the wrong side of a snapshot of a time. It returns to 0 once an operator
+// has corrected or accepted the wall clocks.
+func (c *Cluster) GetUnconfirmedDowntime() time.Duration {
+	return time.Duration(c.unconfirmedDowntime.Load()) * time.Microsecond
+}
+
+// settleDowntime returns the cluster time instead of now, and the next result of GetUnconfirmedDowntime. If the only
+// region has started with implausible wall clocks, it takes the step of that start once they are plausible. A node that
+// has been running has measured its time, and a region among others learns it from them.
+func (c *Cluster) settleDowntime(now int64, own Reading, readings []Reading, regions RemoteRegions) (settled, downtime int64) {
+	if len(regions) > 0 || own.Trust == TrustValid && !c.start.isDowntimeUnknown {
+		return now, 0
+	}
+	lead := getMedianWallTime(readings) - now
+	c.start.isDowntimeUnknown = !IsPlausibleDowntime(lead)
+	switch {
+	case lead > maxPlausibleDowntime:
+		return now, lead
+	case own.Trust == TrustValid && lead > MaxWallClockLead:
+		return now + lead, 0
+	}
+	return now, 0
 }
 
 // resolveStartTie accepts wallTime, the median of the region, if it is the time that lost a tie at

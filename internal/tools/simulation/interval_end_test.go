@@ -192,11 +192,31 @@ func TestLostIntervalCoversStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
 	})
 }
 
-// The cluster time has passed the log of the source, which therefore shows no lead.
-func TestKnownBugLostIntervalOmitsStepBelowDowntimeOfSource(t *testing.T) {
+// The cluster time has passed the log of the source, so only its wall clock shows the lead.
+func TestLostIntervalCoversStepBelowDowntimeOfSource(t *testing.T) {
 	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
 		lostThrough, revision := s.recoverFromRestartedSource(lostRegionLead)
-		s.require(lostThrough < revision, "the interval ends at %d, and has revision %d, so the known bug is fixed", lostThrough, revision)
-		s.require(lostThrough <= s.GetTrueTime(), "the interval ends at %d, with a lead, so the known bug is fixed", lostThrough)
+		// The lost voters have answered a get, and the recovery must also cover their time since then.
+		lostTime := s.GetTrueTime() + (lostRegionLead - 5*time.Second).Microseconds()
+		s.require(lostThrough >= max(revision, lostTime), "the interval ends at %d, and omits revision %d or time %d", lostThrough, revision, lostTime)
+	})
+}
+
+func TestWrongClockOfRestartedSourceDelaysNoWrite(t *testing.T) {
+	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
+		s.StopLoad()
+		region, gateways := s.ListRegionNodes(2), s.ListRegionNodes(1)
+		source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
+		source.Kill()
+		lostNodes := excludeNodes(region, source)
+		for _, victim := range lostNodes {
+			victim.Destroy()
+		}
+		source.Machine.StepClock(24 * time.Hour)
+		s.Scheduler.RunFor(lostRegionLead)
+		source.Start()
+		s.Scheduler.RunFor(2 * time.Second)
+		recovered := s.recoverCell(gateways...)
+		s.require(recovered.LostThrough <= s.GetTrueTime()+time.Second.Microseconds(), "the interval {%v} ends in the future", recovered)
 	})
 }
