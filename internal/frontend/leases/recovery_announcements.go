@@ -79,16 +79,27 @@ func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.R
 	read := s.newOperation(cutlinev1.OperationReadLeaseKeys, cellKeys.Start, &arguments, s.config.GetElapsed()+releaseTimeout)
 	s.executeOperation(read, func(result *cutlinev1.Result) {
 		reader := codec.NewReader(result.Row.GetValue())
-		releases := leasing.ReadReleasedLeases(reader)
+		releases, dropped := leasing.ReadReleases(reader)
 		if result.Error != nil || reader.Finish() != nil {
 			done(false)
 			return
 		}
+		search := &droppedEndSearch{service: s, recovery: recovery, cellKeys: cellKeys, dropped: dropped, done: done}
+		if len(result.NextKey) > 0 {
+			search.cellKeys.End = result.NextKey
+			search.done = func(hasSucceeded bool) {
+				if hasSucceeded {
+					s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done)
+				} else {
+					done(false)
+				}
+			}
+		}
 		s.repeatEnds(releases, func(hasSucceeded bool) {
-			if hasSucceeded && len(result.NextKey) > 0 {
-				s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done)
+			if hasSucceeded {
+				search.searchLeases(recovery.Keys)
 			} else {
-				done(hasSucceeded)
+				done(false)
 			}
 		})
 	})
