@@ -25,7 +25,8 @@ const (
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
 // It fails with ErrConditionFailed if no group needs a recovery or has had one, if request.StoppedNodes lacks one of
 // the SilentNodes of the plan or names a node that answers, or if the called node runs an earlier release.
-// It may be repeated after any error.
+// It may be repeated after any error. If the root has its majority, a request for it with StoppedNodes and without
+// AcceptDataLoss confirms that those nodes have not recovered it, and returns no groups.
 // If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.
 func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
 	response, err := c.callRecover(ctx, request)

@@ -26,7 +26,10 @@ Each group continues from its surviving replica or mirror with the most recent l
 silent node of those groups. You assert that these nodes are stopped for good, and not only cut off.
 Recover the root before any cell. The command may be repeated after an interruption. The exit code is 4
 if --stopped lacks a node or names one that answers, or if no group needs a recovery or has had one.
-A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 20s.`,
+A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 20s.
+
+If the root has its majority, --root --stopped without --accept-data-loss confirms that the root has not
+been recovered on those nodes. A restarted root then accepts changes again, and nothing is lost.`,
 		Example: "  cutline recover --prefix r01/\n  cutline recover --prefix r01/ --accept-data-loss --stopped r01-n0,r01-n1,r01-n2",
 		Args:    cobra.ExactArgs(0),
 	}
@@ -52,6 +55,9 @@ A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 
 		}
 		if response == nil {
 			return err
+		}
+		if err == nil && len(response.Groups) == 0 {
+			return options.printResult(object{{"confirmed", true}}, "The root is confirmed, and nothing was lost.")
 		}
 		if err := cmp.Or(options.printRecoveries(response), err); err != nil {
 			return err

@@ -46,7 +46,7 @@ func (n *Node) startRecoveryService() {
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
 		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins, KnowsRootRecoveries: n.knowsRootRecoveries,
-		InspectCheckpoints: n.inspectKeptCheckpoints, ListCorruptCheckpoints: n.listCorruptCheckpoints,
+		InspectCheckpoints: n.inspectKeptCheckpoints, ListCorruptCheckpoints: n.listCorruptCheckpoints, ConfirmRoot: n.confirmRoot,
 	})
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
 	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
@@ -122,7 +122,7 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	}) || len(newest.ListMirrors()) > 0
 	// The endpoint gets each directory after the node, so it is asked first.
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
-		hasMirrors && n.endpoint.KnowsRecoveriesOf(awaited)
+		hasMirrors && n.endpoint.KnowsRecoveriesOf(awaited) && n.excludesRootInSilentRegion()
 	current := n.GetDirectory()
 	if knowsRecoveries && current.RecoveryVersion == 0 {
 		return false
@@ -142,7 +142,8 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	}
 	// Each replica whose node is silent may have become the source of a later epoch.
 	n.isolationWarning.Do(func() {
-		n.config.Logger.Warn("mirrored cells wait for the nodes of their replicas, because they may have been recovered")
+		n.config.Logger.Warn("mirrored cells wait for the nodes of their replicas and for one node of each region, " +
+			"because they may have been recovered")
 	})
 	return true
 }

@@ -138,7 +138,7 @@ func (n *Node) encodePendingRecoveries() (encoded []byte) {
 func (n *Node) storePendingRecovery(pending recovery.Pending, confirmsRoot bool, done func()) {
 	entry := n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), true)
 	if confirmsRoot {
-		n.rootKnowledge.isConfirmed.Store(true)
+		n.confirmRoot()
 	}
 	if entry.isDurable.Load() {
 		done()

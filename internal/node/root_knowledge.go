@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +25,23 @@ type rootKnowledge struct {
 // knowsRootRecoveries is recovery.Config.KnowsRootRecoveries.
 func (n *Node) knowsRootRecoveries() bool {
 	if !n.rootKnowledge.isConfirmed.Load() && n.endpoint.KnowsRootRecoveries() {
-		n.rootKnowledge.isConfirmed.Store(true)
+		n.confirmRoot()
 	}
 	// A reply adds its pending recoveries before it counts.
 	return n.rootKnowledge.isConfirmed.Load() && !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
+}
+
+// confirmRoot is recovery.Config.ConfirmRoot.
+func (n *Node) confirmRoot() { n.rootKnowledge.isConfirmed.Store(true) }
+
+// excludesRootInSilentRegion reports whether no silent region can have recovered the root. That root could have
+// recovered a cell without any of its replicas, and the majority of the earlier root would know of neither.
+func (n *Node) excludesRootInSilentRegion() bool {
+	if n.endpoint.HaveAllRegionsReplied() || n.knowsRootRecoveries() {
+		return true
+	}
+	n.queryRootEpoch(n.getRootEpoch())
+	return false
 }
 
 func (n *Node) getRootEpoch() directory.Epoch {
@@ -44,9 +58,19 @@ func (n *Node) checkRootRecoveries(epoch directory.Epoch) *cutlinev1.Error {
 		return nil
 	}
 	n.queryRootEpoch(epoch)
+	const format = "the root accepts no change of pins, rules, grants or namespaces, because it may have been recovered before node %s has started"
+	var silentNames []string
+	for _, id := range n.endpoint.ListSilentRootWitnesses() {
+		if silent := n.GetDirectory().GetNode(id); silent != nil {
+			silentNames = append(silentNames, silent.Name)
+		}
+	}
+	if len(silentNames) == 0 {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, n.config.Identity.Name)
+	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the root accepts no change of pins, rules, grants or namespaces, because it may have been recovered before node %s "+
-			"has started; connect the nodes that are down, or decommission them if they are lost", n.config.Identity.Name)
+		format+"; connect the silent nodes, or, if no `recover --root` has run on them, confirm that with `cutline recover --root --stopped %s`",
+		n.config.Identity.Name, strings.Join(silentNames, ","))
 }
 
 // learnRootRecoveries gets the knowledge after a start, while other root replicas still have it. It runs on controlLoop.
@@ -65,7 +89,7 @@ func (n *Node) queryRootEpoch(epoch directory.Epoch) {
 	}
 	for _, other := range directory.ListNodes(n.GetDirectory().Root.ListReplicas()) {
 		if other != n.endpoint.GetNodeID() {
-			n.Recovery.ConfirmRootEpoch(other, epoch, func() { knowledge.isConfirmed.Store(true) })
+			n.Recovery.ConfirmRootEpoch(other, epoch, n.confirmRoot)
 		}
 	}
 }

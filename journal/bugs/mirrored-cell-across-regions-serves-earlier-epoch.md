@@ -10,9 +10,7 @@ of the recovery.
 
 **Fix.** A cell with mirrors awaits all its replicas, and also a majority of the root, which has stored each recovery of a cell.
 
-**Failed attempts and what remains.** The case of `--allow-empty` remains if the returning nodes also have a superseded majority of the root
-(`TestKnownBugEmptiedMirroredCellServesWithSupersededRoot`). They receive the same messages as after a restart of all nodes while one region is down. Awaiting
-every region would then stop all mirrored cells of the cluster, so it was rejected on paper.
+That did not cover [a superseded majority of the root](emptied-mirrored-cell-serves-beside-superseded-root.md).
 
 **Cost.** Such a cell cannot restart while one of its regions is down, unless a node of another region has kept running, or its rule gives up the mirrors.
 

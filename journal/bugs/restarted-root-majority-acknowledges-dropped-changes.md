@@ -10,9 +10,8 @@
 from each region, and not only from each root replica, because a superseded root replaces its silent replicas. The knowledge passes between root replicas, and a
 `recover` command confirms it.
 
-**Failed attempts and what remains.** The first gate refused all rules. A lost region could then never be decommissioned, because that needs a rule which moves
-its keys; such a rule now passes. One silent zone is tolerated, or three nodes could change nothing after a power loss that has destroyed one. Survivors in a
-single zone look the same, so that case remains (`TestKnownBugRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesChanges`).
+**Failed attempts.** The first gate refused all rules. A lost region could then never be decommissioned, because that needs a rule which moves
+its keys; such a rule now passes. It also tolerated [one silent zone](root-without-only-surviving-zone-acknowledges-changes.md).
 
 **Cost.** After a restart of all nodes while a region is down, settings cannot be changed until that region answers, or is recovered or decommissioned.
 

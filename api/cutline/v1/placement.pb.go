@@ -949,6 +949,7 @@ type RecoverRequest struct {
 	ReplaceSource bool `protobuf:"varint,5,opt,name=replace_source,json=replaceSource,proto3" json:"replace_source,omitempty"`
 	// The names of the nodes that are stopped for good. A request with accept_data_loss fails as CONDITION_FAILED unless
 	// it lists all RecoverResponse.silent_nodes, and no node that answers.
+	// Without accept_data_loss, and for a root that has its majority, they confirm that none of them has recovered it.
 	StoppedNodes  []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -35,6 +35,8 @@ type call struct {
 	StartInterval time.Duration `json:"start_interval,omitempty"`
 	// ConfirmsRoot also comes with StorePending, and is the result of command.confirmsRoot.
 	ConfirmsRoot bool `json:"confirms_root,omitempty"`
+	// ConfirmedRootEpoch is an operator's statement that the root has no later epoch. Release 0.4 ignores it.
+	ConfirmedRootEpoch *directory.Epoch `json:"confirmed_root_epoch,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory and HeldPins.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
@@ -140,6 +142,8 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(nil, nil)
 		case request.GetSavedVersion:
 			respond(json.Marshal(s.buildSavedVersion()))
+		case request.ConfirmedRootEpoch != nil:
+			respond(nil, s.acceptRootConfirmation(*request.ConfirmedRootEpoch))
 		case request.StorePending != nil:
 			since := s.config.Clock.GetElapsed() - request.StartInterval
 			s.config.StorePending(*request.StorePending, request.ConfirmsRoot, func() {

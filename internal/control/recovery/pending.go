@@ -92,23 +92,6 @@ func (c *command) storePending(
 	})
 }
 
-// confirmsRoot reports whether the operator has stated that no silent node runs a later epoch of the root: by recovering
-// the root, or by naming each silent root replica, and a node of each silent region, as stopped.
-func (c *command) confirmsRoot() bool {
-	if c.survey.isLimitedToCopies || c.request.GetRoot() {
-		return !c.survey.isLimitedToCopies
-	}
-	cluster, isCovered := c.survey.cluster, make(map[string]bool)
-	for _, node := range cluster.Nodes {
-		isKnown := c.survey.reports[node.ID] != nil || slices.Contains(c.request.StoppedNodes, node.Name)
-		if !isKnown && node.IsActive() && cluster.Root.HasNode(node.ID) {
-			return false
-		}
-		isCovered[node.Region] = isCovered[node.Region] || isKnown
-	}
-	return !slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool { return node.IsActive() && !isCovered[node.Region] })
-}
-
 // checkStoredPending returns an error if survivor may tell, or may have told, a silent replica of planned that there
 // is no recovery. response is its storedPending, or nil.
 func (c *command) checkStoredPending(planned *plan, survivor directory.NodeID, response []byte) error {

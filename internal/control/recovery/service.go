@@ -46,8 +46,10 @@ type Config struct {
 	// GetSavedRecoveryVersion returns the RecoveryVersion of the directory on the disk of the node.
 	GetSavedRecoveryVersion func() uint64
 	// StorePending makes the node report pending to starting nodes, and calls done, on any goroutine, once that is durable.
-	// confirmsRoot makes KnowsRootRecoveries true.
+	// confirmsRoot has the effect of ConfirmRoot.
 	StorePending func(pending Pending, confirmsRoot bool, done func())
+	// ConfirmRoot makes KnowsRootRecoveries true, except while a recovery of the root is pending.
+	ConfirmRoot func()
 	// ListPending returns the stored and received recoveries that are unresolved.
 	ListPending func() []Pending
 	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.
@@ -141,6 +143,10 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 		}
 		planned, err := c.survey.planRecovery(c.request)
 		if c.commitTailsOfCopies(func() { c.surveyAndPlan(next) }) {
+			return
+		}
+		if c.isRootConfirmation() {
+			c.sendRootConfirmation()
 			return
 		}
 		if err == nil && planned.lacksReplica && !c.needsCheckpoints {

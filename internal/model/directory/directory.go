@@ -48,6 +48,8 @@ type Node struct {
 	// CertificateIssuedAt is the latest issue time that a certificate of the node has stated while that time was in the
 	// future, or 0. RevokedAt covers it. It needs FeatureLevelCheckedState.
 	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`
+	// IsFormerRootNode is set once the root has removed a replica from the node. It needs FeatureLevelCorrectedApply.
+	IsFormerRootNode bool `json:"is_former_root_node,omitempty"`
 	// FeatureLevel is the level that the node last advertised.
 	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
 }

@@ -13,7 +13,7 @@ import (
 // started node therefore knows all recoveries only once it has the directory that its replies name, and these come
 //
 //   - from a node of another region that knows all recoveries, or
-//   - from the nodes of all root replicas, because each recovery needs one of them, and from each other region.
+//   - from all nodes that have or have had a root replica, because each recovery needs one of them, and from each other region.
 
 // recoveryQueryTickCount is the number of ticks between two rounds of queries.
 const recoveryQueryTickCount = 2
@@ -90,16 +90,22 @@ func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
 	return hasReplies && e.hasReportedRecoveries()
 }
 
-// KnowsRootRecoveries is KnowsRecoveriesOf for the root. An operator excuses a silent node by decommissioning it.
+// KnowsRootRecoveries reports whether the directory has every recovery of the root that preceded the start of this node.
+// It excuses no dead zone, but an operator excuses a silent node by decommissioning it.
 func (e *Endpoint) KnowsRootRecoveries() bool {
-	cluster := e.directory.Load()
-	awaited := slices.DeleteFunc(slices.Clone(cluster.Root.ListReplicas()), func(replica directory.ReplicaID) bool {
-		return !cluster.GetNode(replica.GetNode()).IsActive()
-	})
 	if e.KnowsAllRecoveries() || e.recoveries.hasCompleteRegionalReply.Load() && e.hasReportedRecoveries() {
 		return true
 	}
-	return e.KnowsRecoveriesOf(awaited) && e.haveAllRegionsReplied(cluster)
+	return len(e.ListSilentRootWitnesses()) == 0 && e.hasRootMajorityReplied(e.directory.Load()) && e.hasReportedRecoveries()
+}
+
+// ListSilentRootWitnesses returns the nodes whose replies KnowsRootRecoveries lacks, and schedules their queries.
+func (e *Endpoint) ListSilentRootWitnesses() []directory.NodeID {
+	return e.querySilentNodes(e.directory.Load().ListMissingRootWitnesses(e.hasReplied))
+}
+
+func (e *Endpoint) hasReplied(node directory.NodeID) bool {
+	return node == e.config.Self || e.getPeer(node).hasRecoveryReply.Load()
 }
 
 // haveOtherZonesReplied is false if silent is nil.
@@ -114,16 +120,10 @@ func (e *Endpoint) haveOtherZonesReplied(cluster *directory.Directory, silent *d
 	return len(witnesses) > 0 && len(e.querySilentNodes(witnesses)) == 0
 }
 
-// haveAllRegionsReplied reports whether each region with an active node has sent a reply. The replies of the root
-// replicas do not imply that, because a superseded root replaces its silent replicas like any other.
-func (e *Endpoint) haveAllRegionsReplied(cluster *directory.Directory) bool {
-	hasReplied := map[string]bool{cluster.GetNode(e.config.Self).Region: true}
-	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; !hasReplied[node.Region] && !node.Retired {
-			hasReplied[node.Region] = e.getPeer(node.ID).hasRecoveryReply.Load()
-		}
-	}
-	return !slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool { return node.IsActive() && !hasReplied[node.Region] })
+// HaveAllRegionsReplied reports whether each region with an active node has sent a reply, and the directory has the
+// recoveries that the replies name.
+func (e *Endpoint) HaveAllRegionsReplied() bool {
+	return len(e.directory.Load().ListMissingRegionWitnesses(e.hasReplied)) == 0 && e.hasReportedRecoveries()
 }
 
 func (e *Endpoint) hasRootMajorityReplied(cluster *directory.Directory) bool {
@@ -173,7 +173,7 @@ func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 		return node.Region == ownRegion || node.Retired
 	})
 	hasRootReplies := len(e.querySilentNodes(directory.ListNodes(cluster.Root.ListReplicas()))) == 0
-	hasReplies := knowledge.hasCompleteReply || hasRootReplies && e.haveAllRegionsReplied(cluster)
+	hasReplies := knowledge.hasCompleteReply || hasRootReplies && len(e.ListSilentRootWitnesses()) == 0
 	if hasReplies && e.hasReportedRecoveries() {
 		knowledge.isComplete.Store(true)
 		return

@@ -219,7 +219,7 @@ func (s *State) updateMembership(update *MembershipUpdate) *cutlinev1.Error {
 	if isCell {
 		next.SetMembership(cellIndex, update.Membership)
 	} else {
-		next.Root = update.Membership
+		next.SetRootMembership(update.Membership)
 	}
 	next.Version++
 	s.Directory = next

@@ -78,13 +78,33 @@ func TestRootThatReturnsInIsolationAcknowledgesNoChange(t *testing.T) {
 	})
 }
 
+// confirmRoot names stoppedNodes as stopped, without accepting a loss.
+func (s *scenario) confirmRoot(gateway *Node, stoppedNodes ...*Node) error {
+	request := newRootRecovery()
+	request.AcceptDataLoss = false
+	for _, stopped := range stoppedNodes {
+		request.StoppedNodes = append(request.StoppedNodes, stopped.Identity.Name)
+	}
+	_, err := s.requestRecovery(request, gateway)
+	return err
+}
+
 func TestRootAcceptsChangesAfterRestartsWithoutOneNode(t *testing.T) {
 	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
 		s.StopLoad()
 		s.Nodes[2].PowerLoss()
 		restartNodes(s.Nodes[:2]...)
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), s.Nodes[:2]...)
+		s.require(s.confirmRoot(s.Nodes[0], s.Nodes[1:]...) != nil, "a confirmation that names a running node has succeeded")
+		s.requireRootRefusesChanges("refused", s.Nodes[0])
+		s.requireSuccess(s.confirmRoot(s.Nodes[0], s.Nodes[2]))
 		s.requireRootAcceptsChanges("accepted", s.Nodes[0])
+		for _, restarted := range s.Nodes[:2] {
+			restartNodes(restarted)
+			s.Scheduler.RunFor(2 * failoverTimeout)
+		}
+		s.requireRootAcceptsChanges("restarted", s.Nodes[0])
+		s.require(s.Nodes[0].GetRunning().GetDirectory().RecoveryVersion == 0, "the confirmation has recovered a group")
 	})
 }
 
@@ -170,15 +190,34 @@ func TestMirroredCellAwaitsMajorityOfRoot(t *testing.T) {
 	})
 }
 
-// This test passes while its entry in the README's known issues is true.
-func TestKnownBugEmptiedMirroredCellServesWithSupersededRoot(t *testing.T) {
+func TestEmptiedMirroredCellAwaitsRegionOfRecoveredRoot(t *testing.T) {
 	runSeeds(t, newEmptyRecoveryOptions(3), func(s *scenario) {
-		s.waitForLeader(RecoveryTimeout, s.cell.ID, s.returnAfterEmptyRecovery()...)
+		s.requireNoAdmission(RecoveryTimeout, s.cell.ID, s.returnAfterEmptyRecovery())
 	})
 }
 
-// This test passes while its entry in the README's known issues is true.
-func TestKnownBugRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesChanges(t *testing.T) {
+func TestMirroredCellServesOnceSilentRegionIsConfirmedAsStopped(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		key, voters, stopped := formatKey(s.cell, "key"), s.ListRegionNodes(2), s.ListRegionNodes(0)
+		write := s.waitForPut(failoverTimeout, key, voters...)
+		s.Scheduler.RunFor(time.Second)
+		cutPower(s.Nodes)
+		restartNodes(excludeNodes(s.Nodes, stopped...)...)
+		s.waitForLeader(RecoveryTimeout, rootID, excludeNodes(s.Nodes, stopped...)...)
+		s.require(s.confirmRoot(voters[0], excludeNodes(stopped, s.ListReplicaNodes(rootID)...)...) != nil,
+			"a confirmation that omits the silent root replicas has succeeded")
+		s.requireNoAdmission(5*time.Second, s.cell.ID, voters)
+		s.requireSuccess(s.confirmRoot(voters[0], stopped...))
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "confirmed"), voters...)
+		restartNodes(voters...)
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "restarted"), voters...)
+		s.requireValue(write, voters...)
+	})
+}
+
+func TestRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesNoChange(t *testing.T) {
 	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
 		s.StopLoad()
 		survivor, majority := s.Nodes[2], s.Nodes[:2]
@@ -187,7 +226,33 @@ func TestKnownBugRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesChanges(t *t
 		s.partitionNodes(survivor)
 		startMajority()
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), majority...)
-		s.requireRootAcceptsChanges("dropped", majority[0])
+		s.requireRootRefusesChanges("refused", majority[0])
+	})
+}
+
+func TestRootThatReplacesOnlySurvivorAcknowledgesNoChange(t *testing.T) {
+	options := newSingleRegionRecoveryOptions()
+	options.NodesPerRegion = 6
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(time.Second)
+		survivor := s.ListReplicaNodes(rootID)[2]
+		lostNodes := excludeNodes(s.Nodes, survivor)
+		startLostNodes := cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivor)
+		s.partitionNodes(survivor)
+		startLostNodes()
+		s.WaitUntil(2*RecoveryTimeout, "the superseded root has no replica on the survivor", func() bool {
+			return !slices.ContainsFunc(lostNodes, func(lost *Node) bool {
+				return lost.GetRunning() == nil || lost.GetRunning().GetDirectory().Root.HasNode(survivor.GetID())
+			})
+		})
+		s.Scheduler.RunFor(2 * time.Second)
+		s.requireRootRefusesChanges("replaced", lostNodes[0])
+		restartNodes(lostNodes...)
+		s.waitForLeader(RecoveryTimeout, rootID, lostNodes...)
+		s.requireRootRefusesChanges("restarted", lostNodes[0])
 	})
 }
 
