@@ -61,6 +61,25 @@ A region is cut off, and a principal writes to one of its cells. In one executio
 The argument holds for writes. The two promises alone would permit a maximum age of the grants for reads. That would stop all readers of an isolated region, against invariant I8, and
 a revoked writer could still read through conditions and transactions. Test: `TestCutOffNodeHonoursRevokedGrantUntilItReconnects`.
 
+## A second review of two limits
+
+This review checked the rollback and the restarted majority against the requirements alone. Two sentences apply: "During partitions, cells with a majority keep accepting writes",
+and "No crash of a minority of any cell or of the root loses it". Neither promises anything for a disk that loses fsynced data, or for a forced recovery. The first has no exception for a restart.
+
+| Case | Verdict |
+| --- | --- |
+| A rollback that no reachable node has seen | It follows. B and C have the disks and messages of a run in which B lost power and A is cut off, and must serve. |
+| The majority of a cell restarts, and reaches no node that knows of its recovery | It follows, for the same reason. A lease or a wait for the root would stop it in a partition. |
+| A reachable node knows of either, but is no witness | It did not follow: asking costs no promise. [Fixed](bugs/restart-asks-only-its-witnesses.md). |
+| The writes are dropped when the epochs meet | It follows. Both epochs may have acknowledged a conditional put of one version, and published cuts are final. `fenced/` keeps the writes. |
+| A reachable root has a cut with the rolled-back write, but no node has a later stamp of that disk | It does not follow, and is open. See below. |
+| A restarted majority of the root acknowledges settings | It did not follow, because only cells must accept writes. [Fixed](bugs/root-without-only-surviving-zone-acknowledges-changes.md). |
+| A restarted majority of the root seals cuts, which later read as lost | It does not follow strictly, because cuts may be delayed in a partition. But the same messages arrive after a power loss that one machine does not survive. Waiting would then stop cuts, scans and collection until an operator acts, and one silent part must not freeze the cuts. No code was tried. |
+
+The first case that does not follow and is open needs a snapshot from the last second or so before B stopped, because B sends its stamp to another region twice a second.
+B and C could refuse if the position at the root is above every revision in their logs. They must do so before an election, whose first entry supersedes the log of A.
+Each admission with a silent voter would then load the cell and ask the root, and a wrong comparison across a split, a merge or a lost interval would stop an intact majority. No code was tried.
+
 ## What did not move
 
 Encryption at rest is a missing feature, and the manual describes volume encryption. All other known issues are bugs.

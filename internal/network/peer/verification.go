@@ -17,6 +17,8 @@ import (
 //
 // Nodes that return after a recovery of their groups would admit each other too. Each reply therefore
 // names the directory version of the last recovery, and the verification lasts until this node has it.
+//
+// Any other node may know of a rollback or a recovery too, so all are asked before a silent witness times out.
 
 const (
 	// verificationTimeout bounds the wait for silent witnesses, so that an isolated region restarts.
@@ -92,6 +94,21 @@ func (e *Endpoint) tickVerification(now time.Duration) {
 	e.removePendingWitnesses(func(directory.NodeID) bool { return now >= verification.deadline })
 	for _, witness := range verification.pendingWitnesses {
 		e.sendStampQuery(witness)
+	}
+	if len(verification.pendingWitnesses) > 0 && now >= verification.deadline-verificationTimeout/2 {
+		e.queryOtherNodes()
+	}
+}
+
+// queryOtherNodes asks each node that has not replied, and is no pending witness.
+func (e *Endpoint) queryOtherNodes() {
+	if e.tickCount%recoveryQueryTickCount != 0 {
+		return
+	}
+	for _, node := range e.directory.Load().Nodes {
+		if !node.Retired && !e.hasReplied(node.ID) && !slices.Contains(e.verification.pendingWitnesses, node.ID) {
+			e.sendStampQuery(node.ID)
+		}
 	}
 }
 
