@@ -185,6 +185,23 @@ func TestEarlierReleaseClients(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseCannotBackUpEmptiedNamespace(t *testing.T) {
+	t.Parallel()
+	path := getReleasePath(t, latestRelease)
+	c := startCluster(t, devcluster.Config{RegionCount: 3, NoDelay: true, Plan: provision.Plan{CellCount: 3}})
+	c.runNamespaceCommand("create", "acme", "--region", "r02")
+	c.openAsAdministrator("acme").putValue("key", "1")
+	c.runRelease(path, "backup", t.TempDir(), "--cut", fmt.Sprint(c.waitForCompleteCut().GetCut())).requireExitCode(t, 0)
+
+	c.killRegion("r02")
+	c.recoverGroups("--prefix", "", "--allow-empty", "--timeout", "1m")
+	c.runWrite("put", "r02/marker", "1", "--timeout", "1m")
+	cutNumber := fmt.Sprint(c.waitForCompleteCut().GetCut())
+	c.runRelease(path, "backup", t.TempDir(), "--cut", cutNumber).requireMessage(t, 2, "which a recovery has emptied")
+	c.runRelease(path, "backup", t.TempDir(), "--cut", cutNumber, "--prefix", "r02/").requireExitCode(t, 0)
+	c.runCommand("backup", t.TempDir(), "--cut", cutNumber).requireExitCode(t, 0)
+}
+
 // outdatedCluster is three processes whose cluster an outdated release has created.
 type outdatedCluster struct {
 	t         *testing.T

@@ -31,10 +31,11 @@ func (r *restorer) refillNamespaces(ctx context.Context, store *client.Client) e
 	for _, target := range listed {
 		hasPrefix := func(source Namespace) bool { return bytes.Equal(source.Prefix, target.Prefix) }
 		isCandidate := target.Name != "" && target.Usage == nil && target.State != cutlinev1.NamespaceState_NAMESPACE_STATE_DELETING
-		if !isCandidate || !slices.ContainsFunc(backedUp, hasPrefix) {
+		sourceIndex := slices.IndexFunc(backedUp, hasPrefix)
+		if !isCandidate || sourceIndex < 0 {
 			continue
 		}
-		if err := r.refillNamespace(ctx, store, target); ctx.Err() != nil || err != nil && r.hasOnlyNamespaces() {
+		if err := r.refillNamespace(ctx, store, target, backedUp[sourceIndex].IsUnused); ctx.Err() != nil || err != nil && r.hasOnlyNamespaces() {
 			return fmt.Errorf("load namespace %q: %w", target.Name, cmp.Or(err, ctx.Err()))
 		} else if err != nil {
 			// The other keys do not depend on the cell of this namespace.
@@ -44,14 +45,20 @@ func (r *restorer) refillNamespaces(ctx context.Context, store *client.Client) e
 	return nil
 }
 
-func (r *restorer) refillNamespace(ctx context.Context, store *client.Client, target *client.Namespace) error {
+// refillNamespace loads target. isUnused is the Namespace.IsUnused of the backup.
+func (r *restorer) refillNamespace(ctx context.Context, store *client.Client, target *client.Namespace, isUnused bool) error {
 	source := namespaceBackup{backups: r.check.backups, sections: namespace.ListBackupSections(target.Prefix)}
 	state := source.readSection(source.sections.State)
-	if state.readRow() && !namespace.IsCompleteState(state.row.Value) {
+	switch hasState := state.readRow(); {
+	case state.err != nil:
+		return state.err
+	case hasState && !namespace.IsCompleteState(state.row.Value):
 		r.deviations.addDeviation("namespaces were not loaded, because the backup holds only a part of a large write", target.Name)
 		return nil
-	} else if state.err != nil {
-		return state.err
+	case !hasState && !isUnused && target.WasEmptied:
+		r.deviations.addDeviation("namespaces stay closed, because the backup of release 0.4 has none of their rows and may follow "+
+			"the recovery; restore an earlier backup, or delete and create them if they were never used", target.Name)
+		return nil
 	}
 	c := converter{store: store, namespace: target}
 	err := c.startRefill(ctx)

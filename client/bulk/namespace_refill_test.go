@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -27,23 +28,58 @@ func (fullNamespaceNode) LoadNamespace(context.Context, *cutlinev1.LoadNamespace
 	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the namespace is full")
 }
 
-func TestFailedRefillOfNamespaceDoesNotStopRestore(t *testing.T) {
+// startNamespaceNode serves node until the end of the test, and returns a client of it.
+func startNamespaceNode(t *testing.T, node cutlinev1.NamespacesServer) *client.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	server := grpc.NewServer()
 	cutlinev1.RegisterStoreServer(server, new(scriptedNode))
-	cutlinev1.RegisterNamespacesServer(server, fullNamespaceNode{})
+	cutlinev1.RegisterNamespacesServer(server, node)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	store, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}, UseGRPCStream: true})
 	requireNoError(t, err)
-	defer func() { _ = store.Close() }()
+	t.Cleanup(func() { _ = store.Close() })
+	return store
+}
 
+func TestFailedRefillOfNamespaceDoesNotStopRestore(t *testing.T) {
+	store := startNamespaceNode(t, fullNamespaceNode{})
 	backup := &Manifest{}
 	backup.Namespaces = []Namespace{{Prefix: keyspace.BuildNamespacePrefix("r02", 1)}}
 	r := &restorer{check: chainCheck{backups: chain{backup}}}
 	if err := r.refillNamespaces(t.Context(), store); err != nil || r.deviations.buildError() == nil {
 		t.Errorf("the refill returned %v, with the deviations %v; expected only a deviation", err, r.deviations.buildError())
+	}
+}
+
+// emptiedNamespaceNode has one emptied namespace, and records whether a load has opened it.
+type emptiedNamespaceNode struct {
+	fullNamespaceNode
+	isOpen atomic.Bool
+}
+
+func (n *emptiedNamespaceNode) ListNamespaces(ctx context.Context, _ *cutlinev1.ListNamespacesRequest) (*cutlinev1.ListNamespacesResponse, error) {
+	response, err := n.fullNamespaceNode.ListNamespaces(ctx, nil)
+	response.Namespaces[0].WasEmptied = true
+	return response, err
+}
+
+func (n *emptiedNamespaceNode) LoadNamespace(_ context.Context, request *cutlinev1.LoadNamespaceRequest) (*cutlinev1.LoadNamespaceResponse, error) {
+	n.isOpen.Store(request.IsLast)
+	return &cutlinev1.LoadNamespaceResponse{IsRefilled: true, RefillId: 1}, nil
+}
+
+func TestRestoreOpensNamespaceWithoutRowsOnlyIfItWasUnused(t *testing.T) {
+	for _, isUnused := range []bool{false, true} {
+		node := new(emptiedNamespaceNode)
+		backup := &Manifest{}
+		backup.Namespaces = []Namespace{{Prefix: keyspace.BuildNamespacePrefix("r02", 1), IsUnused: isUnused}}
+		r := &restorer{check: chainCheck{backups: chain{backup}}, refilledPrefixes: map[string]bool{}}
+		requireNoError(t, r.refillNamespaces(t.Context(), startNamespaceNode(t, node)))
+		if deviations := r.deviations.buildError(); node.isOpen.Load() != isUnused || (deviations == nil) != isUnused {
+			t.Errorf("with IsUnused %t, isOpen is %t, and the deviations are %v", isUnused, node.isOpen.Load(), deviations)
+		}
 	}
 }
 

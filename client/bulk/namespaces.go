@@ -22,6 +22,9 @@ type Namespace struct {
 	Name       string `json:"name"`
 	Prefix     []byte `json:"prefix"`
 	QuotaBytes int64  `json:"quota_bytes"`
+	// IsUnused states that the namespace has no rows because it was never written, and not because of a recovery.
+	// Release 0.4 omits it.
+	IsUnused bool `json:"is_unused,omitempty"`
 
 	// createdAt and wasEmptied are set while the backup is written.
 	createdAt  int64
@@ -53,7 +56,10 @@ func (m *Manifest) addNamespaces(
 			continue
 		}
 		isSelected[namespace.Name] = true
-		m.Namespaces = append(m.Namespaces, Namespace{namespace.Name, namespace.Prefix, namespace.QuotaBytes, namespace.CreatedAt, namespace.WasEmptied})
+		m.Namespaces = append(m.Namespaces, Namespace{
+			Name: namespace.Name, Prefix: namespace.Prefix, QuotaBytes: namespace.QuotaBytes,
+			createdAt: namespace.CreatedAt, wasEmptied: namespace.WasEmptied,
+		})
 	}
 	m.DefaultNamespaces = slices.DeleteFunc(slices.Clone(defaults), func(selection *cutlinev1.DefaultNamespace) bool {
 		return !isSelected[selection.Namespace] && m.getRange() != client.Range{}
@@ -74,7 +80,8 @@ func (m *Manifest) checkUnnamedRows(parts []backupPart) {
 	}
 	m.omitEmptiedNamespaces(hasRows)
 	isUnnamed := maps.Clone(hasRows)
-	for _, named := range m.Namespaces {
+	for index, named := range m.Namespaces {
+		m.Namespaces[index].IsUnused = !hasRows[string(named.Prefix)]
 		delete(isUnnamed, string(named.Prefix))
 	}
 	maps.DeleteFunc(isUnnamed, func(prefix string, isInRange bool) bool {

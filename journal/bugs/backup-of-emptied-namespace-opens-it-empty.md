@@ -8,8 +8,14 @@
 
 **Fix.** A list derives `was_emptied` from the lost intervals in the directory, so it needs no answer of the cell. A backup omits, and reports, such a namespace without a state row in the snapshot, and one whose load had not ended there.
 
-**Cost.** One new field of the API. The backup still exits 0, because it lacks nothing that the cluster has. The backup command of 0.4 does not read the field.
+**Cost.** One new field of the API. The backup still exits 0, because it lacks nothing that the cluster has.
 
-**Open.** The command of 0.4 still writes such a backup, and the restore does not notice that. The script of this name in `tests/knownbugs/testdata` shows it.
+**The command of 0.4** does not read that field, and so still wrote such a backup. Two changes end that.
 
-**Tests.** `TestBackupOmitsNamespacesThatAwaitRefill`, `TestGetEmptiedThrough`.
+- A node recognizes its calls, as it does those of 0.3, and refuses a range with a namespace that was ever emptied. A refill does not end the refusal, because the snapshot may precede it.
+- The manifest marks a namespace that was never written (`is_unused`). A restore into a live cluster opens an emptied namespace without rows only with that mark. This covers the backups
+  from before the upgrade, and a command that has changed its node between two calls. A new cluster cannot tell, and gets an empty namespace from such a backup; it can be created again from an earlier one.
+
+They cost an upgrade of the command after such a recovery. An unused namespace in a backup of 0.4 stays closed, and the restore exits 1 with the step.
+
+**Tests.** `TestBackupOmitsNamespacesThatAwaitRefill`, `TestGetEmptiedThrough`, `TestRestoreOpensNamespaceWithoutRowsOnlyIfItWasUnused`, `tests.TestEarlierReleaseCannotBackUpEmptiedNamespace`.

@@ -30,6 +30,8 @@ const (
 	calledListAccess
 	// calledCurrentMethod stands for a call that v0.3 does not make.
 	calledCurrentMethod
+	// calledListNamespaces is one of those. The backup of v0.4 makes it, and also sets calledGetSettings.
+	calledListNamespaces
 )
 
 func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
@@ -44,7 +46,9 @@ func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
 		if request.KnowsAllSettings || getRestoreAttempt(ctx) != "" {
 			call = calledCurrentMethod
 		}
-	case *cutlinev1.ListNamespacesRequest, *cutlinev1.GetRestoreRequest:
+	case *cutlinev1.ListNamespacesRequest:
+		call = calledCurrentMethod | calledListNamespaces
+	case *cutlinev1.GetRestoreRequest:
 		call = calledCurrentMethod
 	default:
 		return next(ctx, request)
@@ -55,20 +59,42 @@ func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
 	return next(ctx, request)
 }
 
-// hasOutdatedCalls reports whether the connection of ctx has made all of calls, and none of a later release than v0.3.
+// hasOutdatedCalls reports whether the connection of ctx has made all of calls. Unless calls has calledCurrentMethod, it
+// must have made none of a later release than v0.3.
 func hasOutdatedCalls(ctx context.Context, calls uint32) bool {
 	connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccount)
 	return exists && connection.backupCalls.Load()&(calls|calledCurrentMethod) == calls
 }
 
-// refuseLossyBackup returns an error if the call of ctx is from the backup of v0.3, and that would omit a setting of keys.
+// refuseEmptiedNamespace returns an error if keys has a readable namespace that a recovery has emptied. The backup of
+// v0.4 would name it even in a snapshot from before its refill, and a restore would then open it without its keys.
+func refuseEmptiedNamespace(current *directory.Directory, rights *access.Rights, keys keyspace.Range) error {
+	for index := range current.Namespaces {
+		described := describeNamespace(current, &current.Namespaces[index])
+		if rows := keyspace.NewPrefixRange(described.Prefix); described.WasEmptied && rows.Overlaps(keys) && rights.HasRange(access.Read, rows) {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+				"this client has release 0.4, and its backup could hold namespace %q, which a recovery has emptied, as an empty store; "+
+					"upgrade the cutline command or the Go client (another gRPC client avoids this check with knows_all_settings in GetSettings)",
+				described.Name)
+		}
+	}
+	return nil
+}
+
+// refuseLossyBackup returns an error if the call of ctx is from the backup of v0.3, and that would omit a setting of keys,
+// or from the backup of v0.4, and refuseEmptiedNamespace fails.
 func (s *Server) refuseLossyBackup(ctx context.Context, keys keyspace.Range) error {
+	const settingsCalls = calledGetSettings | calledListAccess
 	backend, err := s.getBackend()
-	if err != nil || !hasOutdatedCalls(ctx, calledGetSettings|calledListAccess) {
+	isRelease04 := hasOutdatedCalls(ctx, settingsCalls|calledCurrentMethod|calledListNamespaces)
+	if err != nil || !isRelease04 && !hasOutdatedCalls(ctx, settingsCalls) {
 		return err
 	}
 	current := backend.access.GetDirectory()
 	rights := s.getCaller(ctx).GetRights()
+	if isRelease04 {
+		return refuseEmptiedNamespace(current, rights, keys)
+	}
 	// The refusal must not disclose the settings of other keys.
 	isLossy := rights.HasRange(access.Read, keys) && slices.ContainsFunc(current.Rules, func(rule directory.Rule) bool {
 		hasOtherCount := rule.ReplicaCount != 0 && rule.ReplicaCount != current.ResolveRule(nil).ReplicaCount
