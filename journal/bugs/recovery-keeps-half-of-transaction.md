@@ -8,10 +8,13 @@ Found by independent testing of recovery at a6f3282a. After a recovery from a la
 so traffic between healthy cells cannot displace its last ones. The plan collects those above `lost_after`. It sets `has_more_transactions` unless each surviving cell has a replica
 that has applied all its entries since then.
 
-**Rejected.** A flag in each version would list every transaction of the outage, also those between healthy cells. The keys of the other parts in each version would multiply the size of the history.
+The queues were at first only in memory, so the plan named nothing once all replicas of the surviving part had restarted. Each checkpoint of a cross-cell cell now stores the last 2 MiB of its parts, before the
+replicated state, and the log has the later ones. A copy of the checkpoint carries them to a new replica. A merge in the lost interval makes the list incomplete, because the node may lack the parts of the absorbed cell.
 
-**Cost.** Up to 16 MiB for each node, two allocations for each part, and one more round of calls in `recover`.
+**Rejected.** A file for the whole node would have to be written before each checkpoint of any cell, and would not follow a move. A flag in each version would list every transaction of the outage, also those between healthy cells. The keys of the other parts in each version would multiply the size of the history.
 
-**Open.** The queues are not durable, and the rest of a transaction is not applied if its home has already forgotten the decision.
+**Cost.** Up to 16 MiB for each node, two allocations for each part, and one more round of calls in `recover`. From `FeatureLevelCorrectedApply`, up to 2 MiB in each checkpoint of a cross-cell cell.
 
-**Tests.** `TestRecoveryPlanNamesSurvivingPartOfCompletedTxn`, `TestBusyCellDisplacesNoPartOfLostCell`; `TestKnownBugRestartedSurvivorsNameNoPartOfCompletedTxn`.
+**Limit.** The lost part itself is a write of the lost interval, and no survivor has its values.
+
+**Tests.** `TestRecoveryPlanNamesSurvivingPartOfCompletedTxn`, `TestBusyCellDisplacesNoPartOfLostCell`, `TestRestartedSurvivorsNamePartOfCompletedTxn`, `TestCheckpointKeepsPartsOfItsCellWithinLimit`.

@@ -108,12 +108,17 @@ func (c *committedParts) listParts(lostKeys keyspace.Range, lostAfter int64) (pa
 	return parts, isComplete
 }
 
-// ListLoadedRevisions returns the revision at which each local replica was loaded. ListCommittedParts has none of the
-// parts that it had applied by then.
+// ListLoadedRevisions returns the revision of each local replica through which ListCommittedParts may lack its parts,
+// or those of a cell that it has absorbed.
 func (m *Manager) ListLoadedRevisions() map[directory.GroupID]int64 {
 	revisions := make(map[directory.GroupID]int64)
 	for id, hosted := range m.registry.Load().byID {
 		revisions[id] = hosted.loadedRevision
+		for _, split := range hosted.ListSplits() {
+			if split.Merge != nil {
+				revisions[id] = max(revisions[id], split.Revision)
+			}
+		}
 	}
 	return revisions
 }

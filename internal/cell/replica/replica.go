@@ -63,7 +63,7 @@ type replica struct {
 	group   raftGroup
 	loop    *eventLoop
 	history *history.History
-	// loadedRevision is that of the cell before this process has applied any entry to it.
+	// loadedRevision is that of the cell before the first entry whose parts the node has, in memory or in a checkpoint.
 	loadedRevision int64
 	// The loop holds cellMutex to change the content of cell, and other goroutines to read it.
 	cell *cell.Cell
@@ -123,29 +123,39 @@ func (m *Manager) Load(group *multiraft.Group, store *checkpoint.Store) (multira
 
 // openHistory returns the history in config.Store, and its cell without records.
 func openHistory(config history.Config, hashSeed uint64) (*history.History, *cell.Cell, error) {
+	versions, restored, _, err := openHistoryWithParts(config, hashSeed)
+	return versions, restored, err
+}
+
+// openHistoryWithParts is openHistory, and also returns the result of cutSavedParts.
+func openHistoryWithParts(config history.Config, hashSeed uint64) (*history.History, *cell.Cell, *stateWithParts, error) {
 	versions, err := history.Open(config)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	state, err := versions.ReadState()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
+	}
+	saved, state, err := cutSavedParts(state)
+	if err != nil {
+		return nil, nil, nil, err
 	}
 	restored, err := cell.Restore(state, hashSeed, config.Memory)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if flushed := versions.GetFlushedRevision(); flushed != restored.GetRevision() {
 		restored.Release()
-		return nil, nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d",
+		return nil, nil, nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d",
 			codec.ErrCorrupt, flushed, restored.GetRevision())
 	}
 	versions.SetRange(restored.GetRange())
-	return versions, restored, nil
+	return versions, restored, saved, nil
 }
 
 func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replica, error) {
-	versions, restored, err := openHistory(history.Config{
+	versions, restored, saved, err := openHistoryWithParts(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
 		ReadAhead:           &m.readAhead,
@@ -163,6 +173,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	}
 	loaded := m.newReplica(group.GetID(), versions, restored)
 	loaded.group = group
+	loaded.restoreCommittedParts(saved)
 	return loaded, nil
 }
 

@@ -92,7 +92,7 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	flush.IsLagging = r.manager.pendingFlushCount.Add(1) > laggingFlushCount ||
 		r.history.GetUnflushedBytes() > laggingFlushFactor*r.getFlushBytes()
 	r.config.FlushWorkers.Post(func() {
-		err := flush.Run(metadata, state)
+		err := flush.Run(metadata, r.addCommittedParts(state))
 		r.manager.pendingFlushCount.Add(-1)
 		state.Release()
 		done(err)

@@ -60,15 +60,20 @@ func TestRecoveryPlanNamesSurvivingPartOfCompletedTxn(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestartedSurvivorsNameNoPartOfCompletedTxn(t *testing.T) {
+func TestRestartedSurvivorsNamePartOfCompletedTxn(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		s.loseRegionAfter(1, func() { s.commitTransfer() })
+		var revision int64
+		s.loseRegionAfter(1, func() { revision = s.commitTransfer() })
 		// The survivors write checkpoints meanwhile, so they do not replay the transaction.
-		s.Scheduler.RunFor(2 * time.Minute)
-		restartNodes(s.homeNodes...)
-		s.Scheduler.RunFor(10 * time.Second)
-		plan := s.planRecovery("r01")
-		s.require(len(plan.Transactions) == 0 && plan.HasMoreTransactions, "the plan is %v", plan)
+		for range 2 {
+			s.Scheduler.RunFor(2 * time.Minute)
+			restartNodes(s.homeNodes...)
+			s.Scheduler.RunFor(10 * time.Second)
+			plan := s.planRecovery("r01")
+			listed := plan.Transactions
+			s.require(len(listed) == 1 && string(listed[0].Key) == s.homeKey && listed[0].CommittedAt == revision &&
+				!plan.HasMoreTransactions, "the plan is %v; expected key %q at revision %d", plan, s.homeKey, revision)
+		}
 	})
 }
 
