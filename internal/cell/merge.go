@@ -42,7 +42,7 @@ const (
 type MergeEntry struct {
 	Step MergeStep
 	Time int64
-	// Merge is zero in a ResetStep and a KeepStep.
+	// Merge is zero in a ResetStep. In a KeepStep it has only AuthorID, which needs directory.FeatureLevelCorrectedApply.
 	Merge directory.Merge
 	// Export is the encoded Export of a StageStep.
 	Export []byte
@@ -86,6 +86,8 @@ func DecodeMergeEntry(data []byte) (MergeEntry, error) {
 type MergeState struct {
 	// IsAutomaticChild is set if an automatic split has created the cell, until a KeepStep.
 	IsAutomaticChild bool
+	// KeepAuthorID is the author of the KeepStep that has cleared IsAutomaticChild, or 0.
+	KeepAuthorID uint32
 	// Open is the merge that has frozen the cell or is staged in it, or nil. OpenRevision is that of this step.
 	Open         *directory.Merge
 	OpenRevision int64
@@ -166,7 +168,10 @@ func (c *Cell) ApplyMerge(entry MergeEntry) (absorbed *Export, err error) {
 	}
 	switch step := entry.Step; {
 	case step == KeepStep:
-		state.IsAutomaticChild = false
+		if state.IsAutomaticChild {
+			state.IsAutomaticChild = false
+			state.KeepAuthorID = merge.AuthorID
+		}
 	case phase == MergeUnknown && (step == FreezeStep || step == StageStep):
 		err = c.openMerge(merge, entry.Export)
 	case phase != MergeOpen || step == FreezeStep || step == StageStep:
@@ -221,7 +226,7 @@ func (c *Cell) openMerge(merge *directory.Merge, export []byte) error {
 }
 
 func (c *Cell) closeMerge() {
-	c.merge = MergeState{IsAutomaticChild: c.merge.IsAutomaticChild, lastID: c.merge.lastID}
+	c.merge = MergeState{IsAutomaticChild: c.merge.IsAutomaticChild, KeepAuthorID: c.merge.KeepAuthorID, lastID: c.merge.lastID}
 }
 
 // refuseEntry is applyEntry for a frozen cell. The left cell may own the keys by now.
@@ -236,10 +241,15 @@ func (c *Cell) refuseEntry(entry *DecodedEntry, observer Observer) {
 
 // prependMergeState puts merge, unless it is zero, before the start of an encoded State.
 func prependMergeState(state []byte, merge MergeState) []byte {
-	if !merge.IsAutomaticChild && merge.lastID == 0 {
+	// The lowest bit of origin is IsAutomaticChild.
+	origin := uint64(merge.KeepAuthorID) << 1
+	if merge.IsAutomaticChild {
+		origin |= 1
+	}
+	if origin == 0 && merge.lastID == 0 {
 		return state
 	}
-	buffer := codec.AppendUint(codec.AppendBool([]byte{mergeStateMarker}, merge.IsAutomaticChild), merge.lastID)
+	buffer := codec.AppendUint(codec.AppendUint([]byte{mergeStateMarker}, origin), merge.lastID)
 	buffer = codec.AppendInt(buffer, merge.OpenRevision)
 	if merge.Open != nil {
 		buffer = codec.AppendBytes(merge.Open.AppendTo(buffer), merge.export)
@@ -253,7 +263,10 @@ func cutMergeState(encoded []byte) (merge MergeState, state []byte) {
 		return merge, encoded
 	}
 	reader := codec.NewReader(encoded[1:])
-	merge = MergeState{IsAutomaticChild: reader.ReadBool(), lastID: reader.ReadUint(), OpenRevision: reader.ReadInt()}
+	origin := reader.ReadUint()
+	merge = MergeState{
+		IsAutomaticChild: origin&1 != 0, KeepAuthorID: uint32(origin >> 1), lastID: reader.ReadUint(), OpenRevision: reader.ReadInt(),
+	}
 	if merge.OpenRevision != 0 {
 		merge.Open = directory.ReadMerge(reader)
 		merge.export = bytes.Clone(reader.ReadBytes())

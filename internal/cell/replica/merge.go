@@ -105,6 +105,8 @@ func (r *replica) findMergeObstacle(merge *directory.Merge) string {
 		return "is moving"
 	case r.split.isPurging || r.split.requestedKey != nil || len(r.split.children) > 0:
 		return "is splitting"
+	case r.id == merge.Right && r.group.IsLeader() && r.hasUnrecordedBoundary():
+		return "has a requested split that the root has not recorded"
 	case r.id == merge.Left && r.manager.IsRefusingGrowth():
 		return "has a replica on a node without space"
 	case merge.IsAutomatic && (!r.isCool() || !r.isSmall()):
@@ -117,6 +119,12 @@ func (r *replica) findMergeObstacle(merge *directory.Merge) string {
 		}
 	}
 	return ""
+}
+
+// hasUnrecordedBoundary reports whether a merge would delete an author that the audit log lacks.
+func (r *replica) hasUnrecordedBoundary() bool {
+	cluster := r.manager.cluster.Load()
+	return r.cell.GetMergeState().KeepAuthorID != 0 && cluster != nil && cluster.LacksKeptBoundary(r.id, r.cell.GetRange().Start)
 }
 
 func (r *replica) isMergeStepDue(request *MergeRequest, status *MergeStatus) bool {
@@ -153,7 +161,7 @@ func (r *replica) proposeMergeEntry(entry cell.MergeEntry) {
 
 // keepFirstKey answers a request for a split at the first key of the cell. Unlike a follower, the leader knows whether
 // a merge has removed that boundary.
-func (r *replica) keepFirstKey() *cutlinev1.Error {
+func (r *replica) keepFirstKey(authorID uint32) *cutlinev1.Error {
 	switch state := r.cell.GetMergeState(); {
 	case !r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges):
 		return nil
@@ -162,7 +170,11 @@ func (r *replica) keepFirstKey() *cutlinev1.Error {
 	case state.IsFrozen():
 		return r.newFrozenError()
 	case state.IsAutomaticChild:
-		r.proposeMergeEntry(cell.MergeEntry{Step: cell.KeepStep})
+		entry := cell.MergeEntry{Step: cell.KeepStep}
+		if r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply) {
+			entry.Merge.AuthorID = authorID
+		}
+		r.proposeMergeEntry(entry)
 		return newUnavailableError("cell %d is exempting its first key from automatic merges", r.id)
 	}
 	return nil

@@ -71,7 +71,7 @@ func (m *Manager) RequestSplit(id directory.GroupID, authorID uint32, key []byte
 func (r *replica) requestSplit(authorID uint32, key []byte) *cutlinev1.Error {
 	switch keys := r.cell.GetRange(); {
 	case bytes.Equal(key, keys.Start):
-		return r.keepFirstKey()
+		return r.keepFirstKey(authorID)
 	case bytes.Equal(key, keys.End) && !r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges):
 		return nil
 	case !keys.Contains(key):

@@ -87,6 +87,8 @@ type Service struct {
 	cells  map[directory.GroupID]*cellState
 	// runningCount is the number of cells with isRunning.
 	runningCount int
+	// isReportingBoundary is set while a call of reportKeptBoundary waits for the root.
+	isReportingBoundary bool
 }
 
 type cellState struct {
@@ -128,6 +130,9 @@ func (s *Service) checkCells() {
 		return !state.isRunning && !state.isExporting && now > max(state.dueAt, state.failedAt, state.openedAt)+maxBackoff
 	})
 	for led := range s.config.Replicas.ScanLedCells {
+		if led.Merge.KeepAuthorID != 0 && cluster.LacksKeptBoundary(led.ID, led.Keys.Start) {
+			s.reportKeptBoundary(led.ID, led.Merge.KeepAuthorID)
+		}
 		open := cmp.Or(led.Merge.Open, cluster.FindOpenMerge(led.ID))
 		isCandidate := led.Merge.IsAutomaticChild && led.IsCool && led.RecordBytes <= maxAutomaticExportBytes
 		if open == nil && !isCandidate {
@@ -148,6 +153,19 @@ func (s *Service) checkCells() {
 			settled.settleMerge(nil)
 		}
 	}
+}
+
+// reportKeptBoundary gives the author of the cell.KeepStep of the cell with id to the audit log. checkCells repeats
+// it until the directory shows the result.
+func (s *Service) reportKeptBoundary(id directory.GroupID, authorID uint32) {
+	if s.isReportingBoundary {
+		return
+	}
+	s.isReportingBoundary = true
+	change := state.PlacementChange{AuthorID: authorID, KeepBoundary: id}
+	s.config.ChangePlacement(change, rootTimeout, func(*directory.Directory, error) {
+		s.config.Loop.Post(func() { s.isReportingBoundary = false })
+	})
 }
 
 // replicaStatuses holds the answers of the replicas of one cell, by node.

@@ -67,6 +67,9 @@ type Cell struct {
 	// Generation counts the splits and merges of this cell. A report names it.
 	Generation uint32    `json:"generation,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
+	// HasKeptBoundary is set once the audit log shows who has exempted Range.Start, which an automatic split had chosen,
+	// from automatic merges. It needs FeatureLevelCorrectedApply.
+	HasKeptBoundary bool `json:"has_kept_boundary,omitempty"`
 	// Losses is nil until a leader of a recovered cell has reported them. It needs FeatureLevelStrictApply.
 	Losses *Losses `json:"losses,omitempty"`
 	// RevisionClass and RevisionRank are unused from FeatureLevelNamespaces on; see AssignRevisionClass.

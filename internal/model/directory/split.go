@@ -110,6 +110,12 @@ func ReadSplit(reader *codec.Reader) Split {
 	return split
 }
 
+// LacksKeptBoundary reports whether d has the cell with id and the first key start, but without Cell.HasKeptBoundary.
+func (d *Directory) LacksKeptBoundary(id GroupID, start []byte) bool {
+	owner := &d.Cells[d.FindCellIndex(start)]
+	return owner.ID == id && !owner.HasKeptBoundary
+}
+
 // InsertCell makes a cell with id and membership the owner of key and of the following keys of
 // its present owner. key must not be the first key of a cell, and d must not be published.
 func (d *Directory) InsertCell(key []byte, id GroupID, membership Membership) {

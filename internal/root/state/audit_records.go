@@ -137,6 +137,10 @@ func (d *stateDifference) describeChange(change *Change, createdPin *Pin) {
 	case change.Placement != nil && change.Placement.UpdateRule != nil:
 		prefix := string(change.Placement.UpdateRule.Prefix)
 		d.compareTarget(cutlinev1.AuditRuleSet, cutlinev1.AuditRuleDelete, prefix, describeRule)
+	case change.Placement != nil && change.Placement.KeepBoundary != 0:
+		if kept := before.FindCellByID(change.Placement.KeepBoundary); kept != nil && !kept.HasKeptBoundary {
+			d.addRecord(cutlinev1.AuditCellSplit, string(kept.Range.Start), formatSetting("right_cell", kept.ID), "automatic=true")
+		}
 	case change.Access != nil:
 		d.compareAccess()
 	case change.Namespace != nil:

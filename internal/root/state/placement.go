@@ -22,6 +22,8 @@ type PlacementChange struct {
 	// its cells has aborted.
 	BeginMerge  *directory.Merge `json:"begin_merge,omitempty"`
 	CancelMerge uint64           `json:"cancel_merge,omitempty"`
+	// KeepBoundary is the cell that gets directory.Cell.HasKeptBoundary. It needs directory.FeatureLevelCorrectedApply.
+	KeepBoundary directory.GroupID `json:"keep_boundary,omitempty"`
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
@@ -48,6 +50,12 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 		err = beginMerge(next, change.BeginMerge)
 	case change.CancelMerge != 0:
 		next.CloseMerge(change.CancelMerge)
+	case change.KeepBoundary != 0:
+		kept := next.FindCellByID(change.KeepBoundary)
+		if kept == nil {
+			return newInvalid("cell %d does not exist", change.KeepBoundary)
+		}
+		kept.HasKeptBoundary = true
 	default:
 		return newInvalid("the placement change has no operation")
 	}

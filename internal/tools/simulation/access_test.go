@@ -7,9 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/node"
 )
 
 // setGrant returns the nodes that have not confirmed the change.
@@ -177,21 +175,5 @@ func TestKnownBugOverwritesExceedQuotaOnDisk(t *testing.T) {
 		}
 		addedBytes := leader.Machine.GetDisk().GetUsedBytes() - initialBytes
 		s.require(addedBytes > 10*quotaBytes, "the disk has grown by only %d bytes", addedBytes)
-	})
-}
-
-func TestKnownBugSplitAtAutomaticBoundaryHasNoAuditRecord(t *testing.T) {
-	tuning := node.Tuning{Splits: replica.SplitPolicy{MaxCellBytes: 256 << 10, Window: 100 * time.Millisecond}}
-	runSeeds(t, scenarioOptions{seedCount: 1, Config: Config{Tuning: tuning}}, func(s *scenario) {
-		const keyCount = 40
-		for number := range keyCount {
-			s.requireAcknowledged(s.putRandomValue(s.formatNumberedKey(number), 10_000, s.Nodes...))
-		}
-		lastKey := []byte(s.formatNumberedKey(keyCount - 1))
-		s.WaitUntil(RecoveryTimeout, "the cell has split", func() bool { return s.FindCell(lastKey).ID != s.cell.ID })
-		s.splitAt(string(s.FindCell(lastKey).Range.Start), s.Nodes...)
-		s.Scheduler.RunFor(2 * time.Second)
-		records := s.ListAuditRecords(cutlinev1.AuditCellSplit, s.Nodes...)
-		s.require(len(records) == 0, "the split has the records %v", records)
 	})
 }
