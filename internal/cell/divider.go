@@ -113,7 +113,7 @@ func (s *resultSet) copyResult(log *resultLog, index int) int {
 		return 0
 	}
 	payload := log.payloads.getPayload(stored.detail)
-	s.addOutcomeWithPayload(&request, outcome, payload)
+	s.addOutcomeWithPayload(&request, 0, outcome, payload)
 	return len(payload)
 }
 

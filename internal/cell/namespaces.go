@@ -134,7 +134,7 @@ func (l *lastVersions) HandleVersion(version *record.Record) {
 func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
 	store := &namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: int64(write.principal)}
 	response := namespace.Apply(store, write.key, write.value)
-	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnExecuted}, response)
+	return c.results.addOutcomeWithPayload(&write.request, write.principal, Outcome{revision: c.revision, code: codeTxnExecuted}, response)
 }
 
 // expireNamespaceLease is namespace.ExpireLease.

@@ -46,20 +46,22 @@ func (code outcomeCode) hasPayload() bool {
 // storeResult keeps result, which has no error, for the retries of write.
 func (c *Cell) storeResult(write *command, result *cutlinev1.Result) Outcome {
 	payload, _ := result.MarshalVT() // It has no failing path.
-	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeResultStored}, payload)
+	return c.results.addOutcomeWithPayload(&write.request, write.principal, Outcome{revision: c.revision, code: codeResultStored}, payload)
 }
 
 // storeFailure keeps failure for the retries of write.
 func (c *Cell) storeFailure(write *command, failure *cutlinev1.Error) Outcome {
 	c.expiry.leases.PrepareStoredError(failure)
 	payload, _ := failure.MarshalVT() // It has no failing path.
-	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnFailed}, payload)
+	return c.results.addOutcomeWithPayload(&write.request, write.principal, Outcome{revision: c.revision, code: codeTxnFailed}, payload)
 }
 
 // addOutcomeWithPayload is addOutcome for an outcome whose code has a payload. It returns
-// outcome with the address of the payload as its detail.
-func (s *resultSet) addOutcomeWithPayload(request *RequestKey, outcome Outcome, payload []byte) Outcome {
-	payloads := &s.ensureBucket(request.Deadline).payloads
+// outcome with the address of the payload as its detail. principal is 0 if it is unknown.
+func (s *resultSet) addOutcomeWithPayload(request *RequestKey, principal uint32, outcome Outcome, payload []byte) Outcome {
+	bucket := s.ensureBucket(request.Deadline)
+	s.chargePayload(&bucket.charges, request, principal, int64(len(payload)))
+	payloads := &bucket.payloads
 	previousBytes := payloads.memoryBytes
 	outcome.detail = payloads.addPayload(payload)
 	s.payloadBytes += payloads.memoryBytes - previousBytes

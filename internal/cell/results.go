@@ -46,6 +46,7 @@ type resultBucket struct {
 	index    hashindex.Index
 	results  arena.Vector[storedResult]
 	payloads payloadLog
+	charges  resultCharges
 	// referenceCount counts the resultSet and each State that reads results.
 	referenceCount atomic.Int32
 }
@@ -75,6 +76,10 @@ type resultSet struct {
 	memory *arena.Arena
 	// payloadBytes is the memory of the payloads of all buckets.
 	payloadBytes int64
+	// exemptBytes sums resultCharges.exemptBytes. chargeChanges holds the changes of resultCharges.bytesByPrincipal since
+	// the last DrainTxnResultChanges.
+	exemptBytes   int64
+	chargeChanges map[uint32]int64
 }
 
 func getDeadlineOffset(deadline int64) uint32 { return uint32(deadline & (1<<bucketBits - 1)) }
@@ -196,6 +201,7 @@ func (s *resultSet) dropBuckets(count int) {
 	s.recent = nil
 	for _, bucket := range s.buckets[:count] {
 		s.payloadBytes -= bucket.payloads.memoryBytes
+		s.releaseCharges(&bucket.charges)
 		bucket.index.Release()
 		bucket.releaseResults()
 	}

@@ -197,7 +197,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 			break
 		}
 		if outcome.code.hasPayload() {
-			restored.results.addOutcomeWithPayload(&request, outcome, reader.ReadBytes())
+			restored.results.addOutcomeWithPayload(&request, 0, outcome, reader.ReadBytes())
 			continue
 		}
 		outcome.detail = reader.ReadInt()

@@ -105,7 +105,7 @@ func (t *transaction) finishCommand(
 		c.unstoredPayload = payload
 		return Outcome{revision: c.revision, code: unstoredCode}
 	}
-	return c.results.addOutcomeWithPayload(request, Outcome{revision: c.revision, code: storedCode}, payload)
+	return c.results.addOutcomeWithPayload(request, t.principal, Outcome{revision: c.revision, code: storedCode}, payload)
 }
 
 // readTxn evaluates a READ_TXN.

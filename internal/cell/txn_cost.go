@@ -59,9 +59,6 @@ func (o Outcome) GetCostExcess() CostExcess {
 	return CostExcess{EntryTime: o.revision, Cost: o.detail, IsStored: o.code == codeStoredResultOverCostLimit}
 }
 
-// GetTxnResultBytes returns the part of GetMemoryBytes that holds the responses of transactions.
-func (c *Cell) GetTxnResultBytes() int64 { return c.results.payloadBytes }
-
 // GetTxnCost returns the cost of the last READ_TXN that was evaluated into b.
 func (b *ResultBuffer) GetTxnCost() int64 { return b.txnCost }
 

@@ -5,10 +5,12 @@
 **Symptom.** With a memory budget of 128 MiB, 164 transactions that each read 200 KiB made the nodes refuse the small transaction of another tenant.
 
 **Cause.** Large results may fill only half of their account. But at low load each transaction got 256 KiB of spare cost limit, and so did not count as large.
+Small results could fill the other half, because the account knew no principals. So could the results of etcd writes and of revocations, which it counted but never refused.
 
-**Fix.** No transaction gets that spare limit once the account is half full. Results of up to 2 KiB, or of the size of their request up to 64 KiB, can still
-fill the other half. That is open: a share for each principal needs the principal of each result on every replica.
+**Fix.** No transaction gets that spare limit once the account is half full. Every replica notes the principal of each result that it applies, and a principal
+may hold three quarters of what the others leave, or half with a large transaction. The results from a checkpoint, a split or a merge have no principal, and
+count as one more. Results that no leader reserves count only against the memory budget.
 
-**Cost.** While the account is half full, a transaction with a larger result is refused, as documented.
+**Cost.** A cluster under TLS with one busy principal refuses its transactions a quarter earlier. No format changes.
 
-**Test.** `TestLargeTxnResultsLeaveMemoryToSmallOnes`. `TestKnownBugSmallTxnResultsRefuseTxnsOfOthers` shows the open part.
+**Test.** `TestLargeTxnResultsLeaveMemoryToSmallOnes`, `TestTxnResultsOfOnePrincipalLeaveMemoryToOthers` and `TestOnlyTxnResultsAreChargedUntilTheirDeadline`.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -26,10 +25,6 @@ const (
 	maxRaisedCost = 16 << 20
 	// maxProposalCount ends an attempt whose cost keeps growing.
 	maxProposalCount = 8
-	// Results take at most a quarter of the memory budget, or minResultBytes. Transactions with a
-	// raised limit get half of that, so that they never lock out the others.
-	resultBudgetDivisor = 4
-	minResultBytes      = 8 * cutlinev1.MaxTxnBytes
 )
 
 // SetFeatureLevel permits the entries of level, which the cluster has enabled.
@@ -37,63 +32,6 @@ func (m *Manager) SetFeatureLevel(level directory.FeatureLevel) { m.featureLevel
 
 func (m *Manager) hasFeatureLevel(level directory.FeatureLevel) bool {
 	return directory.FeatureLevel(m.featureLevel.Load()) >= level
-}
-
-// txnReservation is the share of a txnAccount that one proposal holds.
-type txnReservation struct{ resultBytes, raisedCost int64 }
-
-// txnAccount counts the results that all replicas of a node store, and the reservations of its
-// leaders. It is safe for concurrent use.
-type txnAccount struct {
-	mutex sync.Mutex
-	// resultBytes is stored or reserved.
-	resultBytes, raisedCost int64
-}
-
-// getResultLimit returns the bound of txnAccount.resultBytes.
-func getResultLimit(memoryBudget int64) int64 {
-	if memoryBudget <= 0 {
-		return math.MaxInt64
-	}
-	return max(memoryBudget/resultBudgetDivisor, minResultBytes)
-}
-
-// isHalfFull reports whether the half that large results may use is taken.
-func (a *txnAccount) isHalfFull(memoryBudget int64) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.resultBytes >= getResultLimit(memoryBudget)/2
-}
-
-// reserveCost returns a refusal, or nil if the caller must call releaseCost later.
-func (a *txnAccount) reserveCost(requested txnReservation, memoryBudget int64) *cutlinev1.Error {
-	limit := getResultLimit(memoryBudget)
-	if requested.raisedCost > 0 {
-		limit /= 2
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if requested.resultBytes > 0 && a.resultBytes+requested.resultBytes > limit {
-		return newOverloadedError("the node holds %d bytes for the results of recent transactions, and this one "+
-			"needs %d; the memory budget permits %d", a.resultBytes, requested.resultBytes, limit)
-	}
-	if requested.raisedCost > 0 && a.raisedCost > 0 && a.raisedCost+requested.raisedCost > maxRaisedCost {
-		return newOverloadedError("large transactions of %d bytes are in progress; the limit is %d",
-			a.raisedCost, maxRaisedCost)
-	}
-	a.resultBytes += requested.resultBytes
-	a.raisedCost += requested.raisedCost
-	return nil
-}
-
-func (a *txnAccount) releaseCost(released txnReservation) {
-	if released == (txnReservation{}) {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.resultBytes -= released.resultBytes
-	a.raisedCost -= released.raisedCost
 }
 
 // txnState is the part of a replica that tracks transactions.
@@ -140,7 +78,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 		spareBytes = 0
 	}
 	proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
-	proposal.reservation.resultBytes = proposal.costLimit
+	proposal.reservation = txnReservation{principal: attempt.Operation.Principal, resultBytes: proposal.costLimit}
 	*attempt = proposal.getAttempt()
 	return proposal.reserveCost() && r.admitToRevisionClass(proposal)
 }
@@ -182,7 +120,7 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 	next.revisionClass = p.revisionClass
 	// The margin covers the writes that are applied in between.
 	next.costLimit = p.excess.Cost + p.excess.Cost/8
-	next.reservation.raisedCost = next.costLimit
+	next.reservation = txnReservation{principal: p.reservation.principal, raisedCost: next.costLimit}
 	// A stored result needs no further memory, so its retry succeeds even if the account is full.
 	if !p.excess.IsStored {
 		next.reservation.resultBytes = min(next.costLimit, cutlinev1.MaxTxnBytes)
@@ -250,6 +188,10 @@ func (r *replica) abandonTxns() {
 }
 
 func (r *replica) publishTxnResultBytes() {
+	r.cell.DrainTxnResultChanges(func(principal uint32, changeBytes int64) {
+		r.manager.txnAccount.releaseCost(txnReservation{principal: principal, resultBytes: -changeBytes})
+		r.txns.storedBytes += changeBytes
+	})
 	storedBytes := r.cell.GetTxnResultBytes()
 	r.manager.txnAccount.releaseCost(txnReservation{resultBytes: r.txns.storedBytes - storedBytes})
 	r.txns.storedBytes = storedBytes

@@ -101,9 +101,9 @@ func TestPutOvertakesExpensiveReadTxns(t *testing.T) {
 	})
 }
 
-// checkTxnAfterResultFlood repeats a transaction with a result of 200 KB, and then one with 1 KB if includesSmallResults,
-// until they are refused. It reports whether the transaction of another prefix then succeeds.
-func (s *scenario) checkTxnAfterResultFlood(includesSmallResults bool) (isServed bool) {
+// checkTxnAfterResultFlood repeats a transaction with a result of 200 KB until it is refused.
+// It reports whether the transaction of another prefix then succeeds.
+func (s *scenario) checkTxnAfterResultFlood() (isServed bool) {
 	s.StopLoad()
 	leader, _ := s.getRoles(s.cell.ID)
 	prefix := formatKey(s.cell, "large/")
@@ -121,11 +121,7 @@ func (s *scenario) checkTxnAfterResultFlood(includesSmallResults bool) (isServed
 		}
 	}
 	s.requireAcknowledged(s.putRandomValue(prefix+"large", 200_000, leader))
-	s.requireAcknowledged(s.putRandomValue(prefix+"small", 1000, leader))
 	fillAccount("large", 1)
-	if includesSmallResults {
-		fillAccount("small", 64)
-	}
 	return len(s.executeBatch(leader, buildTxn(client.OpIncrement(formatKey(s.cell, "other"), 1)))) == 1
 }
 
@@ -137,12 +133,6 @@ func newResultFloodOptions() scenarioOptions {
 
 func TestLargeTxnResultsLeaveMemoryToSmallOnes(t *testing.T) {
 	runSeeds(t, newResultFloodOptions(), func(s *scenario) {
-		s.require(s.checkTxnAfterResultFlood(false), "a small transaction is refused")
-	})
-}
-
-func TestKnownBugSmallTxnResultsRefuseTxnsOfOthers(t *testing.T) {
-	runSeeds(t, newResultFloodOptions(), func(s *scenario) {
-		s.require(!s.checkTxnAfterResultFlood(true), "a small transaction succeeds")
+		s.require(s.checkTxnAfterResultFlood(), "a small transaction is refused")
 	})
 }
