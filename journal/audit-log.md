@@ -16,7 +16,7 @@ record was dated before the outage; the next entry with a time now dates it.
 A split commits in its cell, without the root. Asking the root first would end that, and telling it afterwards loses the record in a crash. The split or merge therefore stores its author in the cell's log,
 and the root writes the record when the cell's report changes the directory.
 
-## The bound
+## The bound of release 0.4
 
 | Option | Result |
 | --- | --- |
@@ -48,4 +48,12 @@ The leader of the root could refuse a change that would drop a record, without a
 | The same, but never a revocation | A flood of revocations still drops the record. |
 | A record of the last day | The principal finishes its flood a day later. Beside eight full tenants, a new one gets about 25 changes a day. |
 
-A fix needs records outside the state of the root, so that a rate alone can bound them. That changes the apply and a stored format.
+## Records outside the state
+
+Each variant above fails because a size must bound the state. From `FeatureLevelCorrectedApply` on, the apply moves the records into a segment at
+1 MiB, and the next checkpoint lists that as a file after those of the cut log. The seal is part of the apply, so all replicas write equal files, and
+one can replace the corrupt file of another. Copies and recoveries of the root carry the files like any others.
+
+A rate then bounds the disk space of a tenant. Its burst of 16 MiB exceeds the records of all grants that its quota permits. The check runs in the
+apply, after the look-up of a stored result, so a retry of an applied change is never refused. Deletions and lowered grants are exempt: each undoes
+an earlier change, so they cannot form a flood of their own. Administrators of all keys have no rate, because they can fill the disks anyway.

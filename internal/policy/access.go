@@ -181,3 +181,22 @@ func estimateAuthoredBytes(a *directory.Access, isCounted func(authorID uint32) 
 	}
 	return byteCount
 }
+
+// AnyGrantMatches reports whether matches holds for the level of a grant in request, and the level that a has for it.
+func AnyGrantMatches(
+	a *directory.Access, request *cutlinev1.UpdateAccessRequest, matches func(requested, held directory.AccessLevel) bool,
+) bool {
+	if len(request.GetGrants()) == 0 {
+		return false
+	}
+	indexes := findIndexes(a, request)
+	return slices.ContainsFunc(request.Grants, func(requested *cutlinev1.Grant) bool {
+		heldLevel := directory.AccessNone
+		if index := indexes[requested.Principal]; index >= 0 {
+			if held := findGrant(&a.Principals[index], requested.Prefix); held != nil {
+				heldLevel = held.Level
+			}
+		}
+		return matches(directory.AccessLevel(requested.Level), heldLevel)
+	})
+}

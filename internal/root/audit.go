@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/root/auditlog"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -14,7 +15,23 @@ func (c *Client) ListAuditRecords(
 	done func(*cutlinev1.ListAuditRecordsResponse, error),
 ) {
 	start := refuseInIsolation(newRead(callListAuditRecords, marshalMessage(request)))
-	startCall(c, request.Validate(), timeout, start, unmarshalMessage[cutlinev1.ListAuditRecordsResponse], done)
+	deadline := c.config.Clock.GetElapsed() + timeout
+	decode := unmarshalMessage[cutlinev1.ListAuditRecordsResponse]
+	startCall(c, request.Validate(), timeout, start, decode, func(page *cutlinev1.ListAuditRecordsResponse, err error) {
+		afterNumber, isIncomplete := auditlog.FindCursor(page)
+		if !isIncomplete {
+			done(page, err)
+			return
+		}
+		next := request.CloneVT()
+		next.AfterNumber = afterNumber
+		c.ListAuditRecords(next, deadline-c.config.Clock.GetElapsed(), func(rest *cutlinev1.ListAuditRecordsResponse, err error) {
+			if err == nil {
+				rest.Gaps = page.Gaps
+			}
+			done(rest, err)
+		})
+	})
 }
 
 // limitAuthor returns state.Change.AuthorID.
@@ -28,11 +45,18 @@ func (m *machine) serveListAuditRecords(incoming *request, argument []byte) {
 		incoming.sendError(newInvalid("decode the request for audit records: %v", err))
 		return
 	}
-	snapshot, now := m.state.Audit, m.state.Time
-	m.service.config.ReadWorkers.Post(func() { incoming.sendBody(marshalMessage(snapshot.ListRecords(query, now))) })
+	view := m.archive.NewView(m.state)
+	m.service.config.ReadWorkers.Post(func() {
+		defer view.Release()
+		if page, err := view.ListRecords(query); err != nil {
+			m.group.GetLoop().Post(func() { incoming.sendError(m.convertLogError(err)) })
+		} else {
+			incoming.sendBody(marshalMessage(page))
+		}
+	})
 }
 
-// logAuditedChange writes the records to the node's log too, where no principal can displace them.
+// logAuditedChange writes the records to the node's log too.
 func (m *machine) logAuditedChange(audited state.AuditedChange) {
 	// One change of grants can have thousands of records.
 	m.service.config.ResponseWorkers.Post(func() {

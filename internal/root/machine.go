@@ -14,6 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root/aggregator"
+	"github.com/muralto/cutline/internal/root/auditlog"
 	"github.com/muralto/cutline/internal/root/cutlog"
 	"github.com/muralto/cutline/internal/root/route"
 	"github.com/muralto/cutline/internal/root/state"
@@ -52,6 +53,7 @@ type machine struct {
 	group   raftGroup
 	state   *state.State
 	log     *cutlog.Log
+	archive *auditlog.Archive
 	// encodeDirectory encodes state.Directory once, and is safe on a worker.
 	encodeDirectory  func() []byte
 	directoryAnswers directoryAnswers
@@ -92,6 +94,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	}
 	m := &machine{service: service, group: group, state: loaded, recoveryOrder: recoveryOrder{barrierIndex: loaded.Index}}
 	m.heldSyncs.answer = m.answerSync
+	m.archive = auditlog.New(store)
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
@@ -110,11 +113,14 @@ func (m *machine) handleMaintenanceError(err error) {
 	}
 }
 
-// TolerateCorruptFiles implements multiraft.DegradableMachine. Only reads of old cuts need the files of the cut log.
+// TolerateCorruptFiles implements multiraft.DegradableMachine. Only reads of old cuts and audit records need the files.
 func (*machine) TolerateCorruptFiles() {}
 
 // RebuildFile implements multiraft.DegradableMachine.
 func (*machine) RebuildFile(store *checkpoint.Store, corrupt checkpoint.CorruptFile, writer *checkpoint.FileWriter) (checkpoint.File, error) {
+	if cutlog.IsAttachedFile(corrupt.File) {
+		return auditlog.RebuildFile(store, corrupt, writer)
+	}
 	return cutlog.RebuildFile(store, corrupt, writer)
 }
 
@@ -166,6 +172,9 @@ func (m *machine) Apply(data []byte) error {
 		m.log.Append(outcome.Cut)
 		m.wakeWaiters(outcome.Cut)
 	}
+	if outcome.AuditSegment != nil {
+		m.archive.AppendSegment(outcome.AuditSegment)
+	}
 	if outcome.IsRecoveryBarrier {
 		m.recoveryOrder.handleAppliedBarrier(outcome.Result.ID, m.state.Index)
 	}
@@ -199,14 +208,16 @@ func (m *machine) Tick() {
 // NeedsCheckpoint implements multiraft.Machine.
 func (m *machine) NeedsCheckpoint() bool {
 	isDue := m.getElapsed()-m.checkpointedAt >= m.service.config.CheckpointInterval
-	return isDue || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes
+	return isDue || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes || m.archive.HasUnwrittenSegments()
 }
 
 // Checkpoint implements multiraft.Machine.
 func (m *machine) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	snapshot := *m.state
-	m.log.Checkpoint(metadata, snapshot.Encode, func(err error) {
+	flush := m.archive.StartFlush(snapshot.Time)
+	m.log.CheckpointWithFiles(metadata, snapshot.Encode, flush.WriteFiles, func(err error) {
 		if err == nil {
+			flush.ReleaseSegments()
 			m.checkpointedAt = m.getElapsed()
 		}
 		done(err)

@@ -22,10 +22,15 @@ const (
 // above the floor. encodeState runs on a worker, and done on the loop. At most one
 // checkpoint may run at a time. After an error the log is unchanged.
 func (l *Log) Checkpoint(metadata checkpoint.Metadata, encodeState func() []byte, done func(error)) {
+	l.CheckpointWithFiles(metadata, encodeState, nil, done)
+}
+
+// CheckpointWithFiles is Checkpoint that also replaces the attached files by the result of attach, unless that is nil.
+func (l *Log) CheckpointWithFiles(metadata checkpoint.Metadata, encodeState func() []byte, attach AttachFunc, done func(error)) {
 	l.sealSegment()
 	captured, floorNumber := l.unwritten, l.floorNumber
 	l.config.FlushWorkers.Post(func() {
-		fileCount, err := writeCheckpoint(l.config.Store, captured, floorNumber, checkpoint.Manifest{Metadata: metadata, State: encodeState()})
+		fileCount, err := writeCheckpoint(l.config.Store, captured, floorNumber, attach, checkpoint.Manifest{Metadata: metadata, State: encodeState()})
 		l.config.Loop.Post(func() {
 			if err == nil {
 				// A new array lets the collector free the written segments.
@@ -37,7 +42,9 @@ func (l *Log) Checkpoint(metadata checkpoint.Metadata, encodeState func() []byte
 	})
 }
 
-func writeCheckpoint(store *checkpoint.Store, segments []segment, floorNumber uint64, next checkpoint.Manifest) (fileCount int, _ error) {
+func writeCheckpoint(
+	store *checkpoint.Store, segments []segment, floorNumber uint64, attach AttachFunc, next checkpoint.Manifest,
+) (fileCount int, _ error) {
 	if len(segments) > 0 {
 		file, err := writeFile(store, logFile{firstNumber: segments[0].firstNumber}, func(yield func(segment, error) bool) {
 			for index := 0; index < len(segments) && yield(segments[index], nil); index++ {
@@ -48,13 +55,20 @@ func writeCheckpoint(store *checkpoint.Store, segments []segment, floorNumber ui
 		}
 		next.Files = []checkpoint.File{file}
 	}
-	err := store.Update(func(manifest *checkpoint.Manifest) {
+	attachedFiles, err := updateAttachedFiles(store, attach)
+	if err != nil {
+		store.DiscardFiles(next.Files)
+		return 0, err
+	}
+	err = store.Update(func(manifest *checkpoint.Manifest) {
+		cutFiles, _ := SplitFiles(manifest.Files)
 		// The file with the latest cut is never below the floor.
-		next.Files = append(slices.DeleteFunc(manifest.Files, func(listed checkpoint.File) bool {
+		next.Files = append(slices.DeleteFunc(cutFiles, func(listed checkpoint.File) bool {
 			file, err := decodeFile(listed)
 			return err == nil && file.last.Number < floorNumber
 		}), next.Files...)
 		*manifest, fileCount = next, len(next.Files)
+		manifest.Files = append(manifest.Files, attachedFiles...)
 	})
 	return fileCount, err
 }

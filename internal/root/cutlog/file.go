@@ -47,11 +47,12 @@ func decodeFile(listed checkpoint.File) (logFile, error) {
 	return file, nil
 }
 
-// decodeFiles returns the files of manifest, and verifies that they have no gap.
+// decodeFiles returns the files of cuts in manifest, and verifies that they have no gap.
 func decodeFiles(manifest *checkpoint.Manifest) ([]logFile, error) {
-	files := make([]logFile, len(manifest.Files))
+	cutFiles, _ := SplitFiles(manifest.Files)
+	files := make([]logFile, len(cutFiles))
 	var previous logFile
-	for index, listed := range manifest.Files {
+	for index, listed := range cutFiles {
 		file, err := decodeFile(listed)
 		if err != nil {
 			return nil, err

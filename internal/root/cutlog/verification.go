@@ -18,6 +18,8 @@ type verificationSchedule struct {
 	dueAt time.Duration
 	// lastCutNumber is the last cut of the files that the current pass has verified.
 	lastCutNumber uint64
+	// attachedCount is the number of attached files that the current pass has verified, after those of the cuts.
+	attachedCount int
 	isRunning     bool
 }
 
@@ -29,14 +31,21 @@ func (l *Log) VerifyNextFile(now time.Duration, onError func(error)) {
 		return
 	}
 	schedule.isRunning = true
-	afterCutNumber := schedule.lastCutNumber
+	afterCutNumber, attachedCount := schedule.lastCutNumber, schedule.attachedCount
 	l.config.FlushWorkers.Post(func() {
 		file, err := verifyFileAfter(l.config.Store, afterCutNumber)
+		if file == nil && err == nil {
+			if file, err = verifyAttachedFile(l.config.Store, attachedCount); file != nil {
+				file.last.Number = afterCutNumber
+				attachedCount++
+			}
+		}
 		l.config.Loop.Post(func() {
 			*schedule = verificationSchedule{dueAt: now + verifyPassInterval}
 			if file != nil {
 				schedule.dueAt = now + time.Duration(file.Size)*(time.Second/verifyBytesPerSecond)
 				schedule.lastCutNumber = file.last.Number
+				schedule.attachedCount = attachedCount
 			}
 			if err != nil {
 				onError(fmt.Errorf("verify the cut log after cut %d: %w", afterCutNumber, err))
@@ -55,4 +64,15 @@ func verifyFileAfter(store *checkpoint.Store, cutNumber uint64) (*logFile, error
 		return nil, err
 	}
 	return &files[index], version.VerifyFile(files[index].Number)
+}
+
+// verifyAttachedFile verifies and returns the attached file with index, or returns nil if there is none.
+func verifyAttachedFile(store *checkpoint.Store, index int) (*logFile, error) {
+	version := store.Acquire()
+	defer version.Release()
+	_, files := SplitFiles(version.Manifest.Files)
+	if index >= len(files) {
+		return nil, nil
+	}
+	return &logFile{File: files[index]}, version.VerifyFile(files[index].Number)
 }

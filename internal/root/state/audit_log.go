@@ -15,6 +15,7 @@ import (
 const (
 	// AuditRetention is independent of the rules, so that no administrator can shorten it.
 	AuditRetention = 400 * 24 * time.Hour
+	// The shares apply below directory.FeatureLevelCorrectedApply.
 	// maxAdminAuditBytes is the share of each administrator of all keys, and of the changes without a principal.
 	maxAdminAuditBytes = 4 << 20
 	// Any other principal may hold maxLimitedAuditBytes. Once they together hold maxLimitedAuditTotalBytes, none grows
@@ -26,9 +27,10 @@ const (
 	auditRecordOverheadBytes = 128
 )
 
-// AuditLog holds the administrative changes. It needs directory.FeatureLevelAuditLog.
+// AuditLog holds the latest administrative changes, or a segment of earlier ones. It needs directory.FeatureLevelAuditLog.
 //
-// A record is dropped before AuditRetention only to make room for a later record of its own principal, so no principal
+// From directory.FeatureLevelCorrectedApply on, records leave it only in a segment or after AuditRetention. Below that,
+// a record is dropped before AuditRetention only to make room for a later record of its own principal, so no principal
 // can erase those of another. It is taken from the largest series of that principal, so many pins displace no rule,
 // and from the busiest day of that series, so a flood displaces itself instead of the changes before it.
 type AuditLog struct {
@@ -37,6 +39,9 @@ type AuditLog struct {
 	FirstUntimedNumber uint64 `json:"first_untimed_number,omitempty"`
 	// Series is sorted by principal and kind.
 	Series []AuditSeries `json:"series"`
+	// RefilledAt holds the time at which the budget of each limited principal is full again. It needs
+	// directory.FeatureLevelCorrectedApply.
+	RefilledAt map[string]int64 `json:"refilled_at,omitempty"`
 }
 
 // AuditSeries holds the records of one principal whose actions have one kind, oldest first.
@@ -73,11 +78,11 @@ type auditAuthor struct {
 	isLimited bool
 }
 
-// addRecords numbers records, and takes ownership of them.
-func (l *AuditLog) addRecords(author auditAuthor, records []*AuditRecord, now int64) {
+// appendRecords numbers records, and takes ownership of them. It returns the share that author had before.
+func (l *AuditLog) appendRecords(author auditAuthor, records []*AuditRecord, now int64) (shareBytes int) {
 	l.Series = slices.Clone(l.Series)
 	l.removeExpired(now)
-	shareBytes := l.getShareBytes(author)
+	shareBytes = l.getShareBytes(author)
 	for index := range l.Series {
 		// A snapshot of the state may share the array, so the first append must copy it.
 		l.Series[index].Records = slices.Clip(l.Series[index].Records)
@@ -91,6 +96,12 @@ func (l *AuditLog) addRecords(author auditAuthor, records []*AuditRecord, now in
 		series.SizeBytes += record.getSizeBytes()
 		series.Records = append(series.Records, record)
 	}
+	return shareBytes
+}
+
+// addRecords is appendRecords below directory.FeatureLevelCorrectedApply. It then drops records down to the share of author.
+func (l *AuditLog) addRecords(author auditAuthor, records []*AuditRecord, now int64) {
+	shareBytes := l.appendRecords(author, records, now)
 	for own := l.findSeriesOf(author.name); sumAuditBytes(own) > shareBytes; {
 		largest := &own[0]
 		for index := range own {

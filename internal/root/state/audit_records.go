@@ -72,7 +72,14 @@ func (s *State) addAuditRecords(before *State, authorID uint32, records []*Audit
 	if !hasTime && s.Audit.FirstUntimedNumber == 0 {
 		s.Audit.FirstUntimedNumber = s.Audit.LastNumber + 1
 	}
-	s.Audit.addRecords(author, records, s.Time)
+	if s.keepsAllAuditRecords() {
+		s.Audit.appendRecords(author, records, s.Time)
+		if author.isLimited {
+			s.Audit.chargeRecords(author.name, records, s.Time)
+		}
+	} else {
+		s.Audit.addRecords(author, records, s.Time)
+	}
 	return AuditedChange{Principal: author.name, Records: records}
 }
 

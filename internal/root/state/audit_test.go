@@ -175,16 +175,6 @@ func TestFloodKeepsEarlierAndLatestAuditRecords(t *testing.T) {
 	assertEqual(t, "the kept and dropped records", uint64(keptCount)+page.Gaps[0].RecordCount, log.LastNumber)
 }
 
-func TestKnownBugFloodDisplacesAuditRecordWithinIt(t *testing.T) {
-	var log AuditLog
-	tenant := auditAuthor{name: "tenant", isLimited: true}
-	addLargeRecords(&log, tenant, cutlinev1.AuditGrantSet, 300, 1)
-	log.addRecords(tenant, []*AuditRecord{{Action: cutlinev1.AuditGrantDelete}}, 1)
-	addLargeRecords(&log, tenant, cutlinev1.AuditGrantSet, 300, 1)
-	page := log.ListRecords(&cutlinev1.ListAuditRecordsRequest{Action: cutlinev1.AuditGrantDelete}, 1)
-	assertEqual(t, "the counts of records and gaps", []int{len(page.Records), len(page.Gaps)}, []int{0, 1})
-}
-
 func TestAuditLogHasChangeOfAbbreviatedSetting(t *testing.T) {
 	var regions []string
 	for index := range 30 {
@@ -256,16 +246,4 @@ func TestAuditLogHasRaisedRetentionAndAuthorOfGrant(t *testing.T) {
 		lines := listAuditLines(&root.Audit, &cutlinev1.ListAuditRecordsRequest{AfterNumber: 3}, 1)
 		assertEqual(t, fmt.Sprint("the records at level ", level), lines, expected)
 	}
-}
-
-func TestKnownBugAuditLogDropsGrantsOfLargeFleet(t *testing.T) {
-	const serviceCount = 40_000
-	var log AuditLog
-	records := make([]*AuditRecord, serviceCount)
-	for index := range records {
-		settings := fmt.Sprintf(`grantee="service-%d" level=write`, index)
-		records[index] = &AuditRecord{Action: cutlinev1.AuditGrantSet, Target: fmt.Appendf(nil, "services/%d/", index), Settings: settings}
-	}
-	log.addRecords(auditAuthor{name: "admin"}, records, 1)
-	assertEqual(t, "the count of gaps", len(log.ListRecords(new(cutlinev1.ListAuditRecordsRequest), 1).Gaps), 1)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -147,7 +148,7 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 			"more than %d changes were applied since the request started", maxPinResultCount)
 		return &result
 	}
-	switch result.Error = s.checkScope(change); {
+	switch result.Error = cmp.Or(s.checkScope(change), s.checkAuditBudget(change)); {
 	case result.Error != nil:
 	case change.CreatePin != nil:
 		result.Pin, result.Error = s.createPin(change.CreatePin)

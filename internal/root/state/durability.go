@@ -51,16 +51,9 @@ func (s *State) ListVacatedRegions(change *Change) []string {
 
 // onlyRevokesAccess reports whether request only deletes or lowers grants.
 func (s *State) onlyRevokesAccess(request *cutlinev1.UpdateAccessRequest) bool {
-	addsAccess := func(requested *cutlinev1.Grant) bool {
-		level := directory.AccessLevel(requested.Level)
-		isLowered := func(held directory.Grant) bool {
-			return slices.Equal(held.Prefix, requested.Prefix) && held.Level > level
-		}
-		lowersGrant := slices.ContainsFunc(s.Directory.Access.Principals, func(holder directory.Principal) bool {
-			return holder.Name == requested.Principal && slices.ContainsFunc(holder.Grants, isLowered)
-		})
-		return requested.Level != cutlinev1.AccessLevel_ACCESS_LEVEL_NONE && !lowersGrant
+	addsAccess := func(requested, held directory.AccessLevel) bool {
+		return requested != directory.AccessNone && requested >= held
 	}
 	return len(request.GetLimits())+len(request.GetPrincipals())+len(request.GetDefaultNamespaces()) == 0 &&
-		!slices.ContainsFunc(request.GetGrants(), addsAccess)
+		!policy.AnyGrantMatches(&s.Directory.Access, request, addsAccess)
 }

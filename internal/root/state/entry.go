@@ -42,6 +42,8 @@ type Outcome struct {
 	IsRecoveryBarrier bool
 	// Audited holds what the entry has added to the audit log.
 	Audited []AuditedChange
+	// AuditSegment is nil, or holds the records that have left State.Audit. The caller must store it with the state.
+	AuditSegment *AuditLog
 }
 
 // Apply applies a committed entry. Every entry also advances Time, and removes the
@@ -106,6 +108,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		s.revokeCertificates()
 		s.startAccessEpoch()
 		outcome.Audited = s.auditChange(&before, change, outcome.Result, now != 0)
+		outcome.AuditSegment = s.sealAuditSegment()
 		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(reported)}, nil
