@@ -81,6 +81,14 @@ func (n *Node) GetUsage() Usage {
 	return Usage{}
 }
 
+// getAvailableBytes returns the free disk space above the reserve, which is unlimited before the first measurement.
+func (n *Node) getAvailableBytes() int64 {
+	if usage := n.usage.Load(); usage != nil {
+		return max(0, usage.DiskFreeBytes-n.config.Budgets.DiskReserveBytes)
+	}
+	return math.MaxInt64
+}
+
 func (n *Node) checkGrowth() *cutlinev1.Error { return n.growthError.Load() }
 
 func (n *Node) getDiskPressure() float64 { return n.GetUsage().DiskPressure }

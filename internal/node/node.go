@@ -362,7 +362,7 @@ func (n *Node) startComponents() {
 	n.startMergeService()
 	n.quotas = quota.Start(quota.Config{
 		Endpoint: n.endpoint, Replicas: n.Replicas, Loop: n.controlLoop,
-		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory,
+		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory, GetAvailableBytes: n.getAvailableBytes,
 	})
 	n.startCatchUp()
 	n.endpoint.Start()

@@ -1,12 +1,19 @@
-# A quota does not protect the disks of the neighbours (open)
+# A quota did not protect the disks of the neighbours
 
 **Found by.** A review of the manual at a6f3282a.
 
-**Symptom.** A prefix within its quota accepts overwrites without limit, and their history stays for the whole retention.
+**Symptom.** A prefix within its quota accepted overwrites without limit. Their history filled the disks, which then refused the puts of all prefixes.
 
-**Cause.** The quota counts only live rows.
+**Cause.** The quota counts only live rows, and a full disk refuses every writer alike.
 
-**Fix.** Not attempted. Counting history would refuse the overwrites that a quota promises to accept, for as long as a window or a pin lasts, so it needs a
-second quota. A rate limit times the retention bounds the history.
+**Fix.** Counting history against the quota would refuse the overwrites that a quota promises to accept, on empty disks. Instead, each node bounds the
+files of a prefix by four times its quota plus the remaining free space. That is half of what the others leave, as for the other shared limits. Beyond it, the
+node tells the voters of those cells to refuse puts for 2 s, and repeats that in each round. A follower or a mirror with a smaller disk is thus protected too.
 
-**Test.** `TestKnownBugOverwritesExceedQuotaOnDisk`.
+The files of a cell also hold foreign keys after a split, so their sum is only an upper bound. If that exceeds the share, the node measures the part of each
+file from its index.
+
+**Cost.** A prefix with a quota whose history needs over half of a disk is refused earlier than before. So is one with more history than four times its quota
+on a single full node, which its cells tolerated. Files lag writes by one flush, about 16 MiB for each cell. One peer method is new, under `FeatureLevelCorrectedApply`.
+
+**Test.** `TestOverwritesOfPrefixLeaveDiskSpaceToOthers` and `TestFilesFromBeforeSplitDoNotCountAgainstPrefix`.

@@ -11,9 +11,10 @@ import (
 
 // The atomic fields of quotaState are safe for concurrent use.
 type quotaState struct {
-	// size is as of the last tick, split or merge, and lacks IsLeader and IsFrozen.
-	size    atomic.Pointer[CellSize]
-	refusal atomic.Pointer[cutlinev1.Error]
+	// size is as of the last tick, split or merge, and lacks FileBytes, IsLeader and IsFrozen.
+	size      atomic.Pointer[CellSize]
+	refusal   atomic.Pointer[cutlinev1.Error]
+	diskShare atomic.Pointer[diskShareRefusal]
 	// unpurgedBytes is the size of the records in the table that belong to children, which count them too.
 	unpurgedBytes int64
 }
@@ -23,6 +24,8 @@ type CellSize struct {
 	ID        directory.GroupID
 	Range     keyspace.Range
 	SizeBytes int64
+	// FileBytes is an upper bound of the result of Manager.MeasureFiles.
+	FileBytes int64
 	IsLeader  bool
 	// IsFrozen is set while another cell may absorb this one.
 	IsFrozen bool
@@ -51,6 +54,7 @@ func (m *Manager) ListSizes() (sizes []CellSize) {
 	for _, hosted := range m.registry.Load().sorted {
 		size := *hosted.quota.size.Load()
 		size.IsLeader, size.IsFrozen = hosted.group.IsLeader(), hosted.descriptor.Load().merge.IsFrozen()
+		_, size.FileBytes = hosted.history.GetFileUsage()
 		sizes = append(sizes, size)
 	}
 	return sizes

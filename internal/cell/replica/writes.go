@@ -147,6 +147,9 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type.IsRenewal() {
 		return r.checkRenewal(operation.Key)
 	}
+	if err := r.checkDiskShare(operation); err != nil {
+		return err
+	}
 	shortage := r.checkGrowth()
 	switch err := cmp.Or(shortage, r.checkQuota(operation)); {
 	case err != nil && operation.CanGrow() && !r.fitsWithoutGrowth(operation):

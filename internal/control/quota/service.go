@@ -32,6 +32,8 @@ type Config struct {
 	Loop         executor.Executor
 	GetElapsed   func() time.Duration
 	GetDirectory func() *directory.Directory
+	// GetAvailableBytes returns the free disk space of this node above its reserve.
+	GetAvailableBytes func() int64
 }
 
 // Service enforces the quotas on the replicas of one node, and is an accountant for any node.
@@ -44,6 +46,8 @@ type Service struct {
 	isMeasuring bool
 	// usedBytes holds the last known total of each prefix with local replicas.
 	usedBytes map[string]int64
+	// pendingMeasurementCount is the number of running calls of enforceDiskShare.
+	pendingMeasurementCount int
 }
 
 // Start precedes the start of the endpoint.
@@ -52,6 +56,7 @@ func Start(config Config) *Service {
 	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetDirectory(), config.GetElapsed())) })
 	})
+	config.Endpoint.Serve(peer.MethodRefuseHistory, s.serveDiskRefusal)
 	config.Loop.Post(s.UpdateLimits)
 	return s
 }
@@ -113,7 +118,9 @@ func (s *Service) runRound() {
 		return
 	}
 	ledCells := make(map[string][]replica.CellSize)
-	for _, cell := range s.config.Replicas.ListSizes() {
+	sizes := s.config.Replicas.ListSizes()
+	s.checkDiskShares(sizes)
+	for _, cell := range sizes {
 		for _, prefix := range s.limits.listPrefixes(cell.Range) {
 			// A follower asks for the total too, so that it knows a full prefix before it is elected.
 			cells := ledCells[prefix]

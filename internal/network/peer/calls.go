@@ -45,6 +45,8 @@ const (
 	MethodSlowRequests
 	// MethodAuthoredSplit is MethodSplit with a principal before the key. It needs directory.FeatureLevelAuditLog.
 	MethodAuthoredSplit
+	// MethodRefuseHistory needs directory.FeatureLevelCorrectedApply.
+	MethodRefuseHistory
 	methodCount
 )
 

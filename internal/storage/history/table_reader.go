@@ -32,6 +32,8 @@ type tableFile struct {
 	indexCache     *IndexCache
 	index          atomic.Pointer[tableIndex]
 	isRecentlyRead atomic.Bool
+	// ownSize caches the last measurement of View.MeasureOwnBytes.
+	ownSize atomic.Pointer[rangeSize]
 }
 
 // getUncompressedSize returns the size that f would have without compression. The time of a read or a

@@ -160,20 +160,3 @@ func TestKnownBugDecommissionedIsolatedNodeKeepsRevokedGrant(t *testing.T) {
 		s.require(hasGrant(isolated), "the isolated node has lost the grant")
 	})
 }
-
-func TestKnownBugOverwritesExceedQuotaOnDisk(t *testing.T) {
-	const quotaBytes, valueBytes, putCount = 128 << 10, 64 << 10, 100
-	runSeeds(t, scenarioOptions{seedCount: 1}, func(s *scenario) {
-		s.StopLoad()
-		prefix := s.startLimitedPrefix(0)
-		s.setQuota(prefix, quotaBytes)
-		leader, _ := s.getRoles(s.FindCell([]byte(prefix)).ID)
-		initialBytes := leader.Machine.GetDisk().GetUsedBytes()
-		for range putCount {
-			s.requireAcknowledged(s.putRandomValue(prefix+"key", valueBytes, leader))
-			s.Scheduler.RunFor(100 * time.Millisecond)
-		}
-		addedBytes := leader.Machine.GetDisk().GetUsedBytes() - initialBytes
-		s.require(addedBytes > 10*quotaBytes, "the disk has grown by only %d bytes", addedBytes)
-	})
-}
