@@ -31,5 +31,6 @@
 //     recovery of the home has lost the response.
 //
 // A command that holds locks waits only for a transaction of lower Priority, and otherwise aborts (wait-die). No
-// cycle of transactions that wait for locks can therefore form.
+// cycle of transactions that wait for locks can therefore form. The same rule covers a Prepare that waits behind a
+// write: it aborts if that write waits for an older transaction, and its next attempt waits before it takes any lock.
 package twophase

@@ -10,6 +10,6 @@
 
 **Failed attempt.** Waiting only if the Prepare is older than every holder of the key keeps wait-die exact. It ended the timeouts, but committed only 1,875.
 
-**Cost.** An older transaction that shares the key may wait for the waiting one in another group. The timeout of a step, 1 s, ends that deadlock.
+**Cost.** An older transaction that shares the key may wait for the waiting one in another group. That [deadlock](reservation-deadlocks-transactions.md) has its own fix.
 
 **Test.** `TestTwoPhaseWritesOfComparedKeyStarveNoTxnOfThreeGroups`.

@@ -74,7 +74,10 @@ func (r *replica) addLockWaiter(attempt Attempt, lock twophase.Lock) {
 
 // observeResolvedIntents follows the apply of an entry while an attempt waits for a lock.
 func (r *replica) observeResolvedIntents() {
-	if r.txns.locks.resolvedCount != r.cell.CountResolvedIntents() || r.txns.locks.hasReleasedReservation {
+	queue := &r.txns.locks
+	// The entry may have put an older transaction before the reservation for which a Prepare waits.
+	mayNeedAbort := func(waiter *lockWaiter) bool { return waiter.mayHoldLocks && waiter.lock.Holder == nil }
+	if queue.resolvedCount != r.cell.CountResolvedIntents() || queue.hasReleasedReservation || slices.ContainsFunc(queue.waiters, mayNeedAbort) {
 		r.wakeLockWaiters()
 	}
 }
@@ -88,7 +91,7 @@ func (r *replica) queueWaitersBehind(resolve *cutlinev1.Operation) {
 	decoded, _ := twophase.DecodeResolve(resolve.Value) // A malformed one has no intent.
 	if intent := r.cell.GetCommitState().FindIntent(decoded.Attempt, resolve.Key); intent != nil {
 		r.proposeWaiters(func(waiter *lockWaiter) bool {
-			return intent.LocksKey(waiter.lock.Key) && !r.txns.locks.isWaiterBlocked(waiter)
+			return intent.LocksKey(waiter.lock.Key) && !r.isWaiterBlocked(waiter)
 		})
 	}
 }
@@ -99,7 +102,7 @@ func (r *replica) wakeLockWaiters() {
 	r.txns.locks.resolvedCount = r.cell.CountResolvedIntents()
 	r.txns.locks.hasReleasedReservation = false
 	r.proposeWaiters(func(waiter *lockWaiter) bool {
-		if isBlocked := r.txns.locks.isWaiterBlocked(waiter); isBlocked || waiter.lock.Holder == nil {
+		if isBlocked := r.isWaiterBlocked(waiter); isBlocked || waiter.lock.Holder == nil {
 			return !isBlocked
 		}
 		if holder := waiter.lock.Holder; commits.FindIntent(holder.Attempt, holder.Key) != nil {

@@ -184,19 +184,20 @@ func (q *lockQueue) findReservedKey(accesses []cutlinev1.TxnAccess) []byte {
 }
 
 // isWaiterBlocked reports whether waiter is a Prepare that yieldToReservation would keep waiting.
-func (q *lockQueue) isWaiterBlocked(waiter *lockWaiter) bool {
+func (r *replica) isWaiterBlocked(waiter *lockWaiter) bool {
+	q := &r.txns.locks
 	if !waiter.isPrepare || waiter.mayHoldLocks && waiter.lock.Holder != nil || len(q.reservations) == 0 {
 		return false
 	}
 	if waiter.accesses == nil {
 		waiter.accesses = listAccesses(waiter.Operation)
 	}
-	return q.findReservedKey(waiter.accesses) != nil
+	return q.findReservedKey(waiter.accesses) != nil && (!waiter.mayHoldLocks ||
+		!r.conflictsWithOlderTxn(waiter.Operation, waiter.accesses) && !r.isReservedBehindOlderTxn(waiter.Operation, waiter.accesses))
 }
 
 // conflictsWithOlderTxn reports whether wait-die aborts step, a Prepare with accesses, because of a lock or of the
-// reservation of another step. A holder that only shares the key may still wait for step in another group. The timeouts
-// of both end that deadlock.
+// reservation of another step.
 func (r *replica) conflictsWithOlderTxn(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
 	priority := getStepPriority(step)
 	_, hasOlderHolder := r.cell.GetCommitState().FindOlderConflict(priority, accesses)
@@ -205,8 +206,19 @@ func (r *replica) conflictsWithOlderTxn(step *cutlinev1.Operation, accesses []cu
 	})
 }
 
+// isReservedBehindOlderTxn reports whether step, a Prepare with accesses, would wait for a write that itself waits for an
+// older transaction. That one may wait for the locks of step in another group.
+func (r *replica) isReservedBehindOlderTxn(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
+	priority := getStepPriority(step)
+	return slices.ContainsFunc(r.txns.locks.reservations, func(existing reservation) bool {
+		return existing.findBlockedKey(accesses) != nil && slices.ContainsFunc(existing.keys, func(keys keyspace.Range) bool {
+			return r.cell.GetCommitState().HasOlderHolder(priority, keys)
+		})
+	})
+}
+
 // yieldToReservation reports whether it has taken over attempt, a Prepare, because it would lock a reserved key. It lets
-// a repeated Prepare pass. It aborts one whose transaction may hold other locks, if it conflicts with an older one.
+// a repeated Prepare pass. It aborts one whose transaction may hold other locks, if it would wait for an older one.
 func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	step := attempt.Operation
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted || len(r.txns.locks.reservations) == 0 {
@@ -219,10 +231,16 @@ func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	if key == nil || r.cell.GetCommitState().FindIntent(id, step.Key) != nil {
 		return false
 	}
-	if prepare, _ := twophase.DecodePrepare(step.Value); prepare.IsOnlyPrepare || !r.conflictsWithOlderTxn(step, accesses) {
-		r.addLockWaiter(*attempt, twophase.Lock{Key: bytes.Clone(key)})
-	} else {
-		attempt.finishWithResult(&cutlinev1.Result{Counter: int64(twophase.Aborted), NextKey: bytes.Clone(key)})
+	prepare, _ := twophase.DecodePrepare(step.Value)
+	abort := &cutlinev1.Result{Counter: int64(twophase.Aborted), NextKey: bytes.Clone(key)}
+	switch {
+	case !prepare.IsOnlyPrepare && r.conflictsWithOlderTxn(step, accesses):
+		attempt.finishWithResult(abort)
+	case !prepare.IsOnlyPrepare && r.isReservedBehindOlderTxn(step, accesses):
+		abort.Row = &cutlinev1.Row{Key: abort.NextKey}
+		attempt.finishWithResult(abort)
+	default:
+		r.addLockWaiter(*attempt, twophase.Lock{Key: abort.NextKey})
 	}
 	return true
 }

@@ -33,6 +33,8 @@ type coordinatorPhase uint8
 const (
 	// phaseProbing reads from a home that may be unreachable. Each Prepare would otherwise leave more keys in doubt.
 	phaseProbing coordinatorPhase = iota
+	// phasePreparingFirst prepares only coordinator.firstPartIndex.
+	phasePreparingFirst
 	phasePreparing
 	phaseDeciding
 	// phaseInquiring asks the home for the response of an earlier attempt, before a final failure.
@@ -55,6 +57,9 @@ type coordinator struct {
 	claim        keyClaim
 	// stepTimeout is the constant of that name, or slowStepTimeout after an attempt that was too slow for it.
 	stepTimeout time.Duration
+	// firstPartIndex, unless 0, is the part whose Prepare a reservation has aborted. The next attempts prepare it before
+	// the others, so that it can wait.
+	firstPartIndex int
 	// finalFailure is the result of the call unless the home has a response. It is set for phaseInquiring.
 	finalFailure *cutlinev1.Error
 
@@ -72,6 +77,8 @@ type coordinatedAttempt struct {
 	id    twophase.AttemptID
 	phase coordinatorPhase
 	home  *homeCell
+	// preparedPartIndex is the part of phasePreparingFirst, or 0.
+	preparedPartIndex int
 	// pendingCount is the number of steps of phase without a result.
 	pendingCount int
 	// lockedKeys has the key of each part that may hold an intent.
@@ -189,7 +196,7 @@ func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int,
 		f.txns.step.TimeoutMs = uint32(t.stepTimeout.Milliseconds())
 	}
 	timeout := t.stepTimeout
-	if stepType == cutlinev1.OperationPrepare && len(t.parts) == 2 {
+	if stepType == cutlinev1.OperationPrepare && (len(t.parts) == 2 || t.attempt.phase == phasePreparingFirst) {
 		timeout = slowStepTimeout // No other part is locked meanwhile.
 	}
 	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
@@ -202,9 +209,24 @@ func (t *coordinator) prepareParts() {
 		t.sendDecide()
 		return
 	}
-	t.startPhase(phasePreparing, len(t.parts)-1)
+	if t.firstPartIndex == 0 {
+		t.prepareRemainingParts()
+		return
+	}
+	prepare, _ := twophase.DecodePrepare(t.parts[t.firstPartIndex].prepare) // startCoordinator has encoded it.
+	prepare.IsOnlyPrepare = true
+	t.attempt.preparedPartIndex = t.firstPartIndex
+	t.startPhase(phasePreparingFirst, 1)
+	t.startStep(cutlinev1.OperationPrepare, t.firstPartIndex, prepare.Encode(), 0)
+}
+
+func (t *coordinator) prepareRemainingParts() {
+	preparedPartIndex := t.attempt.preparedPartIndex
+	t.startPhase(phasePreparing, len(t.parts)-1-min(preparedPartIndex, 1))
 	for index := 1; index < len(t.parts); index++ {
-		t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
+		if index != preparedPartIndex {
+			t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
+		}
 	}
 }
 
@@ -233,7 +255,7 @@ func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	switch {
 	case attempt.phase == phaseDeciding || attempt.phase == phaseInquiring:
 		attempt.answer = result.CloneVT()
-	case attempt.phase == phasePreparing:
+	case attempt.phase == phasePreparingFirst || attempt.phase == phasePreparing:
 		t.recordVote(int(tag), result)
 	case result.Error != nil:
 		attempt.recordFailure(result.Error)
@@ -251,6 +273,10 @@ func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 	attempt := &t.attempt
 	if twophase.Verdict(result.Counter) == twophase.Aborted {
 		attempt.recordConflict(result.NextKey)
+		if result.Row != nil {
+			// The other coordinators of the key need not take turns for a reservation.
+			t.firstPartIndex, attempt.conflictKey = partIndex, nil
+		}
 		return
 	}
 	if twophase.Verdict(result.Counter) == twophase.AlreadyCommitted {
@@ -346,6 +372,8 @@ func (t *coordinator) finishPhase() {
 		t.abortAttempt()
 	case attempt.phase == phaseProbing:
 		t.front.txns.claims.acquireClaim(t)
+	case attempt.phase == phasePreparingFirst:
+		t.prepareRemainingParts()
 	default:
 		t.sendDecide()
 	}

@@ -228,3 +228,31 @@ func TestTwoPhaseCommitsOnSlowDisks(t *testing.T) {
 		}
 	})
 }
+
+// The older transaction locks the compared key first, and the younger one the written key. The increment then reserves
+// the compared key before the younger one reaches it.
+func TestTwoPhaseReservationCausesNoDeadlock(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		buildTxn := func(name string) *cutlinev1.Operation {
+			operation, _ := client.Txn{Then: []client.Op{
+				client.OpIncrement(s.homeKey+name, 1), client.OpIncrement(s.homeKey+"-written", 1), client.OpGet(s.partKey),
+			}}.BuildOperation()
+			return operation
+		}
+		s.executeUnrecorded(s.partNodes[0], buildTxn("-first"), failoverTimeout)
+		s.executeUnrecorded(s.homeNodes[0], buildTxn("-first"), failoverTimeout)
+		s.Scheduler.RunFor(time.Second)
+		var durations []time.Duration
+		startedAt := s.Scheduler.GetTime()
+		finish := func(result *cutlinev1.Result) {
+			s.require(result.Error == nil, "a write ended with %v", result.Error)
+			durations = append(durations, s.Scheduler.GetTime()-startedAt)
+		}
+		startUnrecorded(s.partNodes[0], buildTxn("-older"), failoverTimeout, finish)
+		s.Scheduler.RunFor(10 * time.Millisecond)
+		startUnrecorded(s.homeNodes[0], buildTxn("-younger"), failoverTimeout, finish)
+		startUnrecorded(s.partNodes[0], buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, s.partKey), failoverTimeout, finish)
+		s.WaitUntil(failoverTimeout, "all writes have ended", func() bool { return len(durations) == 3 })
+		s.require(durations[2] < 900*time.Millisecond, "the writes took %v, so one has waited for a timeout", durations)
+	})
+}
