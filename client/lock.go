@@ -80,9 +80,16 @@ func (c *Client) readLockRow(ctx context.Context, key string) (Row, error) {
 // so their number does not slow a handover, but they are served in no particular order. ctx limits only this call,
 // which also fails with ErrRefused or ErrOutcomeUnknown if the cluster is unavailable for long. It is then safe to repeat.
 func (c *Client) AcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
-	lock, err := c.TryAcquireLock(ctx, key, value, ttl)
+	// Each attempt renews a lease of its own, so those of a burst would displace the renewals of holders under a rate limit.
+	queue, waiterCount := c.lockQueues.addWaiterCount(key, 1)
+	defer c.lockQueues.addWaiterCount(key, -1)
+	var lock *Lock
+	err := ErrConditionFailed
+	if waiterCount == 1 {
+		lock, err = c.TryAcquireLock(ctx, key, value, ttl)
+	}
 	for errors.Is(err, ErrConditionFailed) {
-		endTurn := c.waitForLockTurn(ctx, key)
+		endTurn := c.waitForLockTurn(ctx, key, queue)
 		if err = c.waitForRelease(ctx, key); err == nil {
 			lock, err = c.TryAcquireLock(ctx, key, value, ttl)
 		}

@@ -36,8 +36,8 @@ type lockQueue struct {
 	waiterCount int
 }
 
-// addWaiterCount returns the queue of key after adding delta to its waiterCount.
-func (s *lockQueueSet) addWaiterCount(key string, delta int) *lockQueue {
+// addWaiterCount adds delta to the waiterCount of the queue of key, and returns both.
+func (s *lockQueueSet) addWaiterCount(key string, delta int) (_ *lockQueue, waiterCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queues == nil {
@@ -52,7 +52,7 @@ func (s *lockQueueSet) addWaiterCount(key string, delta int) *lockQueue {
 	if queue.waiterCount == 0 {
 		delete(s.queues, key)
 	}
-	return queue
+	return queue, queue.waiterCount
 }
 
 func (s *lockQueueSet) countQueues() int {
@@ -63,12 +63,11 @@ func (s *lockQueueSet) countQueues() int {
 
 // waitForLockTurn returns once the caller should compete for the lock at key, or ctx has ended. The caller must call
 // endTurn after its attempt.
-func (c *Client) waitForLockTurn(ctx context.Context, key string) (endTurn func()) {
-	queue := c.lockQueues.addWaiterCount(key, 1)
+func (c *Client) waitForLockTurn(ctx context.Context, key string, queue *lockQueue) (endTurn func()) {
 	select {
 	case queue.turn <- struct{}{}:
 	case <-ctx.Done():
-		return func() { c.lockQueues.addWaiterCount(key, -1) }
+		return func() {}
 	}
 	callContext, cancelCall := context.WithCancel(ctx)
 	if c.lockQueues.countQueues() <= maxNodeQueueCount {
@@ -77,7 +76,6 @@ func (c *Client) waitForLockTurn(ctx context.Context, key string) (endTurn func(
 	passTurn := sync.OnceFunc(func() {
 		cancelCall()
 		<-queue.turn
-		c.lockQueues.addWaiterCount(key, -1)
 	})
 	turnTimer := time.AfterFunc(lockTurnDuration, passTurn)
 	return func() {

@@ -155,3 +155,31 @@ func TestLockQueueRefusesInvalidKey(t *testing.T) {
 		requireEqual(t, "error code", cutlinev1.FindError(err).GetCode(), cutlinev1.ErrorCode_ERROR_CODE_INVALID)
 	}
 }
+
+// Each attempt has a lease, whose renewals share the rate limit of the principal with those of its held locks.
+func TestBurstOfWaitersExpiresNoHeldLock(t *testing.T) {
+	t.Parallel()
+	const waiterCount, ttl = 1000, 3 * time.Second
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	app := c.newPrincipal("app", c.ListEndpoints()[:1], "app/", "write")
+	c.changeAccess("limit", "set", "app", "200")
+	var locks []*client.Lock
+	for index := range 10 {
+		lock, err := app.AcquireLock(t.Context(), fmt.Sprint("app/", index), nil, ttl)
+		requireNoError(t, err)
+		locks = append(locks, lock)
+	}
+	ctx := newContext(t, 2*ttl)
+	var waiters sync.WaitGroup
+	for index := range waiterCount {
+		waiters.Go(func() {
+			if lock, err := app.AcquireLock(ctx, locks[index%len(locks)].Token.Key, nil, ttl); err == nil {
+				t.Errorf("a waiter has acquired the held lock %q", lock.Token.Key)
+			}
+		})
+	}
+	waiters.Wait()
+	for _, lock := range locks {
+		requireNoError(t, context.Cause(lock.GetContext()))
+	}
+}

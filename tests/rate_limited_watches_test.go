@@ -45,3 +45,31 @@ func TestBusyWatchesOfRateLimitedPrincipalSlowDown(t *testing.T) {
 		requireNoError(t, <-results)
 	}
 }
+
+func TestPartitionedFeedWaitsForRateLimit(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 8, 500_000
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	endpoints := c.ListEndpoints()[:1]
+	writer, app := c.newPrincipal("writer", endpoints, "app/", "write"), c.newPrincipal("app", endpoints, "app/", "read")
+	c.changeAccess("limit", "set", "app", "512")
+	var lastKey string
+	var lastRevision int64
+	for index := range keyCount {
+		var err error
+		lastKey = fmt.Sprint("app/", index)
+		lastRevision, err = writer.Put(t.Context(), lastKey, make([]byte, valueBytes))
+		requireNoError(t, err)
+	}
+	last, err := writer.WaitForCut(t.Context(), lastKey, lastRevision)
+	requireNoError(t, err)
+	changeCount := 0
+	options := client.ChangesOptions{FromCut: new(uint64), ToCut: &last.Number, Partition: client.Partition{Count: 1}}
+	for update, err := range app.Changes(newContext(t, time.Minute), client.Prefix("app/"), options) {
+		requireNoError(t, err)
+		changeCount += len(update.Changes)
+	}
+	if changeCount != keyCount {
+		t.Errorf("the feed has %d changes; expected %d", changeCount, keyCount)
+	}
+}

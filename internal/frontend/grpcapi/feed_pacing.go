@@ -76,7 +76,9 @@ func (g *guardedStream) paceFeed(response any) error {
 		heartbeat = &cutlinev1.WatchResponse{RateLimited: true}
 	case *cutlinev1.ChangesResponse:
 		previous := g.changesHeartbeat
-		g.changesHeartbeat = &cutlinev1.ChangesResponse{CompletedCut: typed.CompletedCut, ResumeToken: typed.ResumeToken, Incomplete: typed.Incomplete}
+		g.changesHeartbeat = &cutlinev1.ChangesResponse{
+			CompletedCut: typed.CompletedCut, ResumeToken: typed.ResumeToken, Incomplete: typed.Incomplete, Partition: typed.Partition,
+		}
 		if previous == nil {
 			// The first response has no changes, and the call has paid for it.
 			return nil
