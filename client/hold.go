@@ -37,6 +37,10 @@ func (c *Client) HoldSnapshot(ctx context.Context, keys Range, snapshot Snapshot
 	}
 	renewalContext, stopRenewing := context.WithCancel(context.Background())
 	hold := &Hold{Snapshot: pin.Snapshot, client: c, name: pin.Name, stopRenewing: stopRenewing}
+	if snapshot.IsAsReported() && hold.Snapshot.GetCut() != 0 {
+		// A pin keeps both views of its cut, and stores neither.
+		hold.Snapshot = hold.Snapshot.AsReported()
+	}
 	go hold.renewUntilStopped(renewalContext, holdRenewInterval)
 	return hold, nil
 }

@@ -82,3 +82,14 @@ func TestPinScheduleCommands(t *testing.T) {
 	c.runCommand("pin", "schedule", "delete", "close").requireExitCode(t, 3)
 	requireEqual(t, "the number of pins", len(c.runCommand("pin", "list").parseLines(t)), 0)
 }
+
+func TestHoldKeepsViewOfItsCut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	for _, requested := range []client.Snapshot{client.LatestCut(), client.LatestCut().AsReported()} {
+		hold, err := c.client.HoldSnapshot(t.Context(), client.Range{}, requested)
+		requireNoError(t, err)
+		requireEqual(t, "whether the hold has the reported view", hold.Snapshot.IsAsReported(), requested.IsAsReported())
+		hold.Release()
+	}
+}

@@ -13,8 +13,12 @@ import (
 // without a mirror.
 func (o *Observation) checkRedundancy() (warnings []string) {
 	const lagFormat = "node %s does not catch up with the leader of "
+	const retiredFormat = "a retired disk of node %s still counts as a voter of "
 	for _, name := range o.Groups[directory.RootGroupID].LaggingNodes {
 		warnings = append(warnings, fmt.Sprintf(lagFormat+"the root", name))
+	}
+	for _, name := range o.Groups[directory.RootGroupID].RetiredNodes {
+		warnings = append(warnings, fmt.Sprintf(retiredFormat+"the root", name))
 	}
 	idsByCondition := make(map[string][]string)
 	for _, cell := range o.Status.Cells {
@@ -26,7 +30,7 @@ func (o *Observation) checkRedundancy() (warnings []string) {
 		}
 		group := o.Groups[directory.GroupID(cell.Id)]
 		addConditions(lagFormat, group.LaggingNodes)
-		addConditions("a retired disk of node %s still counts as a voter of ", cell.RetiredReplicas)
+		addConditions(retiredFormat, cell.RetiredReplicas)
 		addConditions("region %s has no mirror of ", group.MissingMirrorRegions)
 		addConditions("zone %s has several voters of ", group.SharedZones)
 	}

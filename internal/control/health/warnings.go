@@ -30,6 +30,8 @@ type Group struct {
 	IsQuorumLive bool
 	// LaggingNodes names the live nodes whose voters do not catch up.
 	LaggingNodes []string
+	// RetiredNodes names the nodes whose former disks are still voters.
+	RetiredNodes []string
 	// MissingMirrorRegions holds the regions in which the rule of a cell lists a mirror that it does not have.
 	MissingMirrorRegions []string
 	// SharedZones describes zones that have more than one voter of a cell.

@@ -59,6 +59,7 @@ func describeGroups(status *cutlinev1.Status, current *directory.Directory, grou
 		voters, _ := groups[id].divideReplicas()
 		described := health.Group{VoterCount: len(voters), IsQuorumLive: groups[id].IsQuorumLive}
 		described.LaggingNodes = listNodeNames(current, groups[id].LaggingVoters, false)
+		described.RetiredNodes = listNodeNames(current, voters, true)
 		return described
 	}
 	described := map[directory.GroupID]health.Group{directory.RootGroupID: describeGroup(directory.RootGroupID)}

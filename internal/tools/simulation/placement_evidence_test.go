@@ -135,6 +135,7 @@ func TestStatusListsVotersOnRetiredDisks(t *testing.T) {
 		emptied.Kill()
 		status := s.waitForWarnings(leader, "a retired disk of node "+emptied.Identity.Name)
 		s.requireCellState(status, cutlinev1.CellState_CELL_STATE_DEGRADED)
+		s.require(hasWarning(status, "a retired disk of node "+emptied.Identity.Name+" .* of the root"), "the warnings are %q", status.Warnings)
 	})
 }
 
