@@ -115,6 +115,10 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		}
 
 		r.failureCount++
+		if failure.IsEtcdDeletionRunning() {
+			// The size of the deletion bounds this wait, because a stalled one has no such reason.
+			r.expiresAt = max(r.expiresAt, c.getElapsed()+r.timeout)
+		}
 		if r.lastFailure == nil || cutlinev1.FindError(err) != nil {
 			r.lastFailure = failure
 		}

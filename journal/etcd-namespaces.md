@@ -28,7 +28,7 @@ The first run of the differential test against etcd 3.7.4, with exact revisions,
 - **History is compacted automatically** at the quota, or after an hour. etcd instead fills its quota and raises an alarm. Earlier releases compacted by retention, so their clients may never call `Compact`.
 - **One reader for each namespace and node** serves all current watches. It skips what it cannot queue, and a stream then reads the gap once for all its lagging watches.
 - **A large deletion runs in steps at one revision.** The first version used one apply, as etcd does, but here that stops the other cells of the loop. The revision rises only in the last
-  step, so the existing reads of earlier versions hide the steps. The cost is that native snapshots can hold a part of a deletion of over 10,000 keys.
+  step, so the existing reads of earlier versions hide the steps. Native reads [wait for the last step](bugs/cuts-hold-half-of-etcd-transaction.md).
 
 ## Speed
 

@@ -71,6 +71,8 @@ type Cell struct {
 	blockingLock    twophase.Lock
 	unstoredPayload []byte
 	resolvedCount   uint64
+	// lastStepRevision is that of the last deletion under the intent of a namespace. It is not replicated.
+	lastStepRevision int64
 
 	// Scratch space, which keeps Apply free of allocations.
 	version       record.Record

@@ -52,10 +52,15 @@ func isBatchFull(groups keyspace.KeyGroups, keyCount int, lastKey, key []byte) b
 func (c *Cell) deleteKey(key []byte, principal uint32, isExpired bool, observer Observer) {
 	var current record.Record
 	entry := c.table.Find(key, &current)
-	c.startVersion(key, &current, principal)
+	c.startTombstone(key, &current, principal, isExpired)
+	c.commitVersion(entry, &current, observer)
+}
+
+// startTombstone is startVersion for a deletion.
+func (c *Cell) startTombstone(key []byte, current *record.Record, principal uint32, isExpired bool) {
+	c.startVersion(key, current, principal)
 	c.version.Deleted = true
 	c.version.Expired = isExpired
-	c.commitVersion(entry, &current, observer)
 }
 
 // deleteKeys is deleteKey for ascending keys, whose records leave the table together.

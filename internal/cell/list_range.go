@@ -35,7 +35,7 @@ func (c *Cell) listRange(
 		switch {
 		case hasKeys:
 			covered = preceding
-		case lock.Holder.Revision > firstRevision:
+		case lock.Holder.CanReadBefore(firstRevision):
 			covered = locked
 			result.Revision = lock.Holder.Revision
 		default:

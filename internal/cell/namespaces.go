@@ -2,6 +2,7 @@ package cell
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // namespaceRows implements namespace.Rows.
@@ -45,6 +48,39 @@ type namespaceStore struct {
 	namespaceRows
 	observer Observer
 	author   int64
+	prefix   []byte
+	// intent is that of the namespace, or nil.
+	intent *twophase.Intent
+}
+
+func (c *Cell) newNamespaceStore(prefix []byte, author int64, observer Observer) *namespaceStore {
+	return &namespaceStore{
+		namespaceRows: namespaceRows{c}, observer: observer, author: author, prefix: prefix,
+		intent: c.commits.FindNamespaceIntent(prefix),
+	}
+}
+
+func (s *namespaceStore) HasIntent() bool { return s.intent != nil }
+
+func (s *namespaceStore) AddIntent() {
+	s.intent = twophase.NewNamespaceIntent(s.prefix, s.cell.revision)
+	s.cell.commits.AddIntent(s.intent)
+	s.cell.lastStepRevision = s.cell.revision
+}
+
+func (s *namespaceStore) RemoveIntent() {
+	s.cell.commits.RemoveIntent(s.intent)
+	s.cell.resolvedCount++
+	s.intent = nil
+}
+
+// commitVersion is that method of the cell. Under an intent, a version without a deadline is a late one.
+func (s *namespaceStore) commitVersion(entry table.Entry, previous *record.Record) {
+	if version := &s.cell.version; s.intent != nil && !version.Expiry.IsSet() {
+		version.Revision = s.intent.Revision + 1
+		version.CreateRevision = cmp.Or(previous.CreateRevision, version.Revision)
+	}
+	s.cell.commitVersion(entry, previous, s.observer)
 }
 
 func (s *namespaceStore) GetRevision() int64 { return s.cell.revision }
@@ -62,7 +98,7 @@ func (s *namespaceStore) GetEmptiedThrough() int64 {
 
 func (s *namespaceStore) FindLossStart(revision int64) (lostAfter int64, isLost bool) {
 	lost, _ := directory.FindNextLostInterval(s.cell.lostIntervals, revision)
-	// No transaction locks a row of a namespace.
+	// A write whose intent precedes the source revision is committed, and has the same result in each epoch.
 	lost.After = max(lost.After, lost.SourceRevision)
 	return lost.After, lost.Contains(revision) && s.cell.revision > lost.Through
 }
@@ -84,15 +120,22 @@ func (s *namespaceStore) PutRow(key, value []byte, ttl int64) {
 		c.timing.ttlRevision = c.revision
 		c.version.Expiry = c.newDeadline(c.revision + ttl)
 	}
-	c.commitVersion(entry, &current, s.observer)
+	s.commitVersion(entry, &current)
 }
 
 func (s *namespaceStore) DeleteRow(key []byte) {
 	var current record.Record
-	if s.FindRow(key, &current) {
-		s.cell.deleteKey(key, s.getPrincipal(), s.author == namespace.ExpiryAuthor, s.observer)
+	if entry := s.cell.table.Find(key, &current); entry.Exists() {
+		s.cell.startTombstone(key, &current, s.getPrincipal(), s.author == namespace.ExpiryAuthor)
+		s.commitVersion(entry, &current)
+		if s.intent != nil {
+			s.cell.lastStepRevision = s.cell.revision
+		}
 	}
 }
+
+// GetLastStepRevision returns the revision of the last step of a pending write that this replica has applied, or 0.
+func (c *Cell) GetLastStepRevision() int64 { return c.lastStepRevision }
 
 func (s *namespaceStore) CoalesceWrites(write func()) {
 	coalesced := &lastVersions{Observer: s.observer, byKey: map[string]record.Record{}}
@@ -132,14 +175,17 @@ func (l *lastVersions) HandleVersion(version *record.Record) {
 
 // applyNamespaceWrite executes a write of an etcd namespace, and stores its response for retries.
 func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
-	store := &namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: int64(write.principal)}
-	response := namespace.Apply(store, write.key, write.value)
+	if c.hasCorrectedRules && c.commits.HasIntentAt(c.revision-1) {
+		// The intent of this write would have that revision too.
+		c.revision++
+	}
+	response := namespace.Apply(c.newNamespaceStore(write.key, int64(write.principal), observer), write.key, write.value)
 	return c.results.addOutcomeWithPayload(&write.request, write.principal, Outcome{revision: c.revision, code: codeTxnExecuted}, response)
 }
 
 // expireNamespaceLease is namespace.ExpireLease.
 func (c *Cell) expireNamespaceLease(key []byte, observer Observer) (deletedCount int) {
-	return namespace.ExpireLease(&namespaceStore{namespaceRows: namespaceRows{c}, observer: observer, author: namespace.ExpiryAuthor}, key)
+	return namespace.ExpireLease(c.newNamespaceStore(keyspace.FindNamespacePrefix(key), namespace.ExpiryAuthor, observer), key)
 }
 
 // ReadNamespace is namespace.Read on the rows of c.

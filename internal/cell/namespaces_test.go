@@ -35,6 +35,8 @@ type namespaceHarness struct {
 	principal, lastPrincipal uint32
 	// hasCorrectedRules sets that flag in each command.
 	hasCorrectedRules bool
+	// versions holds a copy of each version, if it is not nil.
+	versions []record.Record
 }
 
 func newNamespaceHarness(t testing.TB, quotaBytes int64) *namespaceHarness {
@@ -43,10 +45,17 @@ func newNamespaceHarness(t testing.TB, quotaBytes int64) *namespaceHarness {
 }
 
 func (h *namespaceHarness) HandleVersion(version *record.Record) {
-	if version.Revision <= h.lastRevisions[string(version.Key)] {
+	// Only a late version, which no read can see yet, may replace another.
+	lastRevision, isResolved := h.lastRevisions[string(version.Key)], version.Revision <= h.cell.GetResolvedRevision(keyspace.NewKeyRange(version.Key))
+	if version.Revision < lastRevision || version.Revision == lastRevision && isResolved {
 		h.t.Fatalf("row %q has a second version at revision %d", version.Key, version.Revision)
 	}
 	h.lastRevisions[string(version.Key)] = version.Revision
+	if h.versions != nil {
+		copied := *version
+		copied.Key, copied.Value = slices.Clone(version.Key), slices.Clone(version.Value)
+		h.versions = append(h.versions, copied)
+	}
 	if strings.Contains(string(version.Key), namespace.KeySection) {
 		h.lastPrincipal = version.Principal
 	}

@@ -47,7 +47,9 @@ func NewLockedError(lock twophase.Lock) *cutlinev1.Error {
 	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"key %.200q is locked by an unresolved transaction", lock.Key)
 	refusal.Reason = cutlinev1.ErrorReason_ERROR_REASON_KEY_LOCKED
-	if lock.Holder != nil {
+	if lock.Holder != nil && lock.Holder.IsNamespaceWrite() {
+		refusal.Message = fmt.Sprintf("key %.200q awaits the last step of a large etcd deletion", lock.Key)
+	} else if lock.Holder != nil {
 		refusal.Key = lock.Holder.HomeKey
 	}
 	return refusal
@@ -55,6 +57,12 @@ func NewLockedError(lock twophase.Lock) *cutlinev1.Error {
 
 func (c *Cell) findWriteConflict(key []byte) (twophase.Lock, bool) {
 	return c.commits.FindConflict(cutlinev1.TxnAccess{Key: key, IsWrite: true})
+}
+
+// findTxnConflict is findWriteConflict for a write that may belong to a namespace, whose intent excludes only others.
+func (c *Cell) findTxnConflict(key []byte) (twophase.Lock, bool) {
+	lock, isLocked := c.findWriteConflict(key)
+	return lock, isLocked && !lock.Holder.IsNamespaceWrite()
 }
 
 // findCommandConflict returns a lock on a key of write, which executeWrite would apply.
@@ -75,7 +83,7 @@ func (c *Cell) findCommandConflict(write *command) (twophase.Lock, bool) {
 
 // assertUnlocked precedes a write of key. That would invalidate the vote of a holder.
 func (c *Cell) assertUnlocked(key []byte) {
-	if lock, isLocked := c.findWriteConflict(key); isLocked {
+	if lock, isLocked := c.findTxnConflict(key); isLocked {
 		panic(fmt.Sprintf("revision %d writes key %q, which the intent of revision %d has locked",
 			c.revision, key, lock.Holder.Revision))
 	}
@@ -88,7 +96,7 @@ func (c *Cell) omitLockedKeys(keys iter.Seq[[]byte]) iter.Seq[[]byte] {
 	}
 	return func(yield func([]byte) bool) {
 		for key := range keys {
-			if _, isLocked := c.findWriteConflict(key); !isLocked && !yield(key) {
+			if _, isLocked := c.findTxnConflict(key); !isLocked && !yield(key) {
 				return
 			}
 		}
@@ -105,7 +113,7 @@ func (c *Cell) ListLockedDueKeys(clusterTime int64, maxCount int) (keys [][]byte
 		if examinedCount++; entry.deadline > c.getLastDueDeadline(clusterTime) || examinedCount > maxExaminedCount || len(keys) == maxCount {
 			break
 		}
-		if _, isLocked := c.findWriteConflict(entry.key); isLocked {
+		if _, isLocked := c.findTxnConflict(entry.key); isLocked {
 			keys = append(keys, bytes.Clone(entry.key))
 		}
 	}
@@ -156,7 +164,7 @@ func (c *Cell) checkReadLocks(
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_GET:
 		lock, mustWait = c.commits.FindConflict(cutlinev1.TxnAccess{Key: operation.Key})
-		if mustWait && lock.Holder.Revision > firstRevision {
+		if mustWait && lock.Holder.CanReadBefore(firstRevision) {
 			result.Revision = lock.Holder.Revision
 			return result
 		}
@@ -184,7 +192,7 @@ func endPageAtLock(page *cutlinev1.Result, covered, locked keyspace.Range, lock 
 		count, _ := slices.BinarySearchFunc(page.Rows, end, func(row *cutlinev1.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		return count
 	}
-	rowCount, isNewLock := countRowsBefore(lock.Key), lock.Holder.Revision > firstRevision
+	rowCount, isNewLock := countRowsBefore(lock.Key), lock.Holder.CanReadBefore(firstRevision)
 	switch {
 	case rowCount > 0 || isNewLock && !bytes.Equal(lock.Key, covered.Start):
 		page.NextKey = lock.Key

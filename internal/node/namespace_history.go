@@ -53,17 +53,25 @@ func (n *Node) startDueSteps() {
 		if record.State != directory.NamespaceOpen || slices.Contains(n.namespaces.steppingIDs, record.ID) {
 			continue
 		}
-		if len(n.namespaces.steppingIDs) == maxSteppingCount {
+		if len(n.namespaces.steppingIDs) >= maxSteppingCount {
 			return
 		}
 		target := namespace.NewTarget(record)
 		if n.Replicas.IsNamespaceStepDue(current.Cells[current.FindCellIndex(target.Prefix)].ID, &target) {
-			n.namespaces.steppingIDs = append(n.namespaces.steppingIDs, record.ID)
-			n.purgeHistories([]namespace.Target{target}, func() {
-				n.namespaces.steppingIDs = slices.DeleteFunc(n.namespaces.steppingIDs, func(id uint64) bool { return id == record.ID })
-			})
+			n.startNamespaceSteps(record.ID, target)
 		}
 	}
+}
+
+// startNamespaceSteps purges target, the namespace with id, unless this node is doing so. It runs on controlLoop.
+func (n *Node) startNamespaceSteps(id uint64, target namespace.Target) {
+	if slices.Contains(n.namespaces.steppingIDs, id) {
+		return
+	}
+	n.namespaces.steppingIDs = append(n.namespaces.steppingIDs, id)
+	n.purgeHistories([]namespace.Target{target}, func() {
+		n.namespaces.steppingIDs = slices.DeleteFunc(n.namespaces.steppingIDs, func(other uint64) bool { return other == id })
+	})
 }
 
 // measureTrimExcess returns the bytes that a trim should free. During a restore those are none: a purge would reopen a

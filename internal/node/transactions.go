@@ -2,17 +2,33 @@ package node
 
 import (
 	"fmt"
+	"math"
 
+	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
 // newTxnCleanup refers to the gateway indirectly, because that is created after the replicas.
 func (n *Node) newTxnCleanup() replica.TxnCleanup {
 	return replica.TxnCleanup{
-		SettleIntent:     func(intent *twophase.Intent, done func()) { n.Gateway.SettleIntent(intent, done) },
+		SettleIntent:     n.settleIntent,
 		CompleteDecision: func(decision *twophase.Decision, done func()) { n.Gateway.CompleteDecision(decision, done) },
 	}
+}
+
+func (n *Node) settleIntent(intent *twophase.Intent, done func()) {
+	if !intent.IsNamespaceWrite() {
+		n.Gateway.SettleIntent(intent, done)
+		return
+	}
+	// startDueSteps omits a namespace that is discontinued, is being deleted or has no record. Its quota may be unknown.
+	n.controlLoop.Post(func() {
+		_, id, _ := keyspace.ParseNamespacePrefix(intent.Key)
+		n.startNamespaceSteps(id, namespace.Target{Prefix: intent.Key, QuotaBytes: math.MaxInt64})
+		done()
+	})
 }
 
 // describeTxnsInDoubt names no key, because a status is visible without a grant for it.

@@ -50,6 +50,12 @@ func (s *State) FindIntent(attempt AttemptID, key []byte) *Intent {
 	return nil
 }
 
+// HasIntentAt reports whether an intent has revision.
+func (s *State) HasIntentAt(revision int64) bool {
+	_, exists := s.intents.Get(revision)
+	return exists
+}
+
 // AddIntent stores intent, whose revision exceeds those of all others, and takes its locks.
 func (s *State) AddIntent(intent *Intent) {
 	if s.intentsByAttempt == nil {

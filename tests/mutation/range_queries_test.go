@@ -22,7 +22,7 @@ var rangeQueryMutations = []mutation{
 	{
 		name: "range_page_passes_old_intent", path: "internal/cell/list_range.go",
 		scenario:    "TestLocksEndReversePagesAndCounts",
-		original:    "case lock.Holder.Revision > firstRevision:",
+		original:    "case lock.Holder.CanReadBefore(firstRevision):",
 		replacement: "case lock.Holder.Revision > 0:",
 	},
 	{

@@ -10,7 +10,7 @@ import (
 var twoPhaseMutations = []mutation{
 	{
 		name: "get_ignores_intent", path: "internal/cell/txn_locks.go", scenario: "TestLocksDelayEachKindOfOperation",
-		original:    "if mustWait && lock.Holder.Revision > firstRevision {",
+		original:    "if mustWait && lock.Holder.CanReadBefore(firstRevision) {",
 		replacement: "if mustWait {",
 	},
 	{

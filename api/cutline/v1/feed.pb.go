@@ -643,7 +643,8 @@ type WatchUpdate struct {
 	// transactions, buffer the changes until an update does not have it.
 	Incomplete bool `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Set while a part of the range waits for its turn among the watches that the node
-	// is catching up. Resuming the watch elsewhere would only lose that turn.
+	// is catching up. Resuming the watch elsewhere would only lose that turn. Also set
+	// while it waits for a large etcd deletion that is making progress.
 	Queued        bool `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

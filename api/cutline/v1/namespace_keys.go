@@ -92,3 +92,8 @@ func (o *Operation) findNamespaceAccess() []byte {
 	}
 	return nil
 }
+
+// IsEtcdDeletionRunning reports whether e refuses a read that waits for an etcd deletion which is making progress.
+func (e *Error) IsEtcdDeletionRunning() bool {
+	return e.GetReason() == ErrorReason_ERROR_REASON_ETCD_DELETION_RUNNING
+}

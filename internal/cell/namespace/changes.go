@@ -72,6 +72,7 @@ func (e *editor) changeKey(key []byte, current, next *version) {
 	}
 	e.putHistoryRow(e.buildEventKey(next.position), key)
 	e.storeVersion(key, current, next)
+	e.lastPosition = next.position
 	e.state.changeIndex++
 	e.hasChanges = true
 }

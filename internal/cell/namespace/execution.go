@@ -77,7 +77,7 @@ func Apply(store Store, prefix, encoded []byte) []byte {
 	e.budget = budget{maxVisitedCount: maxWriteVisitedRows, maxBytes: writePageBytes}
 	var response Response
 	response.Status = e.executeWrite(&request, &response)
-	e.saveState()
+	e.finishCommand()
 	return e.encodeResponse(&response)
 }
 
@@ -85,6 +85,12 @@ func Apply(store Store, prefix, encoded []byte) []byte {
 func (e *editor) executeWrite(request *Request, response *Response) Status {
 	isLoadable := !e.isStored && e.state.phase != phaseTruncated || e.state.phase == phaseLoading
 	switch {
+	case e.store.HasIntent() && (request.Kind == KindDestroy || request.Kind == KindPurge && e.state.phase != phaseOpen):
+		e.executeNextStep()
+		response.HasMore = true
+		return StatusOK
+	case e.store.HasIntent() && e.state.phase != phaseOpen:
+		return StatusDiscontinued
 	case request.Kind == KindDestroy:
 		e.state = state{phase: phaseDestroyed}
 		response.HasMore = e.deleteRows()

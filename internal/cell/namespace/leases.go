@@ -151,7 +151,7 @@ func ExpireLease(store Store, key []byte) (deletedCount int) {
 	e := newEditor(store, &Target{Prefix: keyspace.FindNamespacePrefix(key)})
 	defer e.releaseEditor()
 	switch {
-	case e.state.phase != phaseOpen:
+	case e.state.phase != phaseOpen && !store.HasIntent():
 		// A restore or a load may still be adding the keys of the lease. editor.reopen deletes them.
 		store.DeleteRow(key)
 	case e.isPending():
@@ -159,6 +159,6 @@ func ExpireLease(store Store, key []byte) (deletedCount int) {
 	default:
 		e.revokeLease(int64(binary.BigEndian.Uint64(key[len(key)-leaseIDBytes:])))
 	}
-	e.saveState()
+	e.finishCommand()
 	return e.step.deletedCount
 }

@@ -76,6 +76,11 @@ type Store interface {
 	DeleteRow(key []byte)
 	// CoalesceWrites runs write, and records only the last version of each row that it changes.
 	CoalesceWrites(write func())
+	// AddIntent hides the namespace from native reads of the current and later revisions, until RemoveIntent. Meanwhile each
+	// change, except a put with a TTL, gets the current revision, and replaces an earlier change of its row at that revision.
+	AddIntent()
+	RemoveIntent()
+	HasIntent() bool
 	// AnnounceRevision reports that the revision of the namespace with prefix has changed.
 	AnnounceRevision(prefix []byte)
 	// GetEmptiedThrough returns the end of the lost interval after which the cell has started again without rows, or 0.

@@ -146,6 +146,8 @@ type editor struct {
 	discardsValues bool
 	// hasChanges is set once the next revision has changed a key.
 	hasChanges bool
+	// lastPosition is that of the last change of a key in this command.
+	lastPosition Position
 	// hasPendingRow is set in a later step of a transaction.
 	hasPendingRow bool
 	// isEmptied is set if the cell has started again without the rows of the namespace.

@@ -19,13 +19,16 @@ import (
 //     StatusPending, so the checks of step 1 stay true.
 //  3. Each KindPurge, which the caller and the leader send, and each expiry of a lease, executes a further step.
 //     The last one raises the revision, which is when
-//     the write takes effect for etcd clients. Native reads see the steps.
+//     the write takes effect for etcd clients.
 //  4. The response of step 1 has no rows for the remaining operations, only their snapshots. The caller waits for the
 //     revision, and reads those.
+//
+// For native reads, all steps have the cell revision of the first, and wait for the last; see Store.AddIntent. The write
+// cannot fail after its first step, so even a recovery, which keeps the intent, completes it at that revision.
 const (
 	// MaxAtomicKeyCount is the default of Target.StepKeyCount, and takes about 80 ms.
 	MaxAtomicKeyCount = 10_000
-	// laterStepDivisor makes the later steps shorter than the first, which decides whether native reads see a write whole.
+	// laterStepDivisor makes the later steps shorter than the first, which decides whether native reads must wait for a write.
 	laterStepDivisor = 5
 	// maxStepBytes bounds the values that one step moves to the history.
 	maxStepBytes = 32 << 20
@@ -135,6 +138,8 @@ func (e *editor) deferOperations(operations []*pb.RequestOp, nextKey []byte) (re
 func (e *editor) executeNextStep() {
 	defer e.store.SetAuthor(e.store.GetAuthor())
 	e.store.SetAuthor(e.state.author)
+	// Under an intent the state row keeps its revision, so a discontinued namespace stays so.
+	e.state.phase = phaseOpen
 	if e.state.endingLease != 0 {
 		e.endLease(e.state.endingLease)
 		return
@@ -145,4 +150,29 @@ func (e *editor) executeNextStep() {
 	}
 	e.budget = budget{}
 	e.executeOperations(pending.Success)
+}
+
+// finishCommand saves the state, and holds an intent exactly while a write is pending.
+func (e *editor) finishCommand() {
+	wasOpen := e.savedState.phase == phaseOpen
+	e.saveState()
+	switch hasIntent := e.store.HasIntent(); {
+	case !hasIntent && e.isPending() && e.state.phase == phaseOpen && e.hasCorrectedRules:
+		e.store.AddIntent()
+	case hasIntent && !e.isPending():
+		e.store.RemoveIntent()
+		if wasOpen {
+			// limitEventAges takes the time of the last step from these rows.
+			e.rewriteRow(e.buildKey(stateSection, nil))
+			e.rewriteRow(e.buildEventKey(e.lastPosition))
+		}
+	}
+}
+
+// rewriteRow gives the row with key, if it exists, the current revision of the cell.
+func (e *editor) rewriteRow(key []byte) {
+	if e.rows.FindRow(key, &e.found) {
+		e.value = append(e.value[:0], e.found.Value...)
+		e.store.PutRow(key, e.value, 0)
+	}
 }

@@ -61,7 +61,7 @@ func OpenKeptHistory(kept KeptReplica) (*FencedHistory, error) {
 		h.Close()
 		return nil, err
 	}
-	h.intents = restored.GetCommitState().ListIntents()
+	h.intents = restored.GetCommitState().ListTxnIntents()
 	return h, nil
 }
 

@@ -50,7 +50,7 @@ func (m *Manager) GetOutline(id directory.GroupID) Outline {
 		Keys: descriptor.keys, Splits: descriptor.splits, Position: position, LostIntervals: descriptor.lostIntervals,
 		LogTime:          hosted.logClock.getTime(m.config.Clock.GetElapsed()),
 		ResolvedRevision: min(position, hosted.cell.GetResolvedRevision(descriptor.keys)),
-		Intents:          hosted.cell.GetCommitState().ListIntents(),
+		Intents:          hosted.cell.GetCommitState().ListTxnIntents(),
 		OpenMerge:        descriptor.merge.Open,
 	}
 }
@@ -67,7 +67,7 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 		Keys: restored.GetRange(), Splits: restored.ListSplits(), Position: restored.GetRevision(),
 		LostIntervals:    restored.ListLostIntervals(),
 		ResolvedRevision: restored.GetResolvedRevision(restored.GetRange()),
-		Intents:          restored.GetCommitState().ListIntents(),
+		Intents:          restored.GetCommitState().ListTxnIntents(),
 		OpenMerge:        restored.GetMergeState().Open,
 	}, nil
 }

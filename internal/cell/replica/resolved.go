@@ -16,6 +16,9 @@ import (
 // can stop sharing a read with those of other keys.
 const minInDoubtAge = 100 * time.Millisecond
 
+// maxStepInterval is the time without a step after which the write of a namespace counts as stalled.
+const maxStepInterval = 5 * time.Second
+
 // limitToResolvedKeys ends the range of request before its first unresolved key. It fails if the range starts there.
 func (r *replica) limitToResolvedKeys(request *PageRequest) error {
 	unresolved, homeKey, isFound := r.cell.FindUnresolvedKeys(request.Range, request.Order, request.GetRequiredPosition())
@@ -24,7 +27,7 @@ func (r *replica) limitToResolvedKeys(request *PageRequest) error {
 	}
 	resolved, hasKeys := request.Order.SelectBefore(request.Range, unresolved)
 	if !hasKeys {
-		return apimodel.NewInDoubtError(r.manager.cluster.Load(), unresolved.Start, homeKey)
+		return apimodel.NewInDoubtError(r.manager.cluster.Load(), unresolved.Start, homeKey, r.isStepRecent(homeKey))
 	}
 	request.Range = resolved
 	return nil
@@ -39,5 +42,11 @@ func (r *replica) findInDoubtKey(keys keyspace.Range, resolvedRevision int64) *h
 	if !isFound {
 		return nil
 	}
-	return &history.InDoubtKey{Key: bytes.Clone(key), HomeKey: bytes.Clone(homeKey)}
+	return &history.InDoubtKey{Key: bytes.Clone(key), HomeKey: bytes.Clone(homeKey), IsProgressing: r.isStepRecent(homeKey)}
+}
+
+// isStepRecent reports whether homeKey is that of a namespace, and the cell has applied a step within maxStepInterval.
+func (r *replica) isStepRecent(homeKey []byte) bool {
+	now, isValid := r.config.Clock.GetClusterTime()
+	return isValid && keyspace.FindNamespacePrefix(homeKey) != nil && now-r.cell.GetLastStepRevision() < maxStepInterval.Microseconds()
 }

@@ -27,7 +27,7 @@ const (
 // TxnCleanup connects the leaders of a node to its gateway. Without it, only coordinators remove intents and decisions.
 // The functions must not block, and call done on any goroutine, whether or not they have succeeded.
 type TxnCleanup struct {
-	// SettleIntent asks the home for the verdict of intent, and resolves intent.
+	// SettleIntent asks the home for the verdict of intent, and resolves intent. For a namespace, it executes the steps.
 	SettleIntent func(intent *twophase.Intent, done func())
 	// CompleteDecision resolves the parts of decision, and then removes decision.
 	CompleteDecision func(decision *twophase.Decision, done func())
@@ -163,6 +163,9 @@ func (m *Manager) SummarizeInDoubt() (summary InDoubtSummary) {
 		for revision, intent := range hosted.cell.GetCommitState().ScanIntents(0) {
 			if revision > clusterTime-InDoubtAge.Microseconds() {
 				break
+			}
+			if intent.IsNamespaceWrite() {
+				continue
 			}
 			summary.IntentCount++
 			if summary.Oldest == nil || revision < summary.Oldest.Revision {

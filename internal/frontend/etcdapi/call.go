@@ -44,6 +44,9 @@ type call struct {
 	// lastCellRevision is the revision of the cell in the last response. firstCellRevision is its value after
 	// executeOnce, and firstRevision that of the namespace then.
 	lastCellRevision, firstCellRevision, firstRevision int64
+	// pendingRevision is that of the write that was pending during a read, or 0. The native history already has it at
+	// firstCellRevision, with the versions that it has replaced.
+	pendingRevision int64
 	// heldBytes is the share of this call in Service.heldBytes.
 	heldBytes int64
 	// budgetPrincipal is nil until the first reservation. It keeps the ID with which that is released.
@@ -225,6 +228,9 @@ func (s *Service) executeOnce(
 	response, err := started.executeRequest(request)
 	if err == nil {
 		started.firstCellRevision, started.firstRevision = started.lastCellRevision, response.Revision
+		if response.IsPending && !request.ChangesKeys() {
+			started.pendingRevision = response.Revision + 1
+		}
 	}
 	return started, response, err
 }

@@ -28,6 +28,8 @@ type fakeStore struct {
 	rows     []record.Record
 	revision int64
 	listener Listener
+	// hasIntent has no effect on the rows.
+	hasIntent bool
 }
 
 func (s *fakeStore) findIndex(key []byte) (index int, exists bool) {
@@ -81,6 +83,9 @@ func (*fakeStore) CoalesceWrites(write func())      { write() }
 func (*fakeStore) GetEmptiedThrough() int64         { return 0 }
 func (*fakeStore) GetAuthor() int64                 { return 0 }
 func (*fakeStore) SetAuthor(int64)                  {}
+func (s *fakeStore) AddIntent()                     { s.hasIntent = true }
+func (s *fakeStore) RemoveIntent()                  { s.hasIntent = false }
+func (s *fakeStore) HasIntent() bool                { return s.hasIntent }
 
 func (*fakeStore) FindLossStart(int64) (int64, bool) { return 0, false }
 

@@ -28,7 +28,7 @@ func (c *call) continueFromSnapshot(request *namespace.Request) (*namespace.Resp
 	switch {
 	case err != nil:
 		return nil, err
-	case response.Status != namespace.StatusOK || response.Revision != c.firstRevision:
+	case response.Status != namespace.StatusOK || response.Revision != c.firstRevision && response.Revision != c.pendingRevision:
 		// A recovery has lost that state, or another write has followed the last step of this one.
 		return nil, rpctypes.ErrGRPCNoLeader
 	}

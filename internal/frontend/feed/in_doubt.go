@@ -31,7 +31,7 @@ func (c *cursor) findPartition(key []byte) partition {
 
 // updatePartitions follows each page of t. inDoubt is that of the page.
 func (t *tail) updatePartitions(inDoubt *history.InDoubtKey) {
-	t.inDoubt = inDoubt
+	t.inDoubt, t.inDoubtAt = inDoubt, t.hub.now
 	if inDoubt == nil && (t.key.partition == partition{} || t.hub.now-t.createdAt < minPartitionAge) {
 		return
 	}
@@ -49,6 +49,9 @@ func (t *tail) updatePartitions(inDoubt *history.InDoubtKey) {
 	}
 }
 
+// awaitsDeletion reports whether s waits for a large etcd deletion that is making progress.
+func (s *subscription) awaitsDeletion() bool { return s.findInDoubtError().IsEtcdDeletionRunning() }
+
 // findInDoubtError returns the error for the first key in doubt that stops a cursor of s below its limit, or nil.
 func (s *subscription) findInDoubtError() *cutlinev1.Error {
 	for _, c := range s.cursors {
@@ -56,7 +59,9 @@ func (s *subscription) findInDoubtError() *cutlinev1.Error {
 			continue
 		}
 		if inDoubt := c.tail.inDoubt; c.keys.Contains(inDoubt.Key) {
-			return apimodel.NewInDoubtError(s.consumer.hub.config.GetDirectory(), inDoubt.Key, inDoubt.HomeKey)
+			hub := s.consumer.hub
+			isProgressing := inDoubt.IsProgressing && hub.now-c.tail.inDoubtAt < watchStallTimeout
+			return apimodel.NewInDoubtError(hub.config.GetDirectory(), inDoubt.Key, inDoubt.HomeKey, isProgressing)
 		}
 	}
 	return nil

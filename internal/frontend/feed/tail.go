@@ -46,6 +46,8 @@ type tail struct {
 	createdAt time.Duration
 	// inDoubt is that of the last page.
 	inDoubt *history.InDoubtKey
+	// inDoubtAt is the time of that page.
+	inDoubtAt time.Duration
 
 	// While isOutdated is set, members lacks the cursors in joined, and may hold some that have left.
 	members     *roster

@@ -350,7 +350,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		// The error follows the changes that were just taken.
 		w.err = err
 		w.markDirty()
-	} else if len(builder.changes) == changesStart && w.isStalled(frontier) {
+	} else if len(builder.changes) == changesStart && w.isStalled(frontier) && !w.awaitsDeletion() {
 		w.handleFailure(cmp.Or(w.findInDoubtError(), newUnavailableError(
 			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout)))
 		return
@@ -376,7 +376,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
 		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: announced,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),
-		Incomplete: incompleteRevision != 0, Queued: w.isQueued(),
+		Incomplete: incompleteRevision != 0, Queued: w.isQueued() || w.awaitsDeletion(),
 	})
 	builder.remainingBytes -= len(builder.tokens) - tokenStart
 	for _, part := range builder.updates[len(builder.updates)-1].Lagging {

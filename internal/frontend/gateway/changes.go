@@ -172,6 +172,8 @@ const (
 	hasMoreFlag = 1 << iota
 	// inDoubtFlag needs an intent, and so directory.FeatureLevelCrossCellTransactions.
 	inDoubtFlag
+	// isProgressingFlag needs the intent of a namespace, and so directory.FeatureLevelCorrectedApply.
+	isProgressingFlag
 )
 
 func encodeChangePage(page history.ChangePage) []byte {
@@ -181,7 +183,11 @@ func encodeChangePage(page history.ChangePage) []byte {
 	case page.HasMore:
 		payload = codec.AppendUint(payload, hasMoreFlag)
 	case page.InDoubt != nil:
-		payload = codec.AppendUint(payload, inDoubtFlag)
+		flags := uint64(inDoubtFlag)
+		if page.InDoubt.IsProgressing {
+			flags |= isProgressingFlag
+		}
+		payload = codec.AppendUint(payload, flags)
 		payload = codec.AppendBytes(codec.AppendBytes(payload, page.InDoubt.Key), page.InDoubt.HomeKey)
 	default:
 		payload = codec.AppendUint(payload, 0)
@@ -197,6 +203,7 @@ func decodeChangePage(payload []byte) (history.ChangePage, error) {
 	page.HasMore = flags&hasMoreFlag != 0
 	if flags&inDoubtFlag != 0 {
 		page.InDoubt = &history.InDoubtKey{Key: bytes.Clone(reader.ReadBytes()), HomeKey: bytes.Clone(reader.ReadBytes())}
+		page.InDoubt.IsProgressing = flags&isProgressingFlag != 0
 	}
 	page.NextKey = reader.ReadBytes()
 	page.Entries = reader.ReadRest()

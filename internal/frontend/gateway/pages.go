@@ -21,6 +21,8 @@ type pageRead struct {
 	gateway      *Gateway
 	request      replica.PageRequest
 	requiredNode directory.NodeID
+	// awaitsDeletion is set once a replica has answered with ERROR_REASON_ETCD_DELETION_RUNNING.
+	awaitsDeletion bool
 	// untriedNodes are the voters that remain after requiredNode, once retryExpiredRead has set that.
 	untriedNodes []directory.NodeID
 	// needsAdvance is set for a time, which an idle cell may not have reached.
@@ -90,13 +92,18 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 		return
 	}
 	r.failureCount++
+	r.awaitsDeletion = r.awaitsDeletion || cutlinev1.FindError(err).IsEtcdDeletionRunning()
 	// Every second attempt is local.
 	if r.estimatesOutage && r.failureCount >= 2*directory.MaxVoterCount {
 		r.request.RefusesLag = false
 	}
 	delay, remaining := getRetryDelay(r.failureCount), r.deadline-g.config.Clock.GetElapsed()
 	if delay >= remaining {
-		r.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "read cell %d at position %d: %v", r.request.Cell, r.request.Position, err))
+		refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "read cell %d at position %d: %v", r.request.Cell, r.request.Position, err)
+		if r.awaitsDeletion {
+			refusal.Reason = cutlinev1.ErrorReason_ERROR_REASON_ETCD_DELETION_RUNNING
+		}
+		r.done(nil, refusal)
 		return
 	}
 	if r.needsAdvance && errors.Is(err, replica.ErrNotApplied) {

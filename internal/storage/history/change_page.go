@@ -67,7 +67,11 @@ type ChangePage struct {
 }
 
 // InDoubtKey is a key that may still get a late version, if the cell of HomeKey commits its transaction.
-type InDoubtKey struct{ Key, HomeKey []byte }
+type InDoubtKey struct {
+	Key, HomeKey []byte
+	// IsProgressing is set if the versions are those of a write of an etcd namespace, whose steps are running.
+	IsProgressing bool
+}
 
 func appendChangeEntry(entries, key, body []byte) []byte {
 	entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(entries, uint32(len(key))), uint32(len(body)))

@@ -20,6 +20,8 @@ import (
 type namespaceScenario struct {
 	*scenario
 	target namespace.Target
+	// lastCellRevision is that of the last result.
+	lastCellRevision int64
 }
 
 func newNamespaceScenario(s *scenario, quotaBytes int64) *namespaceScenario {
@@ -39,6 +41,7 @@ func (s *namespaceScenario) executeRequest(request *namespace.Request) *namespac
 	result := Await(s.Cluster, func(done func(*cutlinev1.Result)) {
 		startUnrecorded(s.Nodes[0], request.BuildOperation(&s.target), 20*time.Second, done)
 	})
+	s.lastCellRevision = result.Revision
 	response, err := namespace.DecodeResponse(result)
 	s.requireSuccess(err)
 	s.require(response.Status == namespace.StatusOK, "request %+v has status %d", request, response.Status)
@@ -59,8 +62,8 @@ func (s *namespaceScenario) describeAfter(delay time.Duration) *namespace.Respon
 	return s.executeRequest(&namespace.Request{Kind: namespace.KindDescribe})
 }
 
-// startDeletion returns after the first step of a deletion of keyCount keys.
-func (s *namespaceScenario) startDeletion(keyCount int) {
+// startDeletion returns after the first step of a deletion of keyCount keys, with its revision in the cell.
+func (s *namespaceScenario) startDeletion(keyCount int) int64 {
 	for index := range keyCount {
 		s.putValue(fmt.Sprint(index), 1, 0)
 	}
@@ -68,6 +71,7 @@ func (s *namespaceScenario) startDeletion(keyCount int) {
 	deletion := &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
 	response := s.executeWrite(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}})
 	s.require(response.IsPending, "the deletion has taken one step")
+	return s.lastCellRevision
 }
 
 func TestLeaderCompletesDeletionOfNamespaceKeys(t *testing.T) {
@@ -110,28 +114,91 @@ func TestLeaderBoundsHistoryOfExpiredNamespaceKeys(t *testing.T) {
 	})
 }
 
-// A namespace is one key group, so a snapshot must have all of its deletion or none.
-func TestKnownBugCutHoldsPartOfEtcdDeletion(t *testing.T) {
-	const keyCount = 5
-	runSeeds(t, scenarioOptions{seedCount: 1}, func(base *scenario) {
-		// Without a record, no leader continues the deletion before the cut.
-		s := &namespaceScenario{scenario: base, target: namespace.Target{
-			Prefix: keyspace.BuildNamespacePrefix("r00", 1), QuotaBytes: 1 << 20, CreatedAt: base.GetTrueTime(),
-		}}
-		s.waitForHealth()
-		s.startDeletion(keyCount)
-		s.Scheduler.RunFor(3 * time.Second)
-		keys := keyspace.NewPrefixRange([]byte(string(s.target.Prefix) + namespace.KeySection))
-		request := &cutlinev1.ScanRequest{Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}}
+// countSnapshotKeys returns the number of etcd keys in snapshot, on the replica of member.
+func (s *namespaceScenario) countSnapshotKeys(member *Node, snapshot *cutlinev1.Snapshot) int {
+	keys := keyspace.NewPrefixRange([]byte(string(s.target.Prefix) + namespace.KeySection))
+	request := &cutlinev1.ScanRequest{
+		Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Snapshot: snapshot, Replica: member.Identity.Name,
+	}
+	scan := Await(s.Cluster, func(done func(*gateway.Scan)) {
+		member.running.Gateway.OpenScan(request, false, func(scan *gateway.Scan, err error) {
+			s.requireSuccess(err)
+			done(scan)
+		})
+	})
+	for keyCount := 0; ; {
 		page := Await(s.Cluster, func(done func(*replica.Page)) {
-			s.Nodes[0].running.Gateway.OpenScan(request, false, func(scan *gateway.Scan, err error) {
+			scan.ReadNext(func(page *replica.Page, err error) {
 				s.requireSuccess(err)
-				scan.ReadNext(func(page *replica.Page, err error) {
-					s.requireSuccess(err)
-					done(page)
-				})
+				done(page)
 			})
 		})
-		s.require(len(page.Rows) == keyCount-1, "the latest cut has %d of %d keys, so the bug no longer shows", len(page.Rows), keyCount)
+		if keyCount += len(page.Rows); len(page.NextKey) == 0 {
+			return keyCount
+		}
+	}
+}
+
+// A namespace is one key group, so a snapshot must have all of its deletion or none.
+func TestSnapshotsHoldAllOfEtcdDeletion(t *testing.T) {
+	const keyCount = 5
+	faults := map[string]func(*namespaceScenario){
+		"none":    func(*namespaceScenario) {},
+		"restart": func(s *namespaceScenario) { restartNodes(s.Nodes...) },
+		"split":   func(s *namespaceScenario) { s.splitAt(string(s.target.Prefix), s.Nodes...) },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, scenarioOptions{seedCount: 2}, func(base *scenario) {
+				// Without a record, the leader continues the deletion only once its intent is a second old.
+				s := &namespaceScenario{scenario: base, target: namespace.Target{
+					Prefix: keyspace.BuildNamespacePrefix("r00", 1), QuotaBytes: 1 << 20, CreatedAt: base.GetTrueTime(),
+				}}
+				s.waitForHealth()
+				revision := s.startDeletion(keyCount)
+				s.executeRequest(&namespace.Request{Kind: namespace.KindPurge})
+				s.Scheduler.RunFor(300 * time.Millisecond)
+				during := s.getLatestCut(s.Nodes...)
+				injectFault(s)
+				for _, member := range s.Nodes {
+					s.WaitUntil(failoverTimeout, "the node runs", func() bool { return member.running != nil })
+					for _, read := range []struct {
+						snapshot      *cutlinev1.Snapshot
+						expectedCount int
+					}{
+						{&cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: during.Number}}, 0},
+						{&cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: revision}}, 0},
+						{&cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: revision - 1}}, keyCount},
+					} {
+						actualCount := s.countSnapshotKeys(member, read.snapshot)
+						s.require(actualCount == read.expectedCount, "{%v} has %d keys; expected %d", read.snapshot, actualCount, read.expectedCount)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A client would wait without end for a deletion that is reported as running.
+func TestOnlyProgressingEtcdDeletionIsReportedAsRunning(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(base *scenario) {
+		s := newNamespaceScenario(base, 1<<20)
+		revision := s.startDeletion(5)
+		leader, followers := s.getRoles(s.FindCell(s.target.Prefix).ID)
+		stopNodes(followers...)
+		request := &cutlinev1.ScanRequest{
+			Range:    &cutlinev1.KeyRange{Start: s.target.Prefix, End: keyspace.NewPrefixRange(s.target.Prefix).End},
+			Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: revision}}, TimeoutMs: 1000,
+		}
+		for _, expected := range []bool{true, false} {
+			err := Await(s.Cluster, func(done func(error)) {
+				leader.running.Gateway.OpenScan(request, false, func(scan *gateway.Scan, err error) {
+					s.requireSuccess(err)
+					scan.ReadNext(func(_ *replica.Page, err error) { done(err) })
+				})
+			})
+			s.require(err != nil && cutlinev1.FindError(err).IsEtcdDeletionRunning() == expected, "the scan ended with %+v", err)
+			s.Scheduler.RunFor(5 * time.Second)
+		}
 	})
 }
