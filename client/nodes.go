@@ -18,6 +18,15 @@ func (c *Client) CancelDecommission(ctx context.Context, name string) error {
 	return c.updateNode(ctx, &cutlinev1.DecommissionNodeRequest{Name: name, Cancel: true})
 }
 
+// ConfirmNodeStopped states that the node with name, which was decommissioned while it was unreachable or replaced at
+// another address, no longer runs. Until then it may honor its old grants, so each revocation is ErrOutcomeUnknown.
+// The call has no effect on a node that has taken the name, and may be repeated.
+func (c *Client) ConfirmNodeStopped(ctx context.Context, name string) error {
+	const method = cutlinev1.Access_ConfirmNodeStopped_FullMethodName
+	_, err := callChange[cutlinev1.ConfirmNodeStoppedResponse](ctx, c, method, &cutlinev1.ConfirmNodeStoppedRequest{Name: name})
+	return err
+}
+
 func (c *Client) updateNode(ctx context.Context, request *cutlinev1.DecommissionNodeRequest) error {
 	response, err := callChange[cutlinev1.DecommissionNodeResponse](ctx, c, cutlinev1.Placement_DecommissionNode_FullMethodName, request)
 	storeMaximum(&c.directoryVersion, int64(response.GetDirectoryVersion()))

@@ -82,3 +82,25 @@ func TestDecommissionRevokesRenewalFromClockAhead(t *testing.T) {
 	requireNoError(t, os.RemoveAll(removed.DataDirectory))
 	runBinary(t, removed.Command[1:]...).requireMessage(t, 2, "the certificate was issued before")
 }
+
+func TestRevocationNeedsConfirmedStopOfUnreachableNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	const running, stopped = "r00-n0", "r00-n1"
+	c.addNode("z0")
+	c.addNode("z1")
+	for _, prefix := range []string{"a/", "b/"} {
+		c.runCommand("grant", "set", "tenant", prefix, "read").requireExitCode(t, 0)
+	}
+	c.runCommand("node", "decommission", running).requireExitCode(t, 0)
+	c.waitForStatus("the node has exited", func(*cutlinev1.Status) bool { return !c.IsRunning(running) })
+	c.runCommand("grant", "delete", "tenant", "a/").requireExitCode(t, 0)
+
+	c.killNodes(stopped)
+	c.runCommand("node", "confirm-stopped", stopped).requireExitCode(t, 4)
+	c.runCommand("node", "confirm-stopped", "missing").requireExitCode(t, 3)
+	c.runCommand("node", "decommission", stopped).requireExitCode(t, 0)
+	c.runCommand("grant", "delete", "tenant", "b/").requireMessage(t, 6, "confirm-stopped")
+	c.runCommand("node", "confirm-stopped", stopped).requireExitCode(t, 0)
+	c.runCommand("grant", "delete", "tenant", "b/").requireExitCode(t, 3)
+}

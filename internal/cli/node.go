@@ -21,7 +21,7 @@ const (
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Remove a node, or check that it is ready or can stop"}
-	command.AddCommand(newDecommissionCommand(options), newCheckStopCommand(options), newProbeCommand(options))
+	command.AddCommand(newDecommissionCommand(options), newConfirmStoppedCommand(options), newCheckStopCommand(options), newProbeCommand(options))
 	return command
 }
 
@@ -31,7 +31,8 @@ func newDecommissionCommand(options *globalOptions) *cobra.Command {
 		Short: "Move all replicas off a node, and remove it from the cluster",
 		Long: `Move all replicas off a node, and remove it from the cluster.
 
-The node may be down. A running one exits when it has been removed. Interrupting this command
+The node may be down; revocations then need "node confirm-stopped" afterwards.
+A running one exits when it has been removed. Interrupting this command
 does not stop the decommissioning; running it again waits again. The exit code is 4 if a rule
 would be left without enough zones, or without a node in a mirror region.`,
 		Args: cobra.ExactArgs(1),
@@ -49,6 +50,27 @@ would be left without enough zones, or without a node in a mirror region.`,
 			return err
 		}
 		return options.printResult(object{{"name", name}, {"state", state}}, fmt.Sprintf("node %s is %s", formatText(name), state))
+	})
+	return command
+}
+
+func newConfirmStoppedCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-stopped NAME",
+		Short: "State that a node which has left the cluster no longer runs",
+		Long: `State that a node which has left the cluster no longer runs.
+
+A node that was decommissioned while it was unreachable, or replaced at another address, may still
+run and honor its old grants. Revocations exit 6 until you confirm that it has stopped. The command
+has no effect on a node that has taken the name. The exit code is 4 if no node of the name has left.`,
+		Args: cobra.ExactArgs(1),
+	}
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		name := arguments[0]
+		if err := store.ConfirmNodeStopped(ctx, name); err != nil {
+			return err
+		}
+		return options.printResult(object{{"name", name}, {"state", "stopped"}}, fmt.Sprintf("former node %s is stopped", formatText(name)))
 	})
 	return command
 }

@@ -110,7 +110,7 @@ func (c *Config) checkReady(needsReplicas bool) error {
 	case running.FrontEnd.IsDraining():
 		return errors.New("the node is stopping")
 	case !c.HasCurrentGrants():
-		return errors.New("the node is fetching the current grants")
+		return errors.New("the node is fetching the current grants, or leaving the cluster")
 	}
 	if err := running.CheckReady(); err != nil || !needsReplicas {
 		return err

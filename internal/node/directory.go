@@ -75,6 +75,7 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	n.Replicas.SetFeatureLevel(current.FeatureLevel)
 	n.Replicas.ObserveRecoveries(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())
+	n.updateDrained(current)
 	if previous := n.directory.Swap(current); current.RecoveryVersion > previous.RecoveryVersion {
 		// The source of a recovered cell waits for this.
 		n.diskLoop.Post(n.updateDisk)

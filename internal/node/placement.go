@@ -22,8 +22,9 @@ func (n *Node) newBalancer() *balancer.Service {
 		Settings: n.config.Tuning.Balancer, Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Clock: n.clock,
 		Loop: n.config.Executors.NewExecutor("balancer", 1), Logger: n.config.Logger,
 		GetDirectory: n.GetDirectory, GetRoutedDirectory: n.Gateway.GetRoutedDirectory, GetSpace: n.getSpace, SplitCell: n.SplitCell,
-		RetireNode: func(node directory.NodeID, done func(error)) {
-			n.changePlacement(state.PlacementChange{RetireNode: node}, rootCallTimeout, func(_ root.PlacementResult, err error) { done(err) })
+		RetireNode: func(node directory.NodeID, refusesClients bool, done func(error)) {
+			change := state.PlacementChange{RetireNode: node, RefusesClients: refusesClients}
+			n.changePlacement(change, rootCallTimeout, func(_ root.PlacementResult, err error) { done(err) })
 		},
 	})
 }

@@ -6,10 +6,13 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
+	"github.com/muralto/cutline/internal/root"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 // A node that is cut off goes on honoring its grants, and a recovery of the root keeps only what its source has saved.
-// A revocation is therefore acknowledged only once all nodes have saved it.
+// A revocation is therefore acknowledged only once all nodes have saved it, and all that have left are known to serve no client.
 
 func hasGrantDeletion(request *cutlinev1.UpdateAccessRequest) bool {
 	return slices.ContainsFunc(request.Grants, func(grant *cutlinev1.Grant) bool {
@@ -31,7 +34,8 @@ func (n *Node) mayRevoke(request *cutlinev1.UpdateAccessRequest, version uint64)
 func (n *Node) finishAccessUpdate(request *cutlinev1.UpdateAccessRequest, version uint64, deadline time.Duration,
 	pendingNodes []string, done func(*cutlinev1.UpdateAccessResponse, error),
 ) {
-	if len(pendingNodes) == 0 || !n.mayRevoke(request, version) {
+	isConfirmed := len(pendingNodes) == 0 && len(policy.ListUnconfirmedStops(n.GetDirectory())) == 0
+	if isConfirmed || !n.mayRevoke(request, version) {
 		done(&cutlinev1.UpdateAccessResponse{PendingNodes: pendingNodes}, nil)
 		return
 	}
@@ -56,7 +60,7 @@ func (n *Node) confirmRevocation(messageStart string, nodes []directory.Node, ve
 		unconfirmedNodes := selectNamedNodes(n.listServingNodes(), pendingNodes)
 		switch {
 		case len(unconfirmedNodes) == 0:
-			done(nil)
+			done(n.checkDepartedNodes(messageStart))
 		case n.clock.GetElapsed()+revocationRetryDelay < deadline-revocationRetryDelay:
 			n.controlLoop.PostAfter(revocationRetryDelay, func() {
 				n.confirmRevocation(messageStart, unconfirmedNodes, version, deadline, done)
@@ -68,4 +72,50 @@ func (n *Node) confirmRevocation(messageStart string, nodes []directory.Node, ve
 					"decommissioned, or after such a recovery", messageStart, pendingNodes))
 		}
 	})
+}
+
+// checkDepartedNodes fails as OUTCOME_UNKNOWN if a node that has left the cluster may still honor its old grants.
+func (n *Node) checkDepartedNodes(messageStart string) error {
+	names := policy.ListUnconfirmedStops(n.GetDirectory())
+	if len(names) == 0 {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"%s the nodes %q were decommissioned or replaced without their confirmation. If one runs cut off, it still honors the "+
+			"grant; stop each, run `cutline node confirm-stopped NAME`, and repeat the request", messageStart, names)
+}
+
+// ConfirmNodeStopped serves that call of the API. done runs once, on any goroutine.
+func (n *Node) ConfirmNodeStopped(
+	authorID uint32, name string, timeout time.Duration, done func(*cutlinev1.ConfirmNodeStoppedResponse, error),
+) {
+	err := n.requireFeatureLevel(directory.FeatureLevelCorrectedApply, "confirmations of stopped nodes")
+	if name == "" {
+		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the name of the node is empty")
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	n.changePlacement(state.PlacementChange{AuthorID: authorID, ConfirmStop: name}, timeout, func(_ root.PlacementResult, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(new(cutlinev1.ConfirmNodeStoppedResponse), nil)
+	})
+}
+
+// updateDrained precedes the publication of current, which the report of this node proves to the root leader.
+func (n *Node) updateDrained(current *directory.Directory) {
+	n.isDrained.Store(policy.IsDrained(current, current.FindNodeByDisk(n.config.Disk.GetID())))
+}
+
+// GetEnforcedDirectory returns the directory whose grants the clients of this node have. It returns nil while the node
+// is drained: the root may then retire it at any time, and revocations no longer wait for it.
+func (n *Node) GetEnforcedDirectory() *directory.Directory {
+	if n.isDrained.Load() {
+		return nil
+	}
+	return n.GetDirectory()
 }

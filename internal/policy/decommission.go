@@ -57,3 +57,29 @@ func NewUnknownNodeError(name string) error {
 func IsDrained(cluster *directory.Directory, node *directory.Node) bool {
 	return node != nil && node.Decommissioning && !node.Retired && !cluster.HasReplicaOn(node.ID)
 }
+
+// ConfirmStop clears directory.Node.IsStopUnconfirmed in each of nodes with name. It fails unless one of those is retired.
+// Its errors are *cutlinev1.Error values.
+func ConfirmStop(nodes []directory.Node, name string) error {
+	err := NewUnknownNodeError(name)
+	if slices.ContainsFunc(nodes, func(node directory.Node) bool { return node.Name == name }) {
+		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "node %q has not left the cluster; decommission it first", name)
+	}
+	for index := range nodes {
+		if node := &nodes[index]; node.Name == name && node.Retired {
+			node.IsStopUnconfirmed, err = false, nil
+		}
+	}
+	return err
+}
+
+// ListUnconfirmedStops returns the sorted names of the nodes that have left cluster, and may still run without knowing that.
+func ListUnconfirmedStops(cluster *directory.Directory) (names []string) {
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; node.IsStopUnconfirmed && !MayServe(cluster, node) {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

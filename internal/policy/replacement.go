@@ -63,6 +63,7 @@ func ReinstateNode(cluster *directory.Directory, id directory.NodeID) ([]directo
 			"node %q has no successor at address %s", reinstated.Name, reinstated.PeerAddress)
 	}
 	reinstated.Retired = false
+	reinstated.IsStopUnconfirmed = false
 	reinstated.Decommissioning = successor.Decommissioning
 	successor.Retired = true
 	successor.Decommissioning = false

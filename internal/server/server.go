@@ -100,7 +100,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 		// The HTTP port stays open during a graceful stop, so that probes see it.
 		monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopMonitor()
-		config := monitor.Config{Identity: identity, GetRunning: running.Load, HasCurrentGrants: func() bool { return guard == nil || caughtUp.Load() != nil }}
+		config := monitor.Config{Identity: identity, GetRunning: running.Load, HasCurrentGrants: guard.HasRules}
 		config.Collectors = append(listLogCollectors(getDroppedLineCount), limiters.collectors...)
 		if err := serveMonitor(monitorContext, options, guard, limiters.monitor, config); err != nil {
 			return err

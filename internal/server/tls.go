@@ -29,7 +29,7 @@ func startGuard(ctx context.Context, options Options, identity *cutlinev1.NodeId
 	go store.WatchFiles(ctx, options.Logger)
 	getDirectory := func() *directory.Directory {
 		if serving := caughtUp.Load(); serving != nil {
-			return serving.GetDirectory()
+			return serving.GetEnforcedDirectory()
 		}
 		return nil
 	}

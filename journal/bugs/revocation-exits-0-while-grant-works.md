@@ -6,11 +6,9 @@
 
 **Cause.** Only the nodes of root replicas had to confirm a revocation.
 
-**Fix.** Every node must, including a retired one that still has replicas. A repeated deletion reports `NOT_FOUND` only then. Two parts are unchanged. `limit
-set` still exits 0 and names its pending nodes, because a limit withdraws no access. A node that is decommissioned while it is cut off and running serves its
-old snapshots until it reaches a peer. Nothing distinguishes it from a dead node, and a maximum age of grants would stop the regions that must keep writing in a
-partition.
+**Fix.** Every node must, including a retired one that still has replicas. A repeated deletion reports `NOT_FOUND` only then. `limit set` still exits 0 and
+names its pending nodes, because a limit withdraws no access. [Nodes that have left](departed-node-keeps-revoked-grant.md) have a fix of their own.
 
 **Cost.** While any node is down, a revocation takes 3 s and exits 6, although all other nodes enforce it.
 
-**Test.** `TestRevocationIsNotAcknowledgedWhileNodeHonorsGrant`. `TestKnownBugDecommissionedIsolatedNodeKeepsRevokedGrant` shows the open part.
+**Test.** `TestRevocationIsNotAcknowledgedWhileNodeHonorsGrant`.

@@ -526,6 +526,86 @@ func (x *ListAccessResponse) GetDefaultNamespaces() []*DefaultNamespace {
 	return nil
 }
 
+type ConfirmNodeStoppedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmNodeStoppedRequest) Reset() {
+	*x = ConfirmNodeStoppedRequest{}
+	mi := &file_cutline_v1_access_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmNodeStoppedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmNodeStoppedRequest) ProtoMessage() {}
+
+func (x *ConfirmNodeStoppedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_access_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmNodeStoppedRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmNodeStoppedRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmNodeStoppedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ConfirmNodeStoppedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmNodeStoppedResponse) Reset() {
+	*x = ConfirmNodeStoppedResponse{}
+	mi := &file_cutline_v1_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmNodeStoppedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmNodeStoppedResponse) ProtoMessage() {}
+
+func (x *ConfirmNodeStoppedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmNodeStoppedResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmNodeStoppedResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{8}
+}
+
 var File_cutline_v1_access_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_access_proto_rawDesc = "" +
@@ -566,16 +646,20 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\bis_admin\x18\x05 \x01(\bR\aisAdmin\x12#\n" +
 	"\rprincipal_ids\x18\x06 \x03(\rR\fprincipalIds\x12K\n" +
 	"\x12default_namespaces\x18\n" +
-	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces*k\n" +
+	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\"/\n" +
+	"\x19ConfirmNodeStoppedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x1c\n" +
+	"\x1aConfirmNodeStoppedResponse*k\n" +
 	"\vAccessLevel\x12\x15\n" +
 	"\x11ACCESS_LEVEL_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCESS_LEVEL_READ\x10\x01\x12\x16\n" +
 	"\x12ACCESS_LEVEL_WRITE\x10\x02\x12\x16\n" +
-	"\x12ACCESS_LEVEL_ADMIN\x10\x032\xa8\x01\n" +
+	"\x12ACCESS_LEVEL_ADMIN\x10\x032\x8d\x02\n" +
 	"\x06Access\x12Q\n" +
 	"\fUpdateAccess\x12\x1f.cutline.v1.UpdateAccessRequest\x1a .cutline.v1.UpdateAccessResponse\x12K\n" +
 	"\n" +
-	"ListAccess\x12\x1d.cutline.v1.ListAccessRequest\x1a\x1e.cutline.v1.ListAccessResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"ListAccess\x12\x1d.cutline.v1.ListAccessRequest\x1a\x1e.cutline.v1.ListAccessResponse\x12c\n" +
+	"\x12ConfirmNodeStopped\x12%.cutline.v1.ConfirmNodeStoppedRequest\x1a&.cutline.v1.ConfirmNodeStoppedResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_access_proto_rawDescOnce sync.Once
@@ -590,33 +674,37 @@ func file_cutline_v1_access_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cutline_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cutline_v1_access_proto_goTypes = []any{
-	(AccessLevel)(0),             // 0: cutline.v1.AccessLevel
-	(*Grant)(nil),                // 1: cutline.v1.Grant
-	(*RateLimit)(nil),            // 2: cutline.v1.RateLimit
-	(*DefaultNamespace)(nil),     // 3: cutline.v1.DefaultNamespace
-	(*UpdateAccessRequest)(nil),  // 4: cutline.v1.UpdateAccessRequest
-	(*UpdateAccessResponse)(nil), // 5: cutline.v1.UpdateAccessResponse
-	(*ListAccessRequest)(nil),    // 6: cutline.v1.ListAccessRequest
-	(*ListAccessResponse)(nil),   // 7: cutline.v1.ListAccessResponse
-	(*ChangeId)(nil),             // 8: cutline.v1.ChangeId
+	(AccessLevel)(0),                   // 0: cutline.v1.AccessLevel
+	(*Grant)(nil),                      // 1: cutline.v1.Grant
+	(*RateLimit)(nil),                  // 2: cutline.v1.RateLimit
+	(*DefaultNamespace)(nil),           // 3: cutline.v1.DefaultNamespace
+	(*UpdateAccessRequest)(nil),        // 4: cutline.v1.UpdateAccessRequest
+	(*UpdateAccessResponse)(nil),       // 5: cutline.v1.UpdateAccessResponse
+	(*ListAccessRequest)(nil),          // 6: cutline.v1.ListAccessRequest
+	(*ListAccessResponse)(nil),         // 7: cutline.v1.ListAccessResponse
+	(*ConfirmNodeStoppedRequest)(nil),  // 8: cutline.v1.ConfirmNodeStoppedRequest
+	(*ConfirmNodeStoppedResponse)(nil), // 9: cutline.v1.ConfirmNodeStoppedResponse
+	(*ChangeId)(nil),                   // 10: cutline.v1.ChangeId
 }
 var file_cutline_v1_access_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Grant.level:type_name -> cutline.v1.AccessLevel
 	1,  // 1: cutline.v1.UpdateAccessRequest.grants:type_name -> cutline.v1.Grant
 	2,  // 2: cutline.v1.UpdateAccessRequest.limits:type_name -> cutline.v1.RateLimit
 	3,  // 3: cutline.v1.UpdateAccessRequest.default_namespaces:type_name -> cutline.v1.DefaultNamespace
-	8,  // 4: cutline.v1.UpdateAccessRequest.change_id:type_name -> cutline.v1.ChangeId
+	10, // 4: cutline.v1.UpdateAccessRequest.change_id:type_name -> cutline.v1.ChangeId
 	1,  // 5: cutline.v1.ListAccessResponse.grants:type_name -> cutline.v1.Grant
 	2,  // 6: cutline.v1.ListAccessResponse.limits:type_name -> cutline.v1.RateLimit
 	3,  // 7: cutline.v1.ListAccessResponse.default_namespaces:type_name -> cutline.v1.DefaultNamespace
 	4,  // 8: cutline.v1.Access.UpdateAccess:input_type -> cutline.v1.UpdateAccessRequest
 	6,  // 9: cutline.v1.Access.ListAccess:input_type -> cutline.v1.ListAccessRequest
-	5,  // 10: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
-	7,  // 11: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
+	8,  // 10: cutline.v1.Access.ConfirmNodeStopped:input_type -> cutline.v1.ConfirmNodeStoppedRequest
+	5,  // 11: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
+	7,  // 12: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
+	9,  // 13: cutline.v1.Access.ConfirmNodeStopped:output_type -> cutline.v1.ConfirmNodeStoppedResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -634,7 +722,7 @@ func file_cutline_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_access_proto_rawDesc), len(file_cutline_v1_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Access_UpdateAccess_FullMethodName = "/cutline.v1.Access/UpdateAccess"
-	Access_ListAccess_FullMethodName   = "/cutline.v1.Access/ListAccess"
+	Access_UpdateAccess_FullMethodName       = "/cutline.v1.Access/UpdateAccess"
+	Access_ListAccess_FullMethodName         = "/cutline.v1.Access/ListAccess"
+	Access_ConfirmNodeStopped_FullMethodName = "/cutline.v1.Access/ConfirmNodeStopped"
 )
 
 // AccessClient is the client API for Access service.
@@ -35,6 +36,9 @@ type AccessClient interface {
 	// ListAccess returns the rules that this node enforces: those of the caller, and
 	// those that the caller may change. It works without the root.
 	ListAccess(ctx context.Context, in *ListAccessRequest, opts ...grpc.CallOption) (*ListAccessResponse, error)
+	// ConfirmNodeStopped states that the decommissioned or replaced nodes with a name no longer
+	// run, so that revocations stop waiting for them. It has no effect on a member of the cluster.
+	ConfirmNodeStopped(ctx context.Context, in *ConfirmNodeStoppedRequest, opts ...grpc.CallOption) (*ConfirmNodeStoppedResponse, error)
 }
 
 type accessClient struct {
@@ -65,6 +69,16 @@ func (c *accessClient) ListAccess(ctx context.Context, in *ListAccessRequest, op
 	return out, nil
 }
 
+func (c *accessClient) ConfirmNodeStopped(ctx context.Context, in *ConfirmNodeStoppedRequest, opts ...grpc.CallOption) (*ConfirmNodeStoppedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmNodeStoppedResponse)
+	err := c.cc.Invoke(ctx, Access_ConfirmNodeStopped_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AccessServer is the server API for Access service.
 // All implementations must embed UnimplementedAccessServer
 // for forward compatibility.
@@ -77,6 +91,9 @@ type AccessServer interface {
 	// ListAccess returns the rules that this node enforces: those of the caller, and
 	// those that the caller may change. It works without the root.
 	ListAccess(context.Context, *ListAccessRequest) (*ListAccessResponse, error)
+	// ConfirmNodeStopped states that the decommissioned or replaced nodes with a name no longer
+	// run, so that revocations stop waiting for them. It has no effect on a member of the cluster.
+	ConfirmNodeStopped(context.Context, *ConfirmNodeStoppedRequest) (*ConfirmNodeStoppedResponse, error)
 	mustEmbedUnimplementedAccessServer()
 }
 
@@ -92,6 +109,9 @@ func (UnimplementedAccessServer) UpdateAccess(context.Context, *UpdateAccessRequ
 }
 func (UnimplementedAccessServer) ListAccess(context.Context, *ListAccessRequest) (*ListAccessResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAccess not implemented")
+}
+func (UnimplementedAccessServer) ConfirmNodeStopped(context.Context, *ConfirmNodeStoppedRequest) (*ConfirmNodeStoppedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmNodeStopped not implemented")
 }
 func (UnimplementedAccessServer) mustEmbedUnimplementedAccessServer() {}
 func (UnimplementedAccessServer) testEmbeddedByValue()                {}
@@ -150,6 +170,24 @@ func _Access_ListAccess_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Access_ConfirmNodeStopped_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmNodeStoppedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AccessServer).ConfirmNodeStopped(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Access_ConfirmNodeStopped_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AccessServer).ConfirmNodeStopped(ctx, req.(*ConfirmNodeStoppedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Access_ServiceDesc is the grpc.ServiceDesc for Access service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -164,6 +202,10 @@ var Access_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListAccess",
 			Handler:    _Access_ListAccess_Handler,
+		},
+		{
+			MethodName: "ConfirmNodeStopped",
+			Handler:    _Access_ConfirmNodeStopped_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -36,6 +36,7 @@ const (
 	AuditNodeCancel       = "node.cancel_decommission"
 	AuditNodeRetire       = "node.retire"
 	AuditNodeReinstate    = "node.reinstate"
+	AuditNodeConfirmStop  = "node.confirm_stopped"
 	AuditNodeRevoke       = "node.revoke_certificates"
 	AuditAddressChange    = "address.change"
 	AuditRecoverCell      = "recovery.cell"
@@ -50,7 +51,7 @@ const (
 var auditActions = []string{
 	AuditRuleSet, AuditRuleDelete, AuditGrantSet, AuditGrantDelete, AuditLimitSet, AuditLimitDelete,
 	AuditDefaultNamespace, AuditPinCreate, AuditPinDelete, AuditScheduleCreate, AuditScheduleDelete,
-	AuditNamespaceCreate, AuditNamespaceDelete, AuditNodeJoin, AuditNodeDecommission, AuditNodeCancel,
+	AuditNamespaceCreate, AuditNamespaceDelete, AuditNodeJoin, AuditNodeDecommission, AuditNodeCancel, AuditNodeConfirmStop,
 	AuditNodeRetire, AuditNodeReinstate, AuditNodeRevoke, AuditAddressChange, AuditRecoverCell, AuditRecoverRoot,
 	AuditLostChanges, AuditRestoreBegin, AuditRestoreFinish, AuditRetentionShrink, AuditClusterUpgrade,
 	AuditCellSplit, AuditCellMerge,

@@ -54,7 +54,7 @@ type Config struct {
 	// GetSpace returns the fields of a NodeState that describe the space of this node.
 	GetSpace   func() placement.NodeState
 	SplitCell  func(key []byte, done func(*cutlinev1.Error))
-	RetireNode func(node directory.NodeID, done func(error))
+	RetireNode func(node directory.NodeID, refusesClients bool, done func(error))
 }
 
 // Service is the part of one node. Its methods are safe for concurrent use.

@@ -18,7 +18,7 @@ var (
 	ErrNotTrusted = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 		"the certificate of this connection has expired, or its authority is no longer trusted")
 	errNoRules = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the node is starting, or does not belong to a cluster yet (see cutline init, which needs the certificate of the client \"admin\")")
+		"the node is starting or leaving, or does not belong to a cluster yet (see cutline init, which needs the certificate of the client \"admin\")")
 )
 
 // Guard holds what the callers of one node share.

@@ -12,6 +12,7 @@ import (
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
+	ConfirmNodeStopped(authorID uint32, name string, timeout time.Duration, done func(*cutlinev1.ConfirmNodeStoppedResponse, error))
 	UpdateRestore(
 		authorID uint32, request *cutlinev1.UpdateRestoreRequest, timeout time.Duration,
 		done func(*cutlinev1.RestoreStatus, error),
@@ -34,6 +35,15 @@ func (a *accessService) UpdateAccess(ctx context.Context, request *cutlinev1.Upd
 	}
 	return awaitChange(ctx, a.server, func(backend *storeBackend, done func(*cutlinev1.UpdateAccessResponse, error)) {
 		backend.access.UpdateAccess(authorID, request, getTimeout(ctx), done)
+	})
+}
+
+func (a *accessService) ConfirmNodeStopped(
+	ctx context.Context, request *cutlinev1.ConfirmNodeStoppedRequest,
+) (*cutlinev1.ConfirmNodeStoppedResponse, error) {
+	return awaitChange(ctx, a.server, func(backend *storeBackend, done func(*cutlinev1.ConfirmNodeStoppedResponse, error)) {
+		authorID := a.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.access.ConfirmNodeStopped(authorID, request.Name, getTimeout(ctx), done)
 	})
 }
 

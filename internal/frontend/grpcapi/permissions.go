@@ -90,6 +90,8 @@ var permissions = map[string]permission{
 	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess).markEffect(),
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
 
+	cutlinev1.Access_ConfirmNodeStopped_FullMethodName: requireAllKeys(access.Admin).markEffect(),
+
 	cutlinev1.Namespaces_CreateNamespace_FullMethodName: requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Namespaces_LoadNamespace_FullMethodName:   requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Namespaces_DeleteNamespace_FullMethodName: requireAllKeys(access.Admin).markEffect(),

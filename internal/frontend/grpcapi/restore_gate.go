@@ -29,6 +29,7 @@ var methodsDuringRestore = map[string]bool{
 	cutlinev1.Cluster_Join_FullMethodName:               true,
 	cutlinev1.Placement_CheckStop_FullMethodName:        true,
 	cutlinev1.Placement_DecommissionNode_FullMethodName: true,
+	cutlinev1.Access_ConfirmNodeStopped_FullMethodName:  true,
 
 	healthv1.Health_Check_FullMethodName: true,
 	healthv1.Health_List_FullMethodName:  true,

@@ -39,6 +39,9 @@ type Node struct {
 	// decommissioning has ended. The replicas of a retired node are replaced. It is cleared if the
 	// disk returns at the address of its successor.
 	Retired bool `json:"retired,omitempty"`
+	// IsStopUnconfirmed is set if the node may have been cut off and running when it was retired, until an operator
+	// confirms that it has stopped. It needs FeatureLevelCorrectedApply.
+	IsStopUnconfirmed bool `json:"is_stop_unconfirmed,omitempty"`
 	// RevokedAt is when the decommissioning of the node ended, in Unix microseconds, or 0. Certificates
 	// that were issued to Name until then are refused.
 	RevokedAt int64 `json:"revoked_at,omitempty"`

@@ -359,6 +359,8 @@ func (d *stateDifference) compareNodes() {
 			addNodeRecord(cutlinev1.AuditNodeRetire)
 		case !node.Retired && previous.Retired:
 			addNodeRecord(cutlinev1.AuditNodeReinstate)
+		case !node.IsStopUnconfirmed && previous.IsStopUnconfirmed:
+			addNodeRecord(cutlinev1.AuditNodeConfirmStop)
 		case node.Decommissioning && !previous.Decommissioning:
 			addNodeRecord(cutlinev1.AuditNodeDecommission)
 		case !node.Decommissioning && previous.Decommissioning:

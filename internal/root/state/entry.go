@@ -106,6 +106,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		}
 		s.raiseFeatureLevel()
 		s.revokeCertificates()
+		s.markUnconfirmedStops(before.Directory, change)
 		s.startAccessEpoch()
 		outcome.Audited = s.auditChange(&before, change, outcome.Result, now != 0)
 		outcome.AuditSegment = s.sealAuditSegment()

@@ -11,6 +11,9 @@ import (
 type PlacementChange struct {
 	// AuthorID is the principal that requested the change, or 0. It needs directory.FeatureLevelStrictApply.
 	AuthorID uint32 `json:"author_id,omitempty"`
+	// RefusesClients is set if RetireNode has reported a directory in which it is drained. It needs
+	// directory.FeatureLevelCorrectedApply.
+	RefusesClients bool `json:"refuses_clients,omitempty"`
 
 	UpdateRule *policy.RuleUpdate `json:"update_rule,omitempty"`
 	UpdateNode *policy.NodeUpdate `json:"update_node,omitempty"`
@@ -24,6 +27,8 @@ type PlacementChange struct {
 	CancelMerge uint64           `json:"cancel_merge,omitempty"`
 	// KeepBoundary is the cell that gets directory.Cell.HasKeptBoundary. It needs directory.FeatureLevelCorrectedApply.
 	KeepBoundary directory.GroupID `json:"keep_boundary,omitempty"`
+	// ConfirmStop is the name of nodes that have left and stopped. It needs directory.FeatureLevelCorrectedApply.
+	ConfirmStop string `json:"confirm_stop,omitempty"`
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
@@ -50,6 +55,8 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 		err = beginMerge(next, change.BeginMerge)
 	case change.CancelMerge != 0:
 		next.CloseMerge(change.CancelMerge)
+	case change.ConfirmStop != "":
+		err = policy.ConfirmStop(next.Nodes, change.ConfirmStop)
 	case change.KeepBoundary != 0:
 		kept := next.FindCellByID(change.KeepBoundary)
 		if kept == nil {

@@ -145,18 +145,3 @@ func TestRevocationIsNotAcknowledgedWhileNodeHonorsGrant(t *testing.T) {
 		s.require(!hasGrant(isolated), "the node has the grant after its deletion was confirmed")
 	})
 }
-
-func TestKnownBugDecommissionedIsolatedNodeKeepsRevokedGrant(t *testing.T) {
-	runSeeds(t, scenarioOptions{seedCount: 1, Config: Config{NodesPerRegion: 5}}, func(s *scenario) {
-		isolated := excludeNodes(s.Nodes[1:], s.ListReplicaNodes(directory.RootGroupID)...)[0]
-		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
-		s.partitionNodes(isolated)
-		s.Scheduler.RunFor(failoverTimeout)
-		s.requireSuccess(s.startDecommission(isolated))
-		s.WaitUntil(RecoveryTimeout, "the node has left", func() bool {
-			return s.Nodes[0].GetRunning().GetDirectory().GetNode(isolated.GetID()).Retired
-		})
-		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
-		s.require(hasGrant(isolated), "the isolated node has lost the grant")
-	})
-}
