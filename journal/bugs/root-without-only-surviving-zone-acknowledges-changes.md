@@ -15,7 +15,8 @@ restart ends it. The way out is `recover --root --stopped NODES` without `--acce
 **Cost.** After a restart of all running nodes while a present or former node of the root is down, settings are refused until it returns, is decommissioned or is confirmed as stopped.
 The confirmation is in memory, and passes between root replicas, so only another such restart needs it again. One new field of the directory, from `FeatureLevelCorrectedApply` on.
 
-**Not covered.** A node judges by its own directory. If that is older than the move of a root replica to the only survivor, it does not await that survivor. This is reasoned, not reproduced.
+**A second cause.** A node that was down during a move of a root replica awaited only the earlier replicas, and then told the root that there was no recovery. Each reply now names
+the generation of the root membership, and a node concludes nothing from an older directory. The directories record a new replica within about 500 ms; one that is younger than that is not awaited.
 
 **Tests.** `TestRootThatReturnsWithoutOnlySurvivingZoneAcknowledgesNoChange`, `TestRootThatReplacesOnlySurvivorAcknowledgesNoChange`, `TestRootAcceptsChangesAfterRestartsWithoutOneNode`,
-`tests.TestRestartedRootRefusesChangesUntilSilentZoneIsConfirmed`.
+`TestNodeWithOutdatedRootMembershipDoesNotOpenSupersededRoot`, `tests.TestRestartedRootRefusesChangesUntilSilentZoneIsConfirmed`.

@@ -217,7 +217,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
 	case kind == kindStampQuery:
-		e.handleStampQuery(sender, stamp)
+		e.handleStampQuery(sender, stamp, payload)
 	case kind == kindStampReply:
 		e.handleStampReply(sender, payload)
 	case kind == kindDirectory:

@@ -23,6 +23,8 @@ type recoveryKnowledge struct {
 	isComplete atomic.Bool
 	// reportedVersion is the highest directory.Directory.RecoveryVersion of any reply.
 	reportedVersion atomic.Uint64
+	// reportedRootGeneration is the highest generation of the root membership of any reply.
+	reportedRootGeneration atomic.Uint64
 	// hasCompleteReply is set by a reply from another region whose sender knew all recoveries.
 	hasCompleteReply bool
 	// hasCompleteRegionalReply is hasCompleteReply for a reply from this region, which counts only for the root.
@@ -96,12 +98,23 @@ func (e *Endpoint) KnowsRootRecoveries() bool {
 	if e.KnowsAllRecoveries() || e.recoveries.hasCompleteRegionalReply.Load() && e.hasReportedRecoveries() {
 		return true
 	}
-	return len(e.ListSilentRootWitnesses()) == 0 && e.hasRootMajorityReplied(e.directory.Load()) && e.hasReportedRecoveries()
+	return e.haveRootWitnessesReplied() && e.hasRootMajorityReplied(e.directory.Load()) && e.hasReportedRecoveries()
 }
 
 // ListSilentRootWitnesses returns the nodes whose replies KnowsRootRecoveries lacks, and schedules their queries.
 func (e *Endpoint) ListSilentRootWitnesses() []directory.NodeID {
 	return e.querySilentNodes(e.directory.Load().ListMissingRootWitnesses(e.hasReplied))
+}
+
+// haveRootWitnessesReplied is false while the directory is older than a reply, because it may then lack a root replica.
+func (e *Endpoint) haveRootWitnessesReplied() bool {
+	generation := uint64(e.directory.Load().Root.Generation)
+	return len(e.ListSilentRootWitnesses()) == 0 && generation >= e.recoveries.reportedRootGeneration.Load()
+}
+
+// recordRootGeneration must precede the recordRecoveryReply of the same reply.
+func (e *Endpoint) recordRootGeneration(generation uint64) {
+	e.recoveries.reportedRootGeneration.Store(max(e.recoveries.reportedRootGeneration.Load(), generation))
 }
 
 func (e *Endpoint) hasReplied(node directory.NodeID) bool {
@@ -173,7 +186,7 @@ func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 		return node.Region == ownRegion || node.Retired
 	})
 	hasRootReplies := len(e.querySilentNodes(directory.ListNodes(cluster.Root.ListReplicas()))) == 0
-	hasReplies := knowledge.hasCompleteReply || hasRootReplies && len(e.ListSilentRootWitnesses()) == 0
+	hasReplies := knowledge.hasCompleteReply || hasRootReplies && e.haveRootWitnessesReplied()
 	if hasReplies && e.hasReportedRecoveries() {
 		knowledge.isComplete.Store(true)
 		return

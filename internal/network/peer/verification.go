@@ -26,6 +26,9 @@ const (
 	verificationTimeout = 2 * time.Second
 	// remoteStampTickCount is the number of ticks between two stamps to the remote witness.
 	remoteStampTickCount = 10
+	// stampQueryVersion is the payload of a query. From this version on, the reply has the generation of the root
+	// membership above the bit with the result of KnowsAllRecoveries. Releases up to 0.4 reply with that bit alone.
+	stampQueryVersion = 2
 )
 
 type verificationState struct {
@@ -128,14 +131,20 @@ func (e *Endpoint) removePendingWitnesses(matches func(directory.NodeID) bool) {
 // field ignores the payload, and sends no payload in its own queries.
 func (e *Endpoint) sendStampQuery(witness directory.NodeID) {
 	// v0.3 omits its recoveries from the reply to a query without a payload.
-	e.Send(witness, kindStampQuery, codec.AppendBool(nil, true))
+	e.Send(witness, kindStampQuery, codec.AppendUint(nil, stampQueryVersion))
 }
 
 // handleStampQuery replies with the start ID of the query, and the Stamp that this node holds for sender.
-func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp) {
+func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload []byte) {
 	sender.lastQueryAt.Store(int64(e.config.Clock.GetElapsed()))
 	// These are read first, so that the version below is at least as new.
-	knowsAllRecoveries := e.KnowsAllRecoveries()
+	var knowledge uint64
+	if e.KnowsAllRecoveries() {
+		knowledge = 1
+	}
+	if codec.NewReader(payload).ReadUint() >= stampQueryVersion {
+		knowledge |= uint64(e.directory.Load().Root.Generation) << 1
+	}
 	var pendingRecoveries []byte
 	if encodePending := e.recoveries.encodePending; encodePending != nil {
 		pendingRecoveries = encodePending()
@@ -144,7 +153,7 @@ func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp) {
 	defer sender.witnessMutex.Unlock()
 	reply := sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID))
 	reply = appendFixed(reply, e.getRecoveryVersion())
-	reply = append(codec.AppendBool(reply, knowsAllRecoveries), pendingRecoveries...)
+	reply = append(codec.AppendUint(reply, knowledge), pendingRecoveries...)
 	e.Send(sender.id, kindStampReply, reply)
 }
 
@@ -153,7 +162,7 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 	startID := readFixed(reader)
 	seen := readStamp(reader)
 	recoveryVersion := readFixed(reader)
-	knowsAllRecoveries := reader.ReadBool()
+	knowledge := reader.ReadUint()
 	pendingRecoveries := reader.ReadRest()
 	// A delayed reply to an earlier start omits what the witness has seen since.
 	if reader.Finish() != nil || startID != e.GetStartID() {
@@ -166,7 +175,8 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 		if !e.checkStamp(sender.id, seen) {
 			e.verification.isRolledBack = true
 		}
-		e.recordRecoveryReply(sender, recoveryVersion, knowsAllRecoveries)
+		e.recordRootGeneration(knowledge >> 1)
+		e.recordRecoveryReply(sender, recoveryVersion, knowledge&1 != 0)
 		e.removePendingWitness(sender.id)
 	})
 }

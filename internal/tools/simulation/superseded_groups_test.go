@@ -256,6 +256,35 @@ func TestRootThatReplacesOnlySurvivorAcknowledgesNoChange(t *testing.T) {
 	})
 }
 
+// The directory of the replaced node lacks the root replica of the survivor.
+func TestNodeWithOutdatedRootMembershipDoesNotOpenSupersededRoot(t *testing.T) {
+	options := newSingleRegionRecoveryOptions()
+	options.NodesPerRegion = 6
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(time.Second)
+		formerRootNodes := s.ListReplicaNodes(rootID)
+		replaced, voter := formerRootNodes[2], formerRootNodes[0]
+		replaced.PowerLoss()
+		s.WaitUntil(2*RecoveryTimeout, "the root has replaced its replica", func() bool {
+			membership := voter.GetRunning().GetDirectory().Root
+			return !membership.HasNode(replaced.GetID()) && !membership.IsChanging()
+		})
+		s.Scheduler.RunFor(2 * time.Second)
+		survivor := excludeNodes(s.ListReplicaNodes(rootID), formerRootNodes...)[0]
+		startLostNodes := cutPower(excludeNodes(s.Nodes, survivor, replaced))
+		s.RecoverGroups(newRootRecovery(), survivor)
+		s.partitionNodes(survivor)
+		startLostNodes()
+		replaced.Start()
+		s.waitForLeader(RecoveryTimeout, rootID, formerRootNodes[:2]...)
+		restartNodes(formerRootNodes[:2]...)
+		s.waitForLeader(RecoveryTimeout, rootID, formerRootNodes[:2]...)
+		s.requireRootRefusesChanges("refused", voter)
+	})
+}
+
 func TestConfirmedCopiesDoNotOpenSupersededRoot(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		s.StopLoad()
