@@ -296,11 +296,22 @@ func compareLastEntries(left, right *replicaReport) int {
 	return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
 }
 
+const (
+	// cellEpochsPerRootEpoch is the number of epochs of each cell that a recovery of the root leaves to its predecessor.
+	cellEpochsPerRootEpoch = 32
+	// maxReservedCellEpoch keeps the last epochs for use one by one, after 120 epochs of the root.
+	maxReservedCellEpoch = 120 * cellEpochsPerRootEpoch
+)
+
 // findUnusedEpoch returns an epoch of group above recorded, and above all that its replicas have seen or reserved.
 func (s *survey) findUnusedEpoch(group directory.GroupID, recorded directory.Epoch) (directory.Epoch, error) {
 	used := max(recorded, s.getNewestMembership(group, directory.Membership{}).GetEpoch())
 	for _, survivor := range s.replicas[group] {
 		used = max(used, survivor.Membership.GetEpoch(), survivor.NewestEpoch, directory.GetTermEpoch(survivor.Term))
+	}
+	if group != directory.RootGroupID {
+		// An earlier epoch of the root may have recovered the cell without the knowledge of any survivor.
+		used = max(used, min(s.cluster.Root.GetEpoch()*cellEpochsPerRootEpoch, maxReservedCellEpoch))
 	}
 	if used >= directory.MaxEpoch {
 		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,

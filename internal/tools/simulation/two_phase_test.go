@@ -64,7 +64,7 @@ func startUnrecorded(gateway *Node, operation *cutlinev1.Operation, timeout time
 	})
 }
 
-func (s *twoPhaseScenario) executeUnrecorded(gateway *Node, operation *cutlinev1.Operation, timeout time.Duration) *cutlinev1.Result {
+func (s *scenario) executeUnrecorded(gateway *Node, operation *cutlinev1.Operation, timeout time.Duration) *cutlinev1.Result {
 	return Await(s.Cluster, func(done func(*cutlinev1.Result)) { startUnrecorded(gateway, operation, timeout, done) })
 }
 
