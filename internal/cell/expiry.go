@@ -192,7 +192,7 @@ func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
 }
 
 // expireRecords deletes the first of dueKeys, and ends the leases among them. A locked key stays due.
-func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
+func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], discardsValues bool, observer Observer) {
 	batch := deletionBatch{groups: c.keyGroups}
 	var foreignKeys [][]byte
 	for key := range c.omitLockedKeys(dueKeys) {
@@ -215,7 +215,7 @@ func (c *Cell) expireRecords(dueKeys iter.Seq[[]byte], observer Observer) {
 		} else if namespace.IsLeaseKey(key) {
 			// The leases beyond this budget stay due for the next command.
 			if namespaceKeyCount < namespace.MaxAtomicKeyCount {
-				namespaceKeyCount += c.expireNamespaceLease(key, observer)
+				namespaceKeyCount += c.expireNamespaceLease(key, discardsValues, observer)
 			}
 		} else {
 			c.deleteKey(key, 0, true, observer)

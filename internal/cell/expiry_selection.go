@@ -26,6 +26,8 @@ type deadlineRange struct{ first, last int64 }
 type ExpirySelection struct {
 	clusterTime                  int64
 	excludedLeases, excludedKeys []deadlineRange
+	// DiscardsValues is namespace.Target.DiscardsValues for the keys of the etcd leases among the records.
+	DiscardsValues bool
 }
 
 // SelectExpiry returns the records that are due at clusterTime. The result is valid only for a clusterTime that
@@ -114,6 +116,9 @@ func (s *ExpirySelection) Encode() []byte {
 			buffer = codec.AppendInt(codec.AppendInt(buffer, excluded.first), excluded.last-excluded.first)
 		}
 	}
+	if s.DiscardsValues {
+		buffer = codec.AppendBool(buffer, true)
+	}
 	return buffer
 }
 
@@ -132,13 +137,14 @@ func decodeExpirySelection(encoded []byte) (*ExpirySelection, error) {
 			previousLast = last
 		}
 	}
+	selection.DiscardsValues = reader.HasMore() && reader.ReadBool()
 	return selection, reader.Finish()
 }
 
 // applyExpire executes a CommandExpire.
 func (c *Cell) applyExpire(write *command, observer Observer) Outcome {
 	selection, _ := decodeExpirySelection(write.value) // readCommand has checked it.
-	c.expireRecords(c.scanSelectedKeys(selection), observer)
+	c.expireRecords(c.scanSelectedKeys(selection), selection.DiscardsValues, observer)
 	return Outcome{revision: c.revision}
 }
 

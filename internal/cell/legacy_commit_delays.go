@@ -109,7 +109,7 @@ func (c *Cell) applyLegacyExpire(arguments *lease.Arguments, observer Observer) 
 		return
 	}
 	c.expiry.dropElapsedDelays(c.getLastDueDeadline(arguments.Time))
-	c.expireRecords(c.scanDueRecords(arguments.Time), observer)
+	c.expireRecords(c.scanDueRecords(arguments.Time), false, observer)
 }
 
 // takeLegacyDelays removes the commit delays, and returns a grace period that covers them.

@@ -131,7 +131,7 @@ func TestInterruptedNamespaceStepsKeepTheirCellRevision(t *testing.T) {
 		h.now += 2000
 		h.requireStatus(namespace.StatusDiscontinued, newEtcdTxn(newEtcdPut("a", "", 0)))
 	}
-	expireLease := func(h *namespaceHarness) { h.cell.expireNamespaceLease(h.buildLeaseKey(1), h) }
+	expireLease := func(h *namespaceHarness) { h.cell.expireNamespaceLease(h.buildLeaseKey(1), false, h) }
 	purge := func(h *namespaceHarness) { h.execute(&namespace.Request{Kind: namespace.KindPurge}) }
 	for name, test := range map[string]struct {
 		isRecovered bool

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/muralto/cutline/internal/cell/namespace"
-	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // runWithBothRules also runs test with the commands of a stored log, which must keep their results.
@@ -236,17 +234,4 @@ func TestNamespaceReturnsNoDiscardedValue(t *testing.T) {
 			t.Errorf("the deletion has the events %.200v", events)
 		}
 	})
-}
-
-// The command of an expiry cannot carry Target.DiscardsValues, so on full disks it needs as much space as it deletes.
-func TestKnownBugExpiryOfEtcdLeaseCopiesValues(t *testing.T) {
-	const valueBytes = 100_000
-	h := newNamespaceHarness(t, 1<<30)
-	h.hasCorrectedRules, h.target.DiscardsValues = true, true
-	h.execute(newEtcdGrant(1, 2))
-	h.execute(newEtcdTxn(newEtcdPut("a", strings.Repeat("v", valueBytes), 1)))
-	h.cell.expireNamespaceLease(binary.BigEndian.AppendUint64(append(slices.Clone(h.target.Prefix), keyspace.NamespaceLeaseSection...), 1), h)
-	if historyBytes := h.describe().HistoryBytes; historyBytes < valueBytes {
-		t.Errorf("the history has %d bytes, so the bug no longer shows", historyBytes)
-	}
 }

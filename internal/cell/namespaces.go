@@ -184,8 +184,8 @@ func (c *Cell) applyNamespaceWrite(write *command, observer Observer) Outcome {
 }
 
 // expireNamespaceLease is namespace.ExpireLease.
-func (c *Cell) expireNamespaceLease(key []byte, observer Observer) (deletedCount int) {
-	return namespace.ExpireLease(c.newNamespaceStore(keyspace.FindNamespacePrefix(key), namespace.ExpiryAuthor, observer), key)
+func (c *Cell) expireNamespaceLease(key []byte, discardsValues bool, observer Observer) (deletedCount int) {
+	return namespace.ExpireLease(c.newNamespaceStore(keyspace.FindNamespacePrefix(key), namespace.ExpiryAuthor, observer), key, discardsValues)
 }
 
 // ReadNamespace is namespace.Read on the rows of c.

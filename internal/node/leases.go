@@ -26,6 +26,7 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome)) {
 			n.Leases.RepairAttachments(attachments, cellKeys, done)
 		},
+		ShouldDiscardValues: func(key []byte) bool { return n.Gateway.ShouldDiscardValues(key) },
 	}
 }
 

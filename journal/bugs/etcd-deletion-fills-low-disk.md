@@ -1,4 +1,4 @@
-# On full disks, a large etcd deletion blocked all deletes of its cell (partly open)
+# On full disks, a large etcd deletion blocked all deletes of its cell
 
 **Found by.** Independent testing of the etcd API at a6f3282a.
 
@@ -8,8 +8,8 @@
 
 **Fix.** While no majority of the cell has disk space, the node that sends a deletion or a step sets `Target.DiscardsValues`. The history then keeps only the metadata, so counts and events stay right, and the floor rises. A read that needs such a value waits or fails as compacted. This needs `FeatureLevelCorrectedApply`.
 
-**Open.** The expiry of a lease still copies, because its command has no free flag. So does a request that returns rows, which would otherwise lose them.
+The command of an expiry carries the same flag after its selection. A request that returns rows discards their values too: its node reads each from the native history, just before the revision of the deletion.
 
-**Cost.** On full disks, earlier revisions and `prev_kv` are lost at once.
+**Cost.** On full disks, earlier revisions and `prev_kv` are lost at once. A response with 15,000 discarded values took 14 s on three shared cores. If the native history cannot be read, the deletion takes effect and fails with `ErrTimeout`.
 
-**Test.** `cell.TestNamespaceReturnsNoDiscardedValue`, `etcdapi.TestDeletionOnFullDisksKeepsOnlyValuesThatItReturns`, `cell.TestKnownBugExpiryOfEtcdLeaseCopiesValues`.
+**Test.** `cell.TestNamespaceReturnsNoDiscardedValue`, `etcdapi.TestDeletionOnFullDisksReturnsValuesWithoutKeepingThem`, `simulation.TestExpiryOfEtcdLeaseCopiesValuesOnlyWithDiskSpace`.

@@ -145,10 +145,10 @@ func IsLeaseKey(key []byte) bool {
 
 // ExpireLease executes one step towards the end of the lease whose row has key, which must not alias the cell. The row stays
 // due until the last step. It takes revisions of the cell for itself, and returns the number of deleted keys.
-func ExpireLease(store Store, key []byte) (deletedCount int) {
+func ExpireLease(store Store, key []byte, discardsValues bool) (deletedCount int) {
 	store.AdvanceRevision()
 	defer store.AdvanceRevision()
-	e := newEditor(store, &Target{Prefix: keyspace.FindNamespacePrefix(key)})
+	e := newEditor(store, &Target{Prefix: keyspace.FindNamespacePrefix(key), DiscardsValues: discardsValues})
 	defer e.releaseEditor()
 	switch {
 	case e.state.phase != phaseOpen && !store.HasIntent():

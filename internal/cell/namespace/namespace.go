@@ -59,6 +59,12 @@ type Rows interface {
 	IsBeforeLoss(revision int64) bool
 }
 
+// HistoricalRows are Rows with the native history, which has each value that a deletion has discarded.
+type HistoricalRows interface {
+	// FindEarlierRow is FindRow as of cellRevision.
+	FindEarlierRow(key []byte, cellRevision int64, found *record.Record) bool
+}
+
 // Store is the cell as a write sees it. A row may change once in each revision, except within CoalesceWrites.
 type Store interface {
 	Rows

@@ -131,10 +131,10 @@ func (r *Request) ChangesKeys() bool {
 	return r.Kind == KindRevokeLease || r.Kind == KindTxn && r.GetOperationType().IsWrite()
 }
 
-// MayDiscardValues reports whether r is a deletion, or a step of one, whose response needs no deleted value.
+// MayDiscardValues reports whether r is a deletion, or a step of one. The further pages of its response then need
+// HistoricalRows.
 func (r *Request) MayDiscardValues() bool {
-	returnsRows := func(operation *pb.RequestOp) bool { return newOperationScan(operation, Position{}) != nil }
-	return r.GetOperationType() == cutlinev1.OperationShrinkNamespace && !hasOperation(r.Txn, returnsRows)
+	return r.GetOperationType() == cutlinev1.OperationShrinkNamespace
 }
 
 func isPut(operation *pb.RequestOp) bool    { return operation.GetRequestPut() != nil }

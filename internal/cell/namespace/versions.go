@@ -58,6 +58,8 @@ type version struct {
 	isReplaced bool
 	// isDiscarded is set for a replaced version without its value; see Target.DiscardsValues.
 	isDiscarded bool
+	// replacedAt is the revision of the cell at which the version was replaced. Only selectVersion sets it.
+	replacedAt int64
 }
 
 func (v *version) exists() bool { return v.writeCount > 0 }
@@ -104,8 +106,15 @@ func (v *view) findCurrentVersion(key []byte) version {
 	return readMetadata(codec.NewReader(v.found.Value))
 }
 
-// loadValue completes selected, which exists. The value aliases the cell. It sets lacksValue if that was discarded.
+// loadValue completes selected, which exists. The value aliases the cell. It sets lacksValue if that was discarded, and
+// v has no HistoricalRows.
 func (v *view) loadValue(key []byte, selected *version) {
+	if selected.isDiscarded {
+		history, hasHistory := v.rows.(HistoricalRows)
+		if hasHistory && history.FindEarlierRow(v.buildKey(KeySection, key), selected.replacedAt-1, &v.found) {
+			selected.value, selected.isDiscarded = v.found.Value, false
+		}
+	}
 	v.lacksValue = v.lacksValue || selected.isDiscarded
 	if !selected.isReplaced && v.rows.FindRow(v.buildKey(KeySection, key), &v.found) {
 		selected.value = v.found.Value
@@ -128,6 +137,7 @@ func (v *view) selectVersion(key []byte, current version, snapshot Position) ver
 	if !replaced.position.isBefore(snapshot) {
 		return version{}
 	}
+	replaced.replacedAt = first.Revision
 	return replaced
 }
 

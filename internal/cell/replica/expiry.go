@@ -46,7 +46,11 @@ type ExpiryConfig struct {
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
 	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome))
+	// ShouldDiscardValues, if set, returns cell.ExpirySelection.DiscardsValues for the cell that owns key. It must not block.
+	ShouldDiscardValues func(key []byte) bool
 }
+
+var namespaceKeys = keyspace.NewPrefixRange([]byte(keyspace.NamespaceRoot))
 
 // expiryState belongs to the event loop.
 type expiryState struct {
@@ -223,6 +227,9 @@ func (r *replica) newExpireOperation(clusterTime int64) *cutlinev1.Operation {
 	if r.cell.NeedsLegacyExpire() {
 		arguments := lease.Arguments{Time: r.cell.FindLegacyExpiryTime(selection)}
 		return r.newExpiryOperation(cutlinev1.OperationExpire, arguments.Encode())
+	}
+	if keys := r.cell.GetRange(); keys.Overlaps(namespaceKeys) && r.config.Expiry.ShouldDiscardValues != nil {
+		selection.DiscardsValues = r.config.Expiry.ShouldDiscardValues(keys.Start)
 	}
 	return r.newExpiryOperation(cell.CommandExpire, selection.Encode())
 }

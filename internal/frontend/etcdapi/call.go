@@ -41,6 +41,8 @@ type call struct {
 	selected *directory.Namespace
 	target   namespace.Target
 	memberID directory.NodeID
+	// hasCorrectedRules is set if the cluster has directory.FeatureLevelCorrectedApply.
+	hasCorrectedRules bool
 	// lastCellRevision is the revision of the cell in the last response. firstCellRevision is its value after
 	// executeOnce, and firstRevision that of the namespace then.
 	lastCellRevision, firstCellRevision, firstRevision int64
@@ -79,7 +81,8 @@ func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) 
 	}
 	started := &call{
 		service: s, ctx: ctx, selected: selected, memberID: member.ID,
-		target: namespace.NewTarget(selected),
+		target:            namespace.NewTarget(selected),
+		hasCorrectedRules: member.Directory != nil && member.Directory.FeatureLevel >= directory.FeatureLevelCorrectedApply,
 	}
 	if err := started.checkAccess(level); err != nil {
 		return nil, err
@@ -194,8 +197,13 @@ func (c *call) executeRequest(request *namespace.Request) (*namespace.Response, 
 		response, sizeBytes, err = c.sendRequest(c.ctx, request)
 	}
 	if err == nil && response.IsPending && request.ChangesKeys() {
+		cellRevision := c.lastCellRevision
 		if response.Revision++; !c.awaitRevision(response.Revision) {
 			return nil, rpctypes.ErrGRPCTimeout
+		}
+		if c.hasCorrectedRules {
+			// All steps have that revision, and no later write has.
+			c.lastCellRevision = cellRevision
 		}
 	}
 	if response == nil {

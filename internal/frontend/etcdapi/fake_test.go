@@ -105,7 +105,7 @@ type fakeBackend struct {
 	store fakeStore
 	// replica is that of the node: nil, store, or a state that is behind.
 	replica *fakeStore
-	// snapshots holds the rows at the revision of each read, unless it is nil.
+	// snapshots holds the rows at the revision of each request, unless it is nil.
 	snapshots map[int64]*fakeStore
 }
 
@@ -181,9 +181,9 @@ func (b *fakeBackend) Execute(_ context.Context, operation *cutlinev1.Operation)
 		response = namespace.Apply(&b.store, operation.Key, operation.Value)
 	} else {
 		response, _ = namespace.Read(&b.store, operation.Key, operation.Value)
-		if b.snapshots != nil {
-			b.snapshots[b.store.revision] = &fakeStore{rows: slices.Clone(b.store.rows)}
-		}
+	}
+	if b.snapshots != nil {
+		b.snapshots[b.store.revision] = &fakeStore{rows: slices.Clone(b.store.rows)}
 	}
 	return &cutlinev1.Result{Revision: b.store.revision, Row: &cutlinev1.Row{Value: response}}, nil
 }

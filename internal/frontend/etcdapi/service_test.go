@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -205,21 +206,41 @@ func TestNestedOperationsHaveCommonLimit(t *testing.T) {
 	}
 }
 
-func TestDeletionOnFullDisksKeepsOnlyValuesThatItReturns(t *testing.T) {
-	const valueBytes = 100_000
+func TestDeletionOnFullDisksReturnsValuesWithoutKeepingThem(t *testing.T) {
+	const keyCount, valueBytes = 30, 100_000
 	service, backend := newFakeService(t)
-	putKeys(t, service, 4, valueBytes)
+	backend.snapshots = map[int64]*fakeStore{}
+	buildValue := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, valueBytes) }
+	for index := range keyCount {
+		if _, err := service.Put(t.Context(), &pb.PutRequest{Key: formatKey(index), Value: buildValue(index)}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	backend.isDiskFull = true
-	popped, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: formatKey(0), PrevKv: true})
-	if err != nil || len(popped.PrevKvs[0].Value) != valueBytes {
-		t.Fatalf("the deletion with prev_kv ended with %v", err)
+	popped, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: formatKey(0), RangeEnd: formatKey(keyCount - 3), PrevKv: true})
+	if err != nil || len(popped.PrevKvs) != keyCount-3 {
+		t.Fatalf("the deletion with prev_kv has %d rows and the error %v", len(popped.GetPrevKvs()), err)
+	}
+	for index, row := range popped.PrevKvs {
+		if !bytes.Equal(row.Value, buildValue(index)) {
+			t.Errorf("key %q has a value of %d bytes that starts with %.8q", row.Key, len(row.Value), row.Value)
+		}
 	}
 	deleted, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")})
 	if err != nil || deleted.Deleted != 3 {
 		t.Fatalf("the deletion of the others has the count %d and the error %v", deleted.GetDeleted(), err)
 	}
 	_, described, err := service.executeOnce(t.Context(), readLevel, nil, &namespace.Request{Kind: namespace.KindDescribe})
-	if err != nil || described.HistoryBytes > 2*valueBytes {
+	if err != nil || described.HistoryBytes > valueBytes {
 		t.Errorf("the namespace has the state %+v, and the error is %v", described, err)
+	}
+}
+
+func TestDeletionOnFullDisksHasUnknownOutcomeWithoutNativeHistory(t *testing.T) {
+	service, backend := newFakeService(t)
+	putKeys(t, service, 1, 100_000)
+	backend.isDiskFull, backend.snapshots = true, map[int64]*fakeStore{}
+	if _, err := service.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: formatKey(0), PrevKv: true}); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Errorf("the deletion ended with %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -14,8 +15,8 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// continueFromSnapshot is continueRequest for a page that the cell no longer has in memory: one of leases, or of a purged
-// revision. It evaluates request on the native history of the namespace, as of the first response of the call.
+// continueFromSnapshot is continueRequest for a page that the cell no longer has in memory: one of leases, of a purged
+// revision or with discarded values. It evaluates request on the native history of the namespace, as of the first response of the call.
 func (c *call) continueFromSnapshot(request *namespace.Request) (*namespace.Response, error) {
 	c.service.backend.WaitForLimit(c.ctx)
 	rows := &snapshotRows{call: c, cellRevision: c.firstCellRevision}
@@ -43,6 +44,18 @@ type snapshotRows struct {
 	// cached holds all rows of cachedKeys, unless it is nil. A page of a range finds its values in ascending order.
 	cached     []*cutlinev1.Row
 	cachedKeys keyspace.Range
+	// earlier serves FindEarlierRow, or is nil.
+	earlier *snapshotRows
+}
+
+// FindEarlierRow implements namespace.HistoricalRows.
+func (s *snapshotRows) FindEarlierRow(key []byte, cellRevision int64, found *record.Record) bool {
+	if s.earlier == nil || s.earlier.cellRevision != cellRevision {
+		s.earlier = &snapshotRows{call: s.call, cellRevision: cellRevision, failure: s.failure}
+	}
+	exists := s.earlier.FindRow(key, found)
+	s.failure = cmp.Or(s.failure, s.earlier.failure)
+	return exists
 }
 
 func (s *snapshotRows) readPage(keys keyspace.Range) (rows []*cutlinev1.Row, nextKey []byte) {

@@ -202,3 +202,22 @@ func TestOnlyProgressingEtcdDeletionIsReportedAsRunning(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiryOfEtcdLeaseCopiesValuesOnlyWithDiskSpace(t *testing.T) {
+	const reserveBytes, valueBytes = 2 << 20, 100_000
+	options := scenarioOptions{seedCount: 2}
+	options.Budgets.DiskReserveBytes = reserveBytes
+	runSeeds(t, options, func(base *scenario) {
+		s := newNamespaceScenario(base, 1<<30)
+		for _, isFull := range []bool{false, true} {
+			s.executeRequest(&namespace.Request{Kind: namespace.KindGrantLease, Leases: []namespace.Lease{{ID: 1, TTL: 2}}})
+			s.putValue("key", valueBytes, 1)
+			if isFull {
+				s.setFreeDiskBytes(reserveBytes / 2)
+			}
+			initial, final := s.describeAfter(0), s.describeAfter(4*time.Second)
+			hasCopy := final.HistoryBytes-initial.HistoryBytes >= valueBytes
+			s.require(final.LiveBytes == 0 && hasCopy != isFull, "the expiry has changed the state from %+v to %+v", initial, final)
+		}
+	})
+}
