@@ -88,10 +88,16 @@ func (c *Cell) absorbStagedCell() (*Export, error) {
 	// The table may still have records of these keys from before a split.
 	for c.PurgeBatch() {
 	}
-	c.keys.End = right.keys.End
 	split := merge.NewSplit(c.revision)
 	split.Inherited = directory.FlattenSplits(right.splits)
 	c.splits = append(slices.Clip(c.splits), split)
+	c.absorbCell(right, export)
+	return export, nil
+}
+
+// absorbCell adds the keys of right, whose records are in export, at the current revision.
+func (c *Cell) absorbCell(right *Cell, export *Export) {
+	c.keys.End = right.keys.End
 	if right.keyGroups.Version > c.keyGroups.Version {
 		c.keyGroups = right.keyGroups
 	}
@@ -107,7 +113,6 @@ func (c *Cell) absorbStagedCell() (*Export, error) {
 	if c.hasCorrectedRules {
 		c.expiry.leases.RestartClosings(c.revision)
 	}
-	return export, nil
 }
 
 // absorbResults omits the retry results that both cells have from before a split.

@@ -97,7 +97,7 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 			{"lost_after", group.LostAfter}, {"lost_through", group.LostThrough},
 		}
 		if len(group.Checkpoints) > 0 {
-			fields = append(fields, object{{"checkpoints", group.Checkpoints}}...)
+			fields = append(fields, object{{"checkpoints", group.Checkpoints}, {"source_checkpoint_count", group.SourceCheckpointCount}}...)
 		}
 		if pinLoss != nil && index == len(groups)-1 {
 			fields = append(fields, object{
@@ -126,7 +126,7 @@ func formatCheckpoints(groups []*cutlinev1.GroupRecovery) string {
 	table := [][]string{{"GROUP", "IS SOURCE", "CHECKPOINT"}}
 	for _, group := range groups {
 		for index, path := range group.Checkpoints {
-			isSource := index == 0 && group.Source != "" && !group.Empty
+			isSource := index < int(group.SourceCheckpointCount)
 			table = append(table, []string{fmt.Sprintf("cell %d", group.Id), fmt.Sprint(isSource), formatText(path)})
 		}
 	}

@@ -46,10 +46,12 @@ func (n *Node) startRecoveryService() {
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
 		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins, KnowsRootRecoveries: n.knowsRootRecoveries,
+		ExportCheckpoint:   n.exportKeptCheckpoint,
 		InspectCheckpoints: n.inspectKeptCheckpoints, ListCorruptCheckpoints: n.listCorruptCheckpoints, ConfirmRoot: n.confirmRoot,
 	})
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
 	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
+	n.kept.exports = make(map[string]*cachedExport)
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
 	n.endpoint.SetRecoverySource(n.getRootRecoveryVersion)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -26,10 +27,19 @@ import (
 // A kept checkpoint is one in a directory of fenced replicas, or any checkpoint of an abandoned disk ID. Its name is
 // DISK_ID/STORE_NAME, and does not change when it moves from the latter to the former.
 
+const exportTimeout = time.Minute
+
+type cachedExport struct {
+	export   *recovery.KeptExport
+	useCount int
+}
+
 type keptCheckpoints struct {
 	// worker owns inspected, which holds the earlier results by path. It does all I/O on kept checkpoints.
 	worker    executor.Executor
 	inspected map[string]*recovery.KeptCheckpoint
+	// exports also belongs to worker. It holds each result of exportKeptCheckpoint until exportTimeout after its last use.
+	exports map[string]*cachedExport
 	// mutex guards isCorrupt, which holds the names from which no source could be derived.
 	mutex     sync.Mutex
 	isCorrupt map[string]bool
@@ -58,7 +68,8 @@ func parseStoreName(name string) (_ directory.GroupID, isValid bool) {
 // isReadByRecovery reports whether a cell of current may still derive its source from the data with diskID.
 func isReadByRecovery(current *directory.Directory, diskID string) bool {
 	return slices.ContainsFunc(current.Cells, func(cell directory.Cell) bool {
-		return cell.Recovery != nil && strings.HasPrefix(cell.Recovery.SourceCheckpoint, diskID+"/") &&
+		isOnDisk := func(part directory.CheckpointPart) bool { return strings.HasPrefix(part.Name, diskID+"/") }
+		return slices.ContainsFunc(cell.ListCheckpointParts(), isOnDisk) &&
 			cell.Membership.Generation == cell.Membership.GetEpoch().GetFirstGeneration()
 	})
 }
@@ -233,22 +244,64 @@ func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ er
 // deriveKeptSource is createSource for a cell whose recovery names a kept checkpoint.
 func (n *Node) deriveKeptSource(cell *directory.Cell, done func(error)) {
 	n.Host.CreateSource(cell.ID, cell.Membership, done, func(path string, metadata checkpoint.Metadata, onWritten func(error)) {
-		n.kept.worker.Post(func() {
-			request := multiraft.Derivation{Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata}
-			request.FeatureLevel = n.GetDirectory().FeatureLevel
-			err := n.writeKeptSource(cell.Recovery.SourceCheckpoint, request)
-			if errors.Is(err, codec.ErrCorrupt) {
-				n.markCheckpointCorrupt(cell.Recovery.SourceCheckpoint)
+		n.Recovery.FetchKeptParts(cell.Recovery, func(exports [][]byte, err error) {
+			if err != nil {
+				onWritten(err)
+				return
 			}
-			if observe := n.config.ObserveDerivation; observe != nil && err == nil {
-				observe(cell.ID, nil, request)
-			}
-			onWritten(err)
+			n.kept.worker.Post(func() {
+				first := cell.ListCheckpointParts()[0]
+				request := multiraft.Derivation{
+					Keys: first.Keys, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
+					FeatureLevel: n.GetDirectory().FeatureLevel, LaterParts: exports,
+				}
+				err := n.useKeptReplica(first.Name, func(kept replica.KeptReplica) error { return n.Replicas.DeriveFromKeptReplica(kept, request) })
+				if observe := n.config.ObserveDerivation; observe != nil && err == nil {
+					observe(cell.ID, nil, request)
+				}
+				onWritten(err)
+			})
 		})
 	})
 }
 
-func (n *Node) writeKeptSource(name string, request multiraft.Derivation) error {
+// exportKeptCheckpoint is recovery.Config.ExportCheckpoint.
+func (n *Node) exportKeptCheckpoint(part directory.CheckpointPart, lostThrough int64, done func(*recovery.KeptExport, error)) {
+	n.kept.worker.Post(func() {
+		key := fmt.Sprintf("%s %q %q %d", part.Name, part.Keys.Start, part.Keys.End, lostThrough)
+		if n.kept.exports[key] == nil {
+			request := multiraft.Derivation{Keys: part.Keys, LostThrough: lostThrough, FeatureLevel: n.GetDirectory().FeatureLevel}
+			var encoded []byte
+			err := n.useKeptReplica(part.Name, func(kept replica.KeptReplica) (err error) {
+				encoded, err = n.Replicas.ExportKeptReplica(kept, request)
+				return err
+			})
+			if err != nil {
+				n.config.Logger.Warn("could not export a kept checkpoint", "name", part.Name, "error", err)
+				done(nil, err)
+				return
+			}
+			n.kept.exports[key] = &cachedExport{export: recovery.NewKeptExport(encoded)}
+		}
+		cached := n.kept.exports[key]
+		cached.useCount++
+		useCount := cached.useCount
+		n.kept.worker.PostAfter(exportTimeout, func() {
+			if cached.useCount == useCount {
+				delete(n.kept.exports, key)
+			}
+		})
+		done(cached.export, nil)
+	})
+}
+
+// useKeptReplica passes the kept checkpoint with name to use, and records whether either finds it corrupt.
+func (n *Node) useKeptReplica(name string, use func(replica.KeptReplica) error) (err error) {
+	defer func() {
+		if errors.Is(err, codec.ErrCorrupt) {
+			n.markCheckpointCorrupt(name)
+		}
+	}()
 	diskID, storeName, _ := strings.Cut(name, "/")
 	data := n.newKeptData(diskID)
 	paths, err := data.listPaths()
@@ -264,5 +317,5 @@ func (n *Node) writeKeptSource(name string, request multiraft.Derivation) error 
 		return err
 	}
 	defer kept.Store.Close()
-	return n.Replicas.DeriveFromKeptReplica(kept, request)
+	return use(kept)
 }

@@ -9,9 +9,14 @@ no other checkpoint.
 
 **Fix.** The derivation applies the committed steps of merges. The plan names every checkpoint with keys of the cell.
 
-**Failed attempts and what remains.** A source from several kept replicas was not tried for lack of time, so a merge after the copy still loses the other part
-(`TestKnownBugMergedCellContinuesFromOneKeptReplica`).
+For a merge after the copy, the plan selects the most recent checkpoint for each range between the bounds of all checkpoints, and the directory records them (`Recovery.LaterParts`). The source derives the first part as before.
+The node of each other part derives it in memory, and sends it in the form of a merge. Unlike a merge, the source accepts intents, and replaces lost intervals that differ by one that covers them.
 
-**Cost.** None.
+**Rejected.** Recovering the parts as separate cells needs a root that undoes a recorded merge, and new IDs for cells that nodes know as absorbed.
 
-**Test.** `TestAbandonedReplicaHasKeysOfMergeInItsLog`.
+**Limits.** A later part keeps at most 256 MiB of history; otherwise reads before the recovery fail as expired. Two parts whose pending decisions of transactions have the same revision, or a part with locks of
+release 0.3, cannot be joined. The first checkpoint then counts as corrupt, and the next plan selects another.
+
+**Cost.** Both nodes hold a later part in memory during the recovery.
+
+**Tests.** `TestAbandonedReplicaHasKeysOfMergeInItsLog`, `TestMergedCellContinuesFromKeptReplicaOfEachPart`, `TestMergedCellResolvesIntentOfLaterKeptReplica`.

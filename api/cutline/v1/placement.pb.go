@@ -1071,9 +1071,10 @@ type GroupRecovery struct {
 	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// The intervals of the earlier recoveries of these keys, in order.
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
-	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica. If the cell
-	// has a source and is not empty, it continues from the first one.
-	Checkpoints []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica. The cell
+	// continues from the first source_checkpoint_count of them.
+	Checkpoints           []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	SourceCheckpointCount uint32   `protobuf:"varint,18,opt,name=source_checkpoint_count,json=sourceCheckpointCount,proto3" json:"source_checkpoint_count,omitempty"`
 	// Set once a cell is recovered, if only the keys in doubt have lost the revisions above lost_after through source_revision.
 	SourceRevision int64       `protobuf:"varint,16,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
 	KeysInDoubt    []*KeyRange `protobuf:"bytes,17,rep,name=keys_in_doubt,json=keysInDoubt,proto3" json:"keys_in_doubt,omitempty"`
@@ -1179,6 +1180,13 @@ func (x *GroupRecovery) GetCheckpoints() []string {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *GroupRecovery) GetSourceCheckpointCount() uint32 {
+	if x != nil {
+		return x.SourceCheckpointCount
+	}
+	return 0
 }
 
 func (x *GroupRecovery) GetSourceRevision() int64 {
@@ -1559,7 +1567,7 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"allowEmpty\x12%\n" +
 	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSource\x12#\n" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodesB\b\n" +
-	"\x06target\"\xb8\x03\n" +
+	"\x06target\"\xf0\x03\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1571,7 +1579,8 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"lost_after\x18\a \x01(\x03R\tlostAfter\x12!\n" +
 	"\flost_through\x18\b \x01(\x03R\vlostThrough\x12I\n" +
 	"\x11earlier_intervals\x18\t \x03(\v2\x1c.cutline.v1.RecoveryIntervalR\x10earlierIntervals\x12 \n" +
-	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\x12'\n" +
+	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\x126\n" +
+	"\x17source_checkpoint_count\x18\x12 \x01(\rR\x15sourceCheckpointCount\x12'\n" +
 	"\x0fsource_revision\x18\x10 \x01(\x03R\x0esourceRevision\x128\n" +
 	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"T\n" +
 	"\x10RecoveryInterval\x12\x1d\n" +

@@ -426,6 +426,7 @@ func (m *GroupRecovery) CloneVT() *GroupRecovery {
 	r.Empty = m.Empty
 	r.LostAfter = m.LostAfter
 	r.LostThrough = m.LostThrough
+	r.SourceCheckpointCount = m.SourceCheckpointCount
 	r.SourceRevision = m.SourceRevision
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1481,6 +1482,13 @@ func (m *GroupRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceCheckpointCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceCheckpointCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.KeysInDoubt) > 0 {
 		for iNdEx := len(m.KeysInDoubt) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeysInDoubt[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2218,6 +2226,9 @@ func (m *GroupRecovery) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SourceCheckpointCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCheckpointCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4587,6 +4598,25 @@ func (m *GroupRecovery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCheckpointCount", wireType)
+			}
+			m.SourceCheckpointCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceCheckpointCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7512,6 +7542,25 @@ func (m *GroupRecovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCheckpointCount", wireType)
+			}
+			m.SourceCheckpointCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceCheckpointCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,24 +55,36 @@ func (m *Manager) deriveFromBranch(
 	if err := flush.Run(checkpoint.Metadata{}, donorState); err != nil {
 		return err
 	}
-	if err := versions.LoadLatest(donorCopy.LoadRecord); err != nil {
-		return err
-	}
-	err = replayEntries(donorCopy, committed, historyAppender{versions: versions, source: donorCopy}, func(absorbed *cell.Export) {
-		versions.Absorb(absorbed.Spans, donorCopy.GetRevision(), absorbed.ScanVersions)
-	})
-	if err != nil {
-		return err
-	}
-	versions.SetRange(request.Keys)
-	appender := historyAppender{versions: versions, keys: request.Keys, source: donorCopy}
-	state, err := donorCopy.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
+	state, err := deriveState(versions, donorCopy, committed, request)
 	if err != nil {
 		return err
 	}
 	defer state.Release()
 	flush = versions.StartResolvedFlush(state.Revision, donorCopy.GetResolvedRevision(request.Keys))
-	return flush.Run(request.Metadata, state)
+	if len(request.LaterParts) == 0 {
+		return flush.Run(request.Metadata, state)
+	}
+	if err := flush.Run(checkpoint.Metadata{}, state); err != nil {
+		return err
+	}
+	return m.absorbKeptParts(versions, state, request.LaterParts, request.Metadata)
+}
+
+// deriveState loads donor, a private cell without records, from versions. It applies committed and request.Uncommitted to
+// both, and narrows versions to request.Keys. The caller must release the result.
+func deriveState(versions *history.History, donor *cell.Cell, committed [][]byte, request multiraft.Derivation) (*cell.State, error) {
+	if err := versions.LoadLatest(donor.LoadRecord); err != nil {
+		return nil, err
+	}
+	err := replayEntries(donor, committed, historyAppender{versions: versions, source: donor}, func(absorbed *cell.Export) {
+		versions.Absorb(absorbed.Spans, donor.GetRevision(), absorbed.ScanVersions)
+	})
+	if err != nil {
+		return nil, err
+	}
+	versions.SetRange(request.Keys)
+	appender := historyAppender{versions: versions, keys: request.Keys, source: donor}
+	return donor.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
 }
 
 // historyAppender is a cell.Observer that appends the versions of keys to a history.

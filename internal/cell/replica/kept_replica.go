@@ -6,6 +6,7 @@ import (
 
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -65,25 +66,31 @@ func replayEntries(target *cell.Cell, entries [][]byte, observer cell.Observer, 
 	return nil
 }
 
-// DeriveFromKeptReplica is multiraft.Donor.DeriveCheckpoint with kept as the donor. It blocks, and does not change kept.
-func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Derivation) error {
+// openKeptDonor is openHistory for kept, which must have keys.
+func (m *Manager) openKeptDonor(kept KeptReplica, keys keyspace.Range) (*history.History, *cell.Cell, error) {
 	outline, err := kept.ReadOutline()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	if !outline.Keys.Includes(request.Keys) {
-		return fmt.Errorf("the kept replica has the keys %v, which do not include %v", outline.Keys, request.Keys)
+	if !outline.Keys.Includes(keys) {
+		return nil, nil, fmt.Errorf("the kept replica has the keys %v, which do not include %v", outline.Keys, keys)
 	}
-	hashSeed := m.newRandom(0).Uint64()
-	stored, donor, err := openHistory(history.Config{Store: kept.Store, Memory: m.memory, SkipsCompression: m.config.UsesTLS}, hashSeed)
+	config := history.Config{Store: kept.Store, Memory: m.memory, SkipsCompression: m.config.UsesTLS}
+	stored, donor, err := openHistory(config, m.newRandom(0).Uint64())
+	if err == nil && kept.MayHaveUncommitted {
+		donor.MarkHistoryLost()
+	}
+	return stored, donor, err
+}
+
+// DeriveFromKeptReplica is multiraft.Donor.DeriveCheckpoint with kept as the donor. It blocks, and does not change kept.
+func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Derivation) error {
+	stored, donor, err := m.openKeptDonor(kept, request.Keys)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	defer donor.Release()
-	if kept.MayHaveUncommitted {
-		donor.MarkHistoryLost()
-	}
 	committed, remaining := kept.divideTail()
 	request.Uncommitted = remaining
 	versions, store, err := stored.Branch(donor.GetRange(), request.Path)
@@ -91,5 +98,5 @@ func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Deri
 		return err
 	}
 	state := donor.CaptureState()
-	return m.deriveFromBranch(versions, store, state, committed, hashSeed, request)
+	return m.deriveFromBranch(versions, store, state, committed, m.newRandom(0).Uint64(), request)
 }

@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
@@ -258,30 +259,42 @@ func (m *Manager) ExportCell(id directory.GroupID, maxBytes int, done func([]byt
 func (r *replica) encodeExport(
 	state *cell.State, view *history.View, position int64, maxBytes int,
 ) ([]byte, *cutlinev1.Error) {
-	// Floors only rise, and a new pin needs a retained position, so an outdated retention exports a superset.
-	spans := r.manager.GetRetention().ListSpans(state.Range)
-	for index := range spans {
-		span := &spans[index]
-		span.Floor = min(span.Floor, position)
-		span.Pinned = slices.DeleteFunc(span.Pinned, func(pinned int64) bool { return pinned >= span.Floor })
-	}
 	// The list of splits only grows, so it must not prevent merges.
 	limit := maxBytes + len((&cell.State{Splits: state.Splits}).Encode())
-	export := cell.AppendExportHeader(nil, state, spans)
-	isComplete, err := view.Export(spans, position, func(version *record.Record) bool {
-		export = cell.AppendExportVersion(export, version)
-		return len(export) <= limit
-	})
+	export, isComplete, err := encodeVersions(state, view, r.manager.listExportedSpans(state.Range, position), position, limit)
 	switch {
 	case err != nil:
 		r.reportIfCorrupt(err)
 		return nil, newUnavailableError("read the retained history of cell %d: %v", r.id, err)
-	case !isComplete || len(export) > limit:
+	case !isComplete:
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 			"cell %d has more than %d bytes of rows, retained versions and retry results, which a merge must copy; "+
 				"split off a smaller part first, or wait until its history expires", r.id, maxBytes)
 	}
 	return export, nil
+}
+
+func (m *Manager) listExportedSpans(keys keyspace.Range, position int64) []cut.Span {
+	// Floors only rise, and a new pin needs a retained position, so an outdated retention exports a superset.
+	spans := m.GetRetention().ListSpans(keys)
+	for index := range spans {
+		span := &spans[index]
+		span.Floor = min(span.Floor, position)
+		span.Pinned = slices.DeleteFunc(span.Pinned, func(pinned int64) bool { return pinned >= span.Floor })
+	}
+	return spans
+}
+
+// encodeVersions returns an encoded cell.Export. isComplete is false if that exceeds maxBytes.
+func encodeVersions(
+	state *cell.State, view *history.View, spans []cut.Span, position int64, maxBytes int,
+) (export []byte, isComplete bool, err error) {
+	export = cell.AppendExportHeader(nil, state, spans)
+	isComplete, err = view.Export(spans, position, func(version *record.Record) bool {
+		export = cell.AppendExportVersion(export, version)
+		return len(export) <= maxBytes
+	})
+	return export, isComplete && len(export) <= maxBytes, err
 }
 
 // isCool is safe for concurrent use.

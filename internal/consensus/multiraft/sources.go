@@ -30,6 +30,8 @@ type Derivation struct {
 	Uncommitted [][]byte
 	// FeatureLevel is that of the cluster.
 	FeatureLevel directory.FeatureLevel
+	// LaterParts has the exports of the keys that follow Keys in the same group.
+	LaterParts [][]byte
 }
 
 // CreateEmptySource creates the voter of first, with state as its checkpoint, unless this node has a replica of

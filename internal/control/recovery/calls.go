@@ -26,6 +26,8 @@ type call struct {
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
 	// WithCheckpoints adds Checkpoints to it. Release 0.4 ignores it.
 	WithCheckpoints bool `json:"with_checkpoints,omitempty"`
+	// Export needs directory.FeatureLevelCorrectedApply.
+	Export *exportCall `json:"export,omitempty"`
 	// Commit names entries that the replicas on copied directories may commit.
 	Commit []provenEntry `json:"commit,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
@@ -137,6 +139,8 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(s.config.GetDirectory().Encode(), nil)
 		case len(request.ListPartsOf) > 0:
 			respond(json.Marshal(s.buildPartReport(request.ListPartsOf)))
+		case request.Export != nil:
+			s.serveExportCall(request.Export, respond)
 		case len(request.Commit) > 0:
 			s.commitProvenEntries(request.Commit)
 			respond(nil, nil)

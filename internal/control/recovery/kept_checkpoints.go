@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -35,35 +36,75 @@ func compareCheckpoints(left, right *KeptCheckpoint) int {
 	return cmp.Or(cmp.Compare(left.Epoch, right.Epoch), logOrder, cmp.Compare(left.Position, right.Position))
 }
 
-// selectCheckpoint gives lost, which has no source, the most recent kept checkpoint that has all its keys. It names that
+// keptPart has the most recent kept checkpoint of some keys.
+type keptPart struct {
+	directory.CheckpointPart
+	checkpoint *KeptCheckpoint
+}
+
+// selectKeptParts divides keys among candidates, or returns nil if some of them are in none. After a merge, a checkpoint
+// has only a part of the keys of its own cell.
+func selectKeptParts(keys keyspace.Range, candidates []keptPart) (parts []keptPart) {
+	var boundaries [][]byte
+	for _, candidate := range candidates {
+		boundaries = append(boundaries, candidate.Keys.Start, candidate.Keys.End)
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(key []byte) bool { return !keys.Contains(key) || bytes.Equal(key, keys.Start) })
+	slices.SortFunc(boundaries, bytes.Compare)
+	for _, divided := range keys.Divide(slices.CompactFunc(boundaries, bytes.Equal)) {
+		var best keptPart
+		for _, candidate := range candidates {
+			if candidate.Keys.Includes(divided) && (best.checkpoint == nil || compareCheckpoints(candidate.checkpoint, best.checkpoint) > 0) {
+				best = candidate
+			}
+		}
+		switch last := len(parts) - 1; {
+		case best.checkpoint == nil:
+			return nil
+		case last >= 0 && parts[last].checkpoint == best.checkpoint:
+			parts[last].Keys.End = divided.End
+		default:
+			best.Keys = divided
+			parts = append(parts, best)
+		}
+	}
+	return parts
+}
+
+// selectCheckpoint gives lost, which has no source, the most recent kept checkpoint of each of its keys. It names those
 // in described, followed by each other one that has some of them.
 func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
-	var sourceNode directory.NodeID
-	formatPath := func(node directory.NodeID, kept *KeptCheckpoint) string {
-		return s.cluster.GetNode(node).Name + ":" + kept.Path
-	}
+	var candidates []keptPart
 	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
 		for _, kept := range s.reports[node].Checkpoints {
-			if !kept.Keys.Overlaps(lost.Range) {
-				continue
-			}
-			described.Checkpoints = append(described.Checkpoints, formatPath(node, kept))
-			// After a merge, a checkpoint may have only a part of the keys of its own cell.
-			isUsable := kept.Keys.Includes(lost.Range) && s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply
-			if isUsable && (lost.checkpoint == nil || compareCheckpoints(kept, lost.checkpoint) > 0) {
-				sourceNode, lost.checkpoint = node, kept
+			if kept.Keys.Overlaps(lost.Range) {
+				candidates = append(candidates, keptPart{directory.CheckpointPart{Node: node, Name: kept.Name, Keys: kept.Keys}, kept})
 			}
 		}
 	}
-	if kept := lost.checkpoint; kept != nil {
-		path := formatPath(sourceNode, kept)
-		others := slices.DeleteFunc(described.Checkpoints, func(other string) bool { return other == path })
-		described.Checkpoints = append([]string{path}, others...)
-		lost.isDerived = true
-		lost.source = &replicaReport{Keys: kept.Keys, Position: kept.Position}
-		lost.source.Group, lost.source.ID = lost.ID, directory.NewReplicaID(sourceNode, 1)
-		lost.source.Membership.Generation = kept.Epoch.GetFirstGeneration()
+	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
+		lost.keptParts = selectKeptParts(lost.Range, candidates)
 	}
+	for index, part := range slices.Concat(lost.keptParts, candidates) {
+		if path := s.cluster.GetNode(part.Node).Name + ":" + part.checkpoint.Path; !slices.Contains(described.Checkpoints, path) {
+			described.Checkpoints = append(described.Checkpoints, path)
+		}
+		if index < len(lost.keptParts) {
+			described.SourceCheckpointCount = uint32(len(described.Checkpoints))
+		}
+	}
+	if len(lost.keptParts) == 0 {
+		return
+	}
+	first := lost.keptParts[0]
+	lost.isDerived = true
+	lost.source = &replicaReport{Keys: first.checkpoint.Keys.Extend(lost.Range)}
+	lost.source.Group, lost.source.ID = lost.ID, directory.NewReplicaID(first.Node, 1)
+	oldestEpoch := first.checkpoint.Epoch
+	for _, part := range lost.keptParts {
+		oldestEpoch, lost.source.Position = min(oldestEpoch, part.checkpoint.Epoch), max(lost.source.Position, part.checkpoint.Position)
+	}
+	lost.source.Membership.Generation = oldestEpoch.GetFirstGeneration()
 }
 
 // canLoadCheckpoint is canDeriveSource for a cell whose recovery names a kept checkpoint.
@@ -71,6 +112,8 @@ func (s *survey) canLoadCheckpoint(cell *directory.Cell, own *replicaReport) boo
 	if own != nil && cell.Membership.IsVoter(own.ID) {
 		return s.canDeriveSource(cell, own)
 	}
-	report := s.reports[cell.Recovery.SourceNode]
-	return report != nil && !slices.Contains(report.CorruptCheckpoints, cell.Recovery.SourceCheckpoint)
+	return !slices.ContainsFunc(cell.ListCheckpointParts(), func(part directory.CheckpointPart) bool {
+		report := s.reports[part.Node]
+		return report == nil || slices.Contains(report.CorruptCheckpoints, part.Name)
+	})
 }

@@ -20,8 +20,8 @@ type lostCell struct {
 	source *replicaReport
 	// isDerived is set if source is a donor: it gives its keys to a new replica, and is not the source of its own cell.
 	isDerived bool
-	// checkpoint is set if source only stands for that kept checkpoint.
-	checkpoint *KeptCheckpoint
+	// keptParts is set if source only stands for those kept checkpoints.
+	keptParts []keptPart
 	// mayGetSource is set if source is nil, but the next command may find one.
 	mayGetSource bool
 	// err tells why the source cannot be selected yet.
@@ -208,9 +208,14 @@ func (s *survey) planCell(
 		described.LostAfter = cmp.Or(lost.source.ResolvedRevision, lost.source.Position)
 	}
 	recovery.Recovery.LostThrough = s.boundLostRevisions(lost)
-	if kept := lost.checkpoint; kept != nil {
-		recovery.Recovery.SourceCheckpoint, described.LostAfter = kept.Name, kept.ResolvedRevision
-		recovery.Recovery.LostThrough = max(recovery.Recovery.LostThrough, kept.Position+1)
+	for index, part := range lost.keptParts {
+		if index == 0 {
+			recovery.Recovery.SourceCheckpoint, described.LostAfter = part.Name, part.checkpoint.ResolvedRevision
+		} else {
+			recovery.Recovery.LaterParts = append(recovery.Recovery.LaterParts, part.CheckpointPart)
+		}
+		described.LostAfter = min(described.LostAfter, part.checkpoint.ResolvedRevision)
+		recovery.Recovery.LostThrough = max(recovery.Recovery.LostThrough, part.checkpoint.Position+int64(len(lost.keptParts)))
 	}
 	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
 	recovery.Membership = epoch.NewMembership(voter)

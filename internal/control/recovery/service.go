@@ -56,6 +56,8 @@ type Config struct {
 	KnowsRootRecoveries func() bool
 	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node.
 	InspectCheckpoints func(done func([]*KeptCheckpoint, error))
+	// ExportCheckpoint calls done, on any goroutine, with the keys of part in a kept checkpoint of the node.
+	ExportCheckpoint func(part directory.CheckpointPart, lostThrough int64, done func(*KeptExport, error))
 	// ListCorruptCheckpoints returns nodeReport.CorruptCheckpoints.
 	ListCorruptCheckpoints func() []string
 	// InspectPins is root.Service.InspectPins.

@@ -73,6 +73,8 @@ type Recovery struct {
 	// SourceCheckpoint, unless it is empty, names the kept checkpoint on SourceNode from which a new replica gets its keys.
 	// SourceCell is then this cell. It needs FeatureLevelCorrectedApply.
 	SourceCheckpoint string `json:"source_checkpoint,omitempty"`
+	// LaterParts supply the last keys of the cell, in order, if SourceCheckpoint has only its first ones.
+	LaterParts []CheckpointPart `json:"later_parts,omitempty"`
 	// SourceEnd is the end of the keys of the source.
 	SourceEnd []byte `json:"source_end,omitempty"`
 	// LostThrough is at least every revision of the earlier epochs. For the root it is a time after the recovery,
@@ -80,6 +82,25 @@ type Recovery struct {
 	LostThrough int64 `json:"lost_through,omitempty"`
 	// MergePartner is the other cell of a merge that was undecided, or 0. It needs FeatureLevelCellMerges.
 	MergePartner GroupID `json:"merge_partner,omitempty"`
+}
+
+// CheckpointPart is the kept checkpoint with Name on Node, from which a recovered cell gets Keys.
+type CheckpointPart struct {
+	Node NodeID         `json:"node"`
+	Name string         `json:"name"`
+	Keys keyspace.Range `json:"keys"`
+}
+
+// ListCheckpointParts returns the kept checkpoints from which c is recovered, in key order.
+func (c *Cell) ListCheckpointParts() []CheckpointPart {
+	if c.Recovery == nil || c.Recovery.SourceCheckpoint == "" {
+		return nil
+	}
+	first := CheckpointPart{Node: c.Recovery.SourceNode, Name: c.Recovery.SourceCheckpoint, Keys: c.Range}
+	if len(c.Recovery.LaterParts) > 0 {
+		first.Keys.End = c.Recovery.LaterParts[0].Keys.Start
+	}
+	return append([]CheckpointPart{first}, c.Recovery.LaterParts...)
 }
 
 // GetDonorID returns the cell of the replica from which the source of c gets its keys. It is 0 unless c is at the start

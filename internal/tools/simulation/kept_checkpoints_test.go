@@ -208,23 +208,3 @@ func TestChildOfLostSplitIsDeletedAfterInterruptedFence(t *testing.T) {
 		s.waitForHealth()
 	})
 }
-
-// The cells have merged after the copy. This test passes while its entry in the README's known issues is true.
-func TestKnownBugMergedCellContinuesFromOneKeptReplica(t *testing.T) {
-	runSeeds(t, recoveryOptions, func(s *scenario) {
-		s.StopLoad()
-		nodes, survivors, boundary := s.ListRegionNodes(2), s.ListRegionNodes(0), formatKey(s.cell, "m")
-		s.splitAt(boundary, nodes...)
-		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "z"), nodes...)
-		s.Scheduler.RunFor(2 * time.Second)
-		images := stopNodes(nodes...)
-		restartNodes(nodes...)
-		s.mergeAt(boundary, nodes...)
-		s.Scheduler.RunFor(witnessDelay)
-		s.startOnOutdatedCopies(images)
-		request := newPrefixRecovery("r02")
-		request.AllowEmpty = true
-		s.RecoverGroups(request, survivors...)
-		s.requireAbsent(string(write.Key), survivors...)
-	})
-}
