@@ -231,13 +231,7 @@ func (i *Injector) loseMajority(isWholeRegion bool) {
 			if countByState[group.State]++; group.State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE {
 				i.recorder.logEvent("  {%v}", group)
 			}
-			i.recorder.updateHistory(func(history *History) {
-				for _, interval := range listLostIntervals(group) {
-					if interval.Through != 0 && !slices.Contains(history.LostIntervals, interval) {
-						history.LostIntervals = append(history.LostIntervals, interval)
-					}
-				}
-			})
+			i.recorder.updateHistory(func(history *History) { history.recordRecovery(group) })
 		}
 		i.recorder.logEvent("  recover: %v, error %v", countByState, err)
 		if err == nil && !isWholeRegion && countByState[cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE] == 0 &&

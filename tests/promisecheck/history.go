@@ -162,6 +162,7 @@ type History struct {
 	CutQueries            []CutQuery
 	UsesRecovery          bool
 	LostIntervals         []LostInterval
+	InDoubtReports        []InDoubtReport
 	Spaces                [keySpaceCount]CallHistory
 	Revocations           []Revocation
 	Placements            map[string]Placement

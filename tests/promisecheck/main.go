@@ -121,6 +121,7 @@ func runCommand(settings *Settings) (exitCode int, verdict string) {
 
 // checkHistory runs all checks, and then tests them on mutations of a valid history.
 func checkHistory(history *History, skipMutations bool) (exitCode int, verdict string) {
+	history.Violations = append(history.Violations, history.checkKeysInDoubt()...)
 	history.excludeLostIntervals()
 	checker := createChecker(history)
 	printCounts(checker)
