@@ -38,7 +38,7 @@ RELEASE_DIRECTORY ?= dist
 
 .PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
 .PHONY: analyze test-units test-simulation test-clusters test-portable-poller test-comparison
-.PHONY: test-race-units test-race-models test-race-clusters
+.PHONY: test-race-units test-race-models test-race-clusters build-earlier-releases test-known-bug-scripts test-power-loss
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -82,9 +82,11 @@ test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
 
 # Requires each known issue of the README to show; see docs/testing.md.
-test-known-bugs: build $(addprefix bin/releases/cutline-,a6f3282a 14cca3b 7bd288b)
+test-known-bugs: test-known-bug-scripts
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
+
+test-known-bug-scripts: build build-earlier-releases
 	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
 
 # Records what clients observe during faults, and checks it against the promises; see docs/testing.md.
@@ -109,9 +111,16 @@ release:
 test-release:
 	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
 
-# Builds earlier releases from the history of the repository, and runs them beside this one.
-test-upgrade: $(addprefix bin/releases/cutline-,a6f3282a 14cca3b a30d092 7bd288b 33a7810)
+# Needs root, and a FUSE mount.
+test-power-loss:
+	go test -count=1 $(TEST_FLAGS) ./tests -run TestAcknowledgedWritesSurvivePowerLoss -power-loss
+
+# Runs earlier releases beside this one.
+test-upgrade: build-earlier-releases
 	go test -count=1 $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
+
+# Needs the history of the repository.
+build-earlier-releases: $(addprefix bin/releases/cutline-,a6f3282a 14cca3b a30d092 7bd288b 33a7810)
 
 bin/releases/cutline-%:
 	mkdir -p '$@.source'
@@ -134,7 +143,7 @@ analyze:
 	go vet -C comparison ./...
 	$(MAKE) lint
 
-# .ci/run runs the stages of verify, test-race and test-mutations.
+# .ci/run runs the stages of verify, and more; see docs/testing.md.
 verify:
 	$(MAKE) -j1 analyze test test-portable-poller test-comparison
 
