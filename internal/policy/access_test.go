@@ -106,3 +106,18 @@ func TestStoredAccessMatchesAPI(t *testing.T) {
 		t.Errorf("the administrator has the name %q; expected %q", name, cutlinev1.AdminPrincipal)
 	}
 }
+
+func TestKnownBugNamesWithoutGrantsExhaustPrincipals(t *testing.T) {
+	var rules directory.Access
+	var err *cutlinev1.Error
+	for batch := 0; err == nil && batch < 100; batch++ {
+		request := new(cutlinev1.UpdateAccessRequest)
+		for index := range cutlinev1.MaxAccessChanges {
+			request.Principals = append(request.Principals, fmt.Sprintf("%064d", batch*cutlinev1.MaxAccessChanges+index))
+		}
+		rules, err = UpdateAccess(&rules, directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
+	}
+	if err.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE {
+		t.Errorf("principals without grants end with the error %v; expected NO_SPACE", err)
+	}
+}
