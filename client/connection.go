@@ -98,7 +98,7 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	opened := &connection{endpoint: target, cancel: cancel, openedAt: now}
 	opened.silenceFailure = newUnavailable("no response from %s", target.address)
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
-		channel, err := c.openChannel(target.address, c.newChannelDialer(opened))
+		channel, err := c.openChannel(target.address, append(newCallLimitOptions(), c.newChannelDialer(opened))...)
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = channel.Close() }) // It fails only if it is called twice.
 		}

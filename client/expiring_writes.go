@@ -54,8 +54,12 @@ func WithLease(id LeaseID) WriteOption {
 
 // WithFence makes a write to any key take effect before the next holder acquires the lock of token, or
 // fail with ErrConditionFailed. That does not depend on clocks. All fields of token must be set.
+// A write with two different tokens is invalid.
 func WithFence(token FencingToken) WriteOption {
 	return func(settings *writeSettings) {
+		if settings.fence.Lease != 0 && settings.fence != token {
+			settings.err = newInvalidError("the write has fencing tokens of the locks %.100q and %.100q; it can have one", settings.fence.Key, token.Key)
+		}
 		settings.fence = token
 		if token.Lease == 0 || token.Revision <= 0 || token.Key == "" {
 			settings.err = newInvalidError("the fencing token has Lease %d, Revision %d and Key %.100q; all must be set",

@@ -47,6 +47,8 @@ type fakeNode struct {
 	handleTxn         func(context.Context) (*cutlinev1.TxnResponse, error)
 	handleLocateCells func() (*cutlinev1.LocateCellsResponse, error)
 
+	serverOptions []grpc.ServerOption
+
 	address                         string
 	server                          *grpc.Server
 	running                         context.Context
@@ -79,7 +81,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	listener := listenOnLoopback(t)
 	node.address = listener.Addr().String()
-	node.server = grpc.NewServer(grpc.ForceServerCodecV2(cutlinev1.Codec{}))
+	node.server = grpc.NewServer(append(node.serverOptions, grpc.ForceServerCodecV2(cutlinev1.Codec{}))...)
 	cutlinev1.RegisterStoreServer(node.server, node)
 	cutlinev1.RegisterBulkServer(node.server, node)
 	if node.placement != nil {

@@ -32,7 +32,7 @@ func IfAbsent() WriteOption { return IfRevision(0) }
 
 // AfterRevision gives the write a revision above revision.
 func AfterRevision(revision int64) WriteOption {
-	return func(settings *writeSettings) { settings.AfterRevision = revision }
+	return func(settings *writeSettings) { settings.AfterRevision = max(settings.AfterRevision, revision) }
 }
 
 // WithMin makes an Increment fail with ErrConditionFailed if its result is below bound.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/tools/devcluster"
@@ -165,4 +167,21 @@ func TestErrorsOfAbsentLeaseHaveReason(t *testing.T) {
 			t.Errorf("the error %v has the reason %v", err, reason)
 		}
 	}
+}
+
+func TestWriteWithTwoTokensIsInvalid(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	lost, err := c.client.AcquireLock(ctx, "lost", nil, time.Hour)
+	requireNoError(t, err)
+	held, err := c.client.AcquireLock(ctx, "held", nil, time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, lost.Close(ctx))
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(lost.Token), client.WithFence(held.Token))
+	requireEqual(t, "whether two options are invalid", errors.Is(err, client.ErrInvalid), true)
+	withHeader := metadata.AppendToOutgoingContext(ctx, cutlinev1.FenceKeyHeader, lost.Token.Key)
+	_, err = c.client.Put(withHeader, "data", nil, client.WithFence(held.Token))
+	requireEqual(t, "whether two headers are invalid", errors.Is(err, client.ErrInvalid), true)
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(held.Token), client.WithFence(held.Token))
+	requireNoError(t, err)
 }

@@ -20,7 +20,11 @@ const (
 	PageBytes       = 1 << 20
 	MaxPinNameBytes = 256
 	// MaxWatchCount bounds the open watches of one Watch stream.
-	MaxWatchCount  = 100_000
+	MaxWatchCount = 100_000
+	// A node runs MaxCallCount plus ReservedCallCount calls of one gRPC connection at a time. The Go client keeps the
+	// latter for the calls that must not wait for others, such as renewals.
+	MaxCallCount, ReservedCallCount = 4096, 256
+
 	RequestIDBytes = 16
 	DefaultTimeout = 10 * time.Second
 	// MaxTimeout bounds timeouts, and the distance of a write deadline from

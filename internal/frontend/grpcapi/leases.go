@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -199,8 +200,13 @@ func refuseTokenHeaders(ctx context.Context) *cutlinev1.Error {
 	return nil
 }
 
-// parseTokenHeaders takes the last value of each header.
+// parseTokenHeaders refuses several tokens, of which only one would be checked.
 func parseTokenHeaders(ctx context.Context) (token lease.Token, failure *cutlinev1.Error) {
+	for _, header := range [...]string{cutlinev1.FenceKeyHeader, cutlinev1.FenceRevisionHeader} {
+		if values := slices.Compact(metadata.ValueFromIncomingContext(ctx, header)); len(values) > 1 {
+			return token, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the header %s has different values; a write has one token", header)
+		}
+	}
 	if keys := metadata.ValueFromIncomingContext(ctx, cutlinev1.FenceKeyHeader); len(keys) > 0 {
 		token.Key = []byte(keys[len(keys)-1])
 	}

@@ -31,7 +31,7 @@ const (
 	// writeBufferBytes is the most that gRPC sends with one system call. A connection
 	// holds the buffer only while it writes.
 	writeBufferBytes      = 256 << 10
-	maxCallsPerConnection = 4096
+	maxCallsPerConnection = cutlinev1.MaxCallCount + cutlinev1.ReservedCallCount
 	// Reused goroutines save each call the growth of a stack. Further calls get new ones (journal/etcd-api.md).
 	callWorkersPerCore = 256
 	maxCallWorkers     = 1024
