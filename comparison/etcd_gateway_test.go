@@ -20,7 +20,10 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-var bytesPattern = regexp.MustCompile(`<[^>]*>`)
+var (
+	bytesPattern       = regexp.MustCompile(`<[^>]*>`)
+	acquisitionPattern = regexp.MustCompile(`\.acquisition-[0-9a-f]{16}$`)
+)
 
 // postJSON replaces each <TEXT> in body by that text as a base64 string.
 func postJSON(ctx context.Context, endpoint, path, body string) (*http.Response, error) {
@@ -99,6 +102,12 @@ func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 	} {
 		expected := readMessages(t, reference, step.path, step.body, step.messageCount)
 		actual := readMessages(t, c.ListEndpoints()[0], step.path, step.body, step.messageCount)
+		if step.path == "/v3/lock/lock" {
+			// The key also names its acquisition.
+			response := actual[1].(map[string]any)
+			key := requireValue(base64.StdEncoding.DecodeString(response["key"].(string)))
+			response["key"] = base64.StdEncoding.EncodeToString(acquisitionPattern.ReplaceAll(key, nil))
+		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s %s returned %v; expected %v", step.path, step.body, actual, expected)
 		}

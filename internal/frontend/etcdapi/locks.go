@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
@@ -19,8 +18,11 @@ type lockService struct {
 func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
 	response := new(v3lockpb.LockResponse)
 	acquireLock := func(ctx context.Context, session *concurrency.Session) error {
-		mutex := concurrency.NewMutex(session, string(request.Name))
-		owner, err := acquireOwnership(ctx, session, request.Name, func() error { return mutex.Lock(ctx) })
+		// A node of release 0.4 would not find a unique key, and would let a repeated call wait for its own lease.
+		isUnique := findSessionCall(ctx).hasCorrectedRules
+		owner, err := acquireOwnership(ctx, session, request.Name, func() error {
+			return newContender(request.Name, session.Lease()).acquireLock(ctx, session.Client(), isUnique)
+		})
 		if err == nil {
 			response.Header = owner.Header
 			response.Key = owner.Kvs[0].Key
@@ -32,6 +34,6 @@ func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*
 
 // Unlock deletes the key of a LockResponse.
 func (l lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest) (*v3lockpb.UnlockResponse, error) {
-	deleted, err := l.service.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Key})
+	deleted, err := l.service.Txn(ctx, newUnlockTxn(request.Key))
 	return &v3lockpb.UnlockResponse{Header: deleted.GetHeader()}, err
 }

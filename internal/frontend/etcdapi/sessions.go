@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,8 +16,8 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// As in etcd, the lock and election services run package concurrency for their callers. Each contender for NAME has the
-// key NAME/LEASE, and the key with the lowest create revision is the owner.
+// As in etcd, the lock and election services follow package concurrency for their callers. Each contender for NAME has a
+// key that starts with NAME/LEASE, and the key with the lowest create revision is the owner.
 
 const (
 	// defaultSessionSeconds is etcd's TTL for an acquisition without a lease.
@@ -127,8 +126,7 @@ func convertSessionError(ctx context.Context, err error) error {
 func acquireOwnership(
 	ctx context.Context, session *concurrency.Session, name []byte, acquire func() error,
 ) (owner *clientv3.GetResponse, _ error) {
-	prefix := string(name) + "/"
-	key := fmt.Sprintf("%s%x", prefix, session.Lease())
+	waiter := newContender(name, session.Lease())
 	local := session.Client()
 	store, acquisition := local.KV, &acquisitionKV{localKV: localKV{service: findSessionCall(ctx).service}}
 	local.KV = clientv3.NewKVFromKVClient(acquisition, local)
@@ -139,7 +137,7 @@ func acquireOwnership(
 		err = acquire()
 	}
 	if err == nil {
-		owner, err = checkOwner(ctx, store, prefix, key)
+		owner, err = checkOwner(ctx, store, waiter)
 	}
 	if err = convertSessionError(ctx, err); err == nil {
 		return owner, nil
@@ -148,35 +146,39 @@ func acquireOwnership(
 	if isRefusal(err) && !acquisition.hasWritten {
 		return nil, err
 	}
-	if isWithdrawn := withdrawWaiter(ctx, store, prefix, key); isRefusal(err) && !isWithdrawn {
+	if isWithdrawn := withdrawWaiter(ctx, store, waiter); isRefusal(err) && !isWithdrawn {
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	return nil, err
 }
 
-func checkOwner(ctx context.Context, store clientv3.KV, prefix, key string) (*clientv3.GetResponse, error) {
-	owner, err := store.Get(ctx, prefix, append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...)
-	if err == nil && (len(owner.Kvs) == 0 || string(owner.Kvs[0].Key) != key) {
+func checkOwner(ctx context.Context, store clientv3.KV, waiter contender) (*clientv3.GetResponse, error) {
+	owner, err := store.Get(ctx, waiter.prefix, append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...)
+	if err == nil && (len(owner.Kvs) == 0 || !waiter.ownsKey(owner.Kvs[0].Key)) {
 		return nil, status.Error(codes.Unknown, concurrency.ErrSessionExpired.Error())
 	}
 	return owner, err
 }
 
-// withdrawWaiter deletes key unless it is the owner of prefix, and reports whether it is known to be absent. etcd
+// withdrawWaiter deletes the key of waiter unless it is the owner, and reports whether it is known to be absent. etcd
 // deletes it in any case, which fails in this interleaving:
 //
 //  1. A call waits on node A, which pauses.
 //  2. Its client repeats it on node B with the same lease, and so the same key, and gets the lock.
 //  3. A resumes, sees the cancellation and deletes the key. A second client gets the lock.
-func withdrawWaiter(ctx context.Context, store clientv3.KV, prefix, key string) (isAbsent bool) {
+func withdrawWaiter(ctx context.Context, store clientv3.KV, waiter contender) (isAbsent bool) {
 	ctx, cancel := newCleanupContext(ctx)
 	defer cancel()
-	waiter, err := store.Get(ctx, key)
-	if err != nil || len(waiter.Kvs) == 0 {
-		return err == nil
+	found, err := store.Txn(ctx).Then(waiter.listKeyReads()...).Commit()
+	if err != nil {
+		return false
 	}
-	createRevision := waiter.Kvs[0].CreateRevision
-	isOwner := clientv3.Compare(clientv3.CreateRevision(prefix).WithPrefix(), ">", createRevision-1)
+	row := findOldestRow(found.Responses)
+	if row == nil {
+		return true
+	}
+	key, createRevision := string(row.Key), row.CreateRevision
+	isOwner := clientv3.Compare(clientv3.CreateRevision(waiter.prefix).WithPrefix(), ">", createRevision-1)
 	isSameKey := clientv3.Compare(clientv3.CreateRevision(key), "=", createRevision)
 	deletion := clientv3.OpTxn([]clientv3.Cmp{isSameKey}, []clientv3.Op{clientv3.OpDelete(key)}, nil)
 	response, err := store.Txn(ctx).If(isOwner).Else(deletion).Commit()

@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 type acquireFunc func(ctx context.Context, service *Service, lease int64) error
@@ -30,15 +31,22 @@ func runForLockAndElection(t *testing.T, test func(*testing.T, *Service, acquire
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			service, _ := newFakeService(t)
-			grantLease(t, service, 1)
-			grantLease(t, service, 2)
+			service := newLockingService(t, directory.FeatureLevelCorrectedApply)
 			if err := acquire(t.Context(), service, 1); err != nil {
 				t.Fatal(err)
 			}
 			test(t, service, acquire)
 		})
 	}
+}
+
+// newLockingService returns a service with the leases 1 and 2.
+func newLockingService(t *testing.T, level directory.FeatureLevel) *Service {
+	service, backend := newFakeService(t)
+	backend.cluster = &directory.Directory{FeatureLevel: level}
+	grantLease(t, service, 1)
+	grantLease(t, service, 2)
+	return service
 }
 
 // startWaiter starts the acquisition of lease 2, and returns once that watches the key of the owner. The watch gets no
@@ -74,7 +82,7 @@ func revokeLease(t *testing.T, service *Service, id int64) {
 func requireOnlyKey(t *testing.T, service *Service, expected string) {
 	t.Helper()
 	listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-	if err != nil || len(listed.Kvs) != 1 || string(listed.Kvs[0].Key) != expected {
+	if err != nil || len(listed.Kvs) != 1 || !(contender{leaseKey: expected}).ownsKey(listed.Kvs[0].Key) {
 		t.Fatalf("the range has the rows %v and the error %v; expected only %s", listed.GetKvs(), err, expected)
 	}
 }
@@ -234,20 +242,54 @@ func TestWaiterKeepsItsKeyAfterCompaction(t *testing.T) {
 	})
 }
 
-// An Unlock names only the key, which is the same in each acquisition with one lease.
-func TestKnownBugDelayedUnlockReleasesLaterAcquisition(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
-		sendUnlock := func() error {
-			_, err := lockService{service: service}.Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: []byte("n/1")})
-			return err
-		}
-		// The second Unlock is a delayed copy of the first.
-		if err := errors.Join(sendUnlock(), acquire(t.Context(), service, 1), sendUnlock()); err != nil {
-			t.Fatal(err)
-		}
-		listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte("n/1")})
-		if err != nil || len(listed.Kvs) != 0 {
-			t.Errorf("the range has the rows %v and the error %v, so the bug no longer shows", listed.GetKvs(), err)
-		}
-	})
+func requireLock(t *testing.T, service *Service, lease int64) (key string) {
+	t.Helper()
+	response, err := lockService{service: service}.Lock(t.Context(), &v3lockpb.LockRequest{Name: []byte("n"), Lease: lease})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(response.Key)
+}
+
+func requireUnlock(t *testing.T, service *Service, key string) {
+	t.Helper()
+	if _, err := (lockService{service: service}).Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: []byte(key)}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDelayedUnlockKeepsLaterAcquisition(t *testing.T) {
+	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	first := requireLock(t, service, 1)
+	requireUnlock(t, service, first)
+	second := requireLock(t, service, 1)
+	requireUnlock(t, service, first)
+	requireOnlyKey(t, service, second)
+	if repeated := requireLock(t, service, 1); repeated != second {
+		t.Errorf("a repeated call has returned the key %s; expected %s", repeated, second)
+	}
+	// A client may build the key itself.
+	requireUnlock(t, service, "n/1")
+	requireOnlyKey(t, service, requireLock(t, service, 2))
+}
+
+func TestLockKeepsKeyFromBeforeUpgrade(t *testing.T) {
+	service := newLockingService(t, directory.FeatureLevelAuditLog)
+	first := requireLock(t, service, 1)
+	service.backend.(*fakeBackend).cluster = &directory.Directory{FeatureLevel: directory.FeatureLevelCorrectedApply}
+	if repeated := requireLock(t, service, 1); first != "n/1" || repeated != first {
+		t.Errorf("the calls have returned the keys %s and %s; expected n/1", first, repeated)
+	}
+}
+
+// Two calls with one lease are one acquisition, so the second Lock must return the key that the Unlock names.
+func TestKnownBugUnconfirmedUnlockReleasesRepeatedLock(t *testing.T) {
+	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	key := requireLock(t, service, 1)
+	// The Unlock has timed out before this call, and takes effect after it.
+	requireLock(t, service, 1)
+	requireUnlock(t, service, key)
+	if listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte("n/"), RangeEnd: []byte("n0")}); err != nil || len(listed.Kvs) != 0 {
+		t.Errorf("the range has the rows %v and the error %v, so the bug no longer shows", listed.GetKvs(), err)
+	}
 }
