@@ -121,7 +121,11 @@ func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
 
 // isUselessRelay reports whether a node of this region has passed on c, and the local replica has lost its leader. That
 // node must learn it at once, to try another voter within the timeout of its client.
+// The same holds for the origin of a write that isCutOffFromLeadingVoter.
 func (f *FrontEnd) isUselessRelay(c *call) bool {
+	if c.scope == scopeRegion && c.failureCount > 0 && f.isCutOffFromLeadingVoter(c) {
+		return true
+	}
 	return c.scope != scopeOrigin && f.gateway.hasLostLeader(c.route.cellID) && c.origin != nil &&
 		f.config.Endpoint.IsRegional(c.origin.address.Node) && !c.isSnapshotGet()
 }

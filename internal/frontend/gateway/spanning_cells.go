@@ -43,7 +43,8 @@ func (f *FrontEnd) selectSpanningTarget(c *call) (directory.NodeID, callScope) {
 	skipsRegion := c.scope == scopeOrigin && (c.failureCount%3 == 2 || g.lacksLeaderLink(c.route.cellID))
 	for offset := range 2 * len(voters) {
 		voter := voters[(int(c.failureCount+1)/3+offset)%len(voters)].GetNode()
-		if skipsRegion && offset < len(voters) && f.config.Endpoint.IsRegional(voter) {
+		isUseless := skipsRegion && f.config.Endpoint.IsRegional(voter) || voter == g.self && g.hasLostLeader(c.route.cellID)
+		if isUseless && offset < len(voters) {
 			continue
 		}
 		if target, scope := f.selectHop(c, voter); target != 0 {
@@ -71,6 +72,16 @@ func (f *FrontEnd) selectHop(c *call, voter directory.NodeID) (directory.NodeID,
 		return 0, scopeReplica
 	}
 	return voter, scopeReplica
+}
+
+// isCutOffFromLeadingVoter reports whether c is a write to a cell that spans regions, whose leader is in this region
+// and does not answer this node. The other voters refuse c, but another paired node may reach the leader.
+func (f *FrontEnd) isCutOffFromLeadingVoter(c *call) bool {
+	if !c.route.spansRegions || !c.operation.Type.IsWrite() {
+		return false
+	}
+	leader, endpoint := f.gateway.findKnownLeader(c.route), f.config.Endpoint
+	return leader != 0 && leader != f.gateway.self && endpoint.IsRegional(leader) && !endpoint.IsLive(leader)
 }
 
 // findKnownLeader returns the leader that the local replica of target follows, or else the hint of target, or 0.

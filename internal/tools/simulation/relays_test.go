@@ -61,6 +61,21 @@ func TestNodeWithoutRemoteLinksWritesThroughRegionalVoter(t *testing.T) {
 	})
 }
 
+func TestRemoteRequestsLeavePairedNodeWithoutLinkToLeader(t *testing.T) {
+	runForReplicaCounts(t, newSpanningOptions(), func(s *scenario, replicaCount int) {
+		s.spanFirstCell(replicaCount)
+		s.StopLoad()
+		leader, _ := s.getRoles(s.cell.ID)
+		for _, paired := range excludeNodes(s.ListRegionNodes(0), leader) {
+			s.blockLinks([]*Node{leader}, []*Node{paired})
+			s.Scheduler.RunFor(2 * failoverTimeout)
+			s.requireOperations(attemptTimeout, excludeNodes(s.Nodes, s.ListRegionNodes(0)...)...)
+			s.Network.Heal()
+			s.waitForHealth()
+		}
+	})
+}
+
 func TestWritesAreRelayedAroundSlowLinkToLeader(t *testing.T) {
 	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 1}, seedCount: 2}, func(s *scenario) {
 		s.StopLoad()
