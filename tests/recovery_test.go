@@ -127,6 +127,8 @@ func TestLastDiskRecoversRootAndCells(t *testing.T) {
 			t.Fatalf("the administrator of one prefix may recover the root: %v", result)
 		}
 		c.recoverGroups("--root")
+		// The source is the only node that has survived.
+		c.recoveries.Recoveries[0].KnownAt = checker.Timestamp(time.Now().UnixNano())
 		c.recoverGroups("--prefix", "")
 		c.runCommand("get", "kept").requireExitCode(t, 0)
 		c.waitUntilReplicated()

@@ -27,6 +27,8 @@ type Recovery struct {
 	Ranges []LostRange `json:"ranges,omitempty"`
 	// Cuts is set for a recovery of the root.
 	Cuts LostInterval `json:"cuts,omitzero"`
+	// KnownAt, unless it is 0, is a time from which no node that clients reach has missed the recovery.
+	KnownAt Timestamp `json:"known_at,omitempty"`
 }
 
 // LostInterval holds the revisions or the cut numbers that are above After and at most Through.
@@ -194,6 +196,8 @@ func (c *recoveryChecker) hasReadLostCutsAfterCall(feed *Feed) bool {
 		return completesLostCut || slices.ContainsFunc(batch.Changes, isLost)
 	})
 }
+
+func (r *Recovery) isKnownAt(call Timestamp) bool { return r.KnownAt != 0 && call > r.KnownAt }
 
 // isFormerCut reports whether number is from before this and all later recoveries of the root.
 func (c *recoveryChecker) isFormerCut(number uint64) bool {
@@ -470,9 +474,17 @@ func (c *recoveryChecker) checkLostIntervals(report *Report) {
 		if isLater && report.countCheck(PromiseLostInterval, len(c.listLostParts(read)) > 0) {
 			report.addViolation(PromiseLostInterval, "an earlier epoch has answered %s", formatEvent(read))
 		}
+		isPinned := slices.ContainsFunc(c.history.Pins, func(pin *Pin) bool { return pin.Cut == read.Cut })
+		if read.Outcome == OutcomeOK && c.isKnownAt(read.Call) && !isPinned &&
+			report.countCheck(PromiseLostInterval, c.Cuts.contains(int64(read.Cut))) {
+			report.addViolation(PromiseLostInterval, "a lost cut has answered %s", formatEvent(read))
+		}
 		checkError(read.Error, read, func(recovery *Recovery) bool { return c.explainsReadError(recovery, read) })
 	}
 	for _, feed := range c.history.Feeds {
+		if c.isKnownAt(feed.Call) && report.countCheck(PromiseLostInterval, c.hasReadLostCutsAfterCall(feed)) {
+			report.addViolation(PromiseLostInterval, "%v has delivered a lost cut after the recovery", feed)
+		}
 		checkError(feed.Error, feed, func(recovery *Recovery) bool { return c.explainsFeedError(recovery, feed) })
 		for _, lost := range c.listIntervalsAhead(c.Recovery, resolveLaggingStart(feed)) {
 			// The history of a key shows what has survived.

@@ -257,6 +257,34 @@ func TestFeedOfLostCutsIsCheckedInFormerHistory(t *testing.T) {
 	}
 }
 
+func TestLostCutIsNotServedOnceRecoveryIsKnown(t *testing.T) {
+	for name, readLostCut := range map[string]func(*referenceStore, *CutObservation, Row){
+		"scan": func(store *referenceStore, cut *CutObservation, _ Row) { store.scanCut(cut) },
+		"feed": func(store *referenceStore, cut *CutObservation, row Row) {
+			feed := &Feed{Kind: FeedChanges, FromCut: cut.Number - 1, Call: store.advanceClock()}
+			feed.Batches = []FeedBatch{{Return: store.advanceClock(), Changes: []Change{{Row: row, Cut: cut.Number}}, CompletedCut: cut.Number}}
+			store.history.FinishFeed(feed, nil, store.advanceClock())
+		},
+	} {
+		for _, isKnown := range []bool{false, true} {
+			store := newReferenceStore()
+			keptCut := store.sealCut()
+			store.putKey("a", "value")
+			lostCut := store.sealCut()
+			row := store.scanCut(lostCut).Rows[0]
+			recovery := &Recovery{Call: store.advanceClock(), Cuts: LostInterval{int64(keptCut.Number), int64(lostCut.Number)}}
+			store.history.Recoveries = []*Recovery{recovery}
+			if isKnown {
+				recovery.KnownAt = store.advanceClock()
+			}
+			readLostCut(store, lostCut, row)
+			if report := store.finishAndVerify(Options{}); (report.Promises[PromiseLostInterval].ViolationCount > 0) != isKnown {
+				t.Errorf("with a %s of a lost cut, and KnownAt %d:\n%v", name, recovery.KnownAt, report)
+			}
+		}
+	}
+}
+
 func TestEachReportedIntervalOfRootIsRecordedOnce(t *testing.T) {
 	history := &History{Recoveries: []*Recovery{{Cuts: LostInterval{After: 1, Through: 10}}}}
 	history.RecordRecovery(&cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{{
