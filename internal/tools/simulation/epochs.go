@@ -33,6 +33,8 @@ type epochLog struct {
 	ruleRegionCount int
 	// isLost marks a child whose split a recovery has lost.
 	isLost bool
+	// isRecovered is the last result of hasRecoveredKeys.
+	isRecovered bool
 }
 
 func (l *referenceLog) getEpoch() directory.Epoch { return l.memberships[0].GetEpoch() }
@@ -121,8 +123,7 @@ func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index,
 	isSuperseded := log == nil || log.isLost || epoch != log.getEpoch()
 	// An absorbed cell gets no later epoch, but that of its keys fences its replicas. They then apply their tails in a new
 	// term, also after a restart, and are never admitted.
-	i.hasRecovery = i.hasRecovery || mayStartEpoch || applier.started.GetDirectory().RecoveryVersion > 0
-	isSuperseded = isSuperseded || i.hasRecovery && log.isMerged && !applier.started.Host.GetGroup(group).IsAdmitted() &&
+	isSuperseded = isSuperseded || log.isMerged && i.hasRecoveredKeys(applier, log) && !applier.started.Host.GetGroup(group).IsAdmitted() &&
 		len(log.entries) > 0 && term > log.entries[len(log.entries)-1].term
 	if isSuperseded && cell.IsSplitEntry(data) {
 		_, split, err := cell.DecodeSplitEntry(data)
@@ -130,6 +131,19 @@ func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index,
 		i.supersededChildren = append(i.supersededChildren, split.Child)
 	}
 	return mayStartEpoch || isSuperseded
+}
+
+// hasRecoveredKeys reports whether a later epoch than that of log has some of its keys, in a reference log or in a
+// directory that an applier of log has had.
+func (i *invariants) hasRecoveredKeys(applier *Node, log *referenceLog) bool {
+	keys := log.cell.GetRange()
+	for _, other := range i.groups {
+		log.isRecovered = log.isRecovered || other.cell != nil && other.getEpoch() > log.getEpoch() && other.cell.GetRange().Overlaps(keys)
+	}
+	for _, described := range applier.started.GetDirectory().Cells {
+		log.isRecovered = log.isRecovered || described.Membership.GetEpoch() > log.getEpoch() && described.Range.Overlaps(keys)
+	}
+	return log.isRecovered
 }
 
 // startEpoch replaces the log of group, whose source applier has just applied first.

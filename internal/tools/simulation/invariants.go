@@ -69,8 +69,6 @@ type invariants struct {
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
 	injectedRootEntry []byte
 	lastApplied       appliedEntry
-	// hasRecovery is set once a node that knows of any recovery has applied an entry.
-	hasRecovery bool
 }
 
 type referenceLog struct {

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,9 +12,17 @@ import (
 // Each test of this file passes while its entry in the README's known issues is true.
 
 // requireNoPut requires that no put of key is acknowledged within duration.
-func (s *scenario) requireNoPut(duration time.Duration, key string, gateways ...*Node) {
-	isAcknowledged := s.Scheduler.RunUntil(duration, func() bool { return s.putKey(key, gateways...).Outcome == checker.OutcomeOK })
+// Some put must fail with expectedError, so that another outage does not pass for the known one.
+func (s *scenario) requireNoPut(duration time.Duration, expectedError, key string, gateways ...*Node) {
+	var messages []string
+	isAcknowledged := s.Scheduler.RunUntil(duration, func() bool {
+		put := s.putKey(key, gateways...)
+		messages = append(messages, put.Error)
+		return put.Outcome == checker.OutcomeOK
+	})
 	s.require(!isAcknowledged, "a put of %q was acknowledged, so the bug is fixed", key)
+	s.require(slices.ContainsFunc(messages, func(message string) bool { return strings.Contains(message, expectedError) }),
+		"the puts of %q have the errors %q; expected %q", key, messages, expectedError)
 }
 
 func TestKnownBugRestartedMirroredCellNeedsAnotherRegion(t *testing.T) {
@@ -21,7 +31,7 @@ func TestKnownBugRestartedMirroredCellNeedsAnotherRegion(t *testing.T) {
 		isolated := s.ListRegionNodes(2)
 		s.partitionNodes(isolated...)
 		restartNodes(isolated...)
-		s.requireNoPut(4*failoverTimeout, formatKey(s.cell, "key"), isolated...)
+		s.requireNoPut(4*failoverTimeout, "waiting for its peers to verify its disk", formatKey(s.cell, "key"), isolated...)
 	})
 }
 
@@ -31,7 +41,7 @@ func TestKnownBugLostDiskAndCopyLeaveGroupUnavailable(t *testing.T) {
 		replicas[0].Kill()
 		replaceDisks(replicas[1])
 		startOnCopy(replicas[0])
-		s.requireNoPut(4*failoverTimeout, formatKey(s.cell, "key"), replicas...)
+		s.requireNoPut(4*failoverTimeout, "no leader with a reachable majority", formatKey(s.cell, "key"), replicas...)
 	})
 }
 
@@ -45,7 +55,7 @@ func TestKnownBugSimultaneousReturnOfRetiredDisksLeavesCellUnavailable(t *testin
 			s.waitForHealth()
 		}
 		restartOnIntactDisks(intactImages, replicas...)
-		s.requireNoPut(4*failoverTimeout, formatKey(s.cell, "key"), s.Nodes[0])
+		s.requireNoPut(4*failoverTimeout, "in region r02 is reachable", formatKey(s.cell, "key"), s.Nodes[0])
 	})
 }
 

@@ -33,7 +33,7 @@ func TestKnownBugRecoveryOfRegionWithTimeAheadBlocksWrites(t *testing.T) {
 				if key := formatKey(s.cell, "key"); lead == 0 {
 					s.waitForPut(RecoveryTimeout, key, survivors...)
 				} else {
-					s.requireNoPut(RecoveryTimeout, key, survivors...)
+					s.requireNoPut(RecoveryTimeout, ErrTimedOut.Message, key, survivors...)
 				}
 			})
 		})
@@ -50,7 +50,7 @@ func TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable(t *testi
 		}
 		s.stepUntil(RecoveryTimeout, "the cell needs both regions", func() bool { return !hasQuorum(0) && !hasQuorum(1) })
 		s.partitionNodes(s.ListRegionNodes(0)...)
-		s.requireNoPut(4*failoverTimeout, formatKey(s.cell, "key"), s.Nodes...)
+		s.requireNoPut(4*failoverTimeout, "is reachable", formatKey(s.cell, "key"), s.Nodes...)
 		s.Network.Heal()
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
 	})
@@ -81,7 +81,7 @@ func TestKnownBugRestartedCellWaitsForRootAfterFailedRecovery(t *testing.T) {
 				restartNodes(region...)
 				key := formatKey(s.FindCell([]byte("r01")), "key")
 				if hasFailedRecovery {
-					s.requireNoPut(4*failoverTimeout, key, region...)
+					s.requireNoPut(4*failoverTimeout, "waiting for its peers to verify its disk", key, region...)
 					s.Network.Heal()
 				}
 				s.waitForPut(4*failoverTimeout, key, region...)

@@ -49,12 +49,17 @@ func TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered(t *testing.T) {
 		listed := s.listFromKey(leftKey)
 		s.require(listed.Outcome == checker.OutcomeRefused && strings.Contains(listed.Error, "cutline recover"),
 			"the list has the rows %v and the error %q; expected a refusal", listed.Rows, listed.Error)
-		s.requireNoPut(time.Second, leftKey, s.Nodes...)
+		s.requireNoPut(time.Second, "", leftKey, s.Nodes...)
 		s.requireValue(writes[0], s.Nodes...)
 
 		s.RecoverGroups(newPrefixRecovery(leftKey), s.Nodes...)
 		s.waitForHealth()
-		rows := s.requireAcknowledged(s.listFromKey(leftKey)).Rows
+		listed = s.requireAcknowledged(s.listFromKey(leftKey))
+		rows := listed.Rows
+		if string(listed.End) == boundary {
+			// A page ends with its cell after half of its timeout.
+			rows = append(rows, s.requireAcknowledged(s.listFromKey(boundary)).Rows...)
+		}
 		s.require(len(rows) == 2 && rows[0].Revision == writes[0].Revision && rows[1].Revision == writes[1].Revision,
 			"the list has the rows %v; expected the revisions %d and %d", rows, writes[0].Revision, writes[1].Revision)
 		s.waitForContainingCut(s.waitForPut(RecoveryTimeout, leftKey, s.Nodes...), s.Nodes...)
@@ -122,6 +127,6 @@ func TestKnownBugCellThatAbsorbedAnotherAfterLostMergeCannotBeRecovered(t *testi
 		s.require(listed.Outcome == checker.OutcomeRefused, "the list has the rows %v; expected a refusal", listed.Rows)
 		_, err := s.requestRecovery(newPrefixRecovery(leftKey), s.Nodes...)
 		s.require(err != nil && strings.Contains(err.Error(), "nothing to recover"), "the recovery has the error %v", err)
-		s.requireNoPut(failoverTimeout, leftKey, s.Nodes...)
+		s.requireNoPut(failoverTimeout, "has absorbed keys that a recovery has given to another cell", leftKey, s.Nodes...)
 	})
 }

@@ -33,6 +33,10 @@ func TestRandomFaults(t *testing.T) {
 		}
 		// A single run may lack a rare request until its faults have ended. On average, each must have one.
 		if runCount := totals["runs"]; runCount >= 10 {
+			// This step ends early after a split or a move of its cell.
+			if stepCount := totals["forwarded_reads_after_removal"]; stepCount < runCount/2 {
+				t.Errorf("forwardReadsPastRemovedVoter has completed in %d of %d runs", stepCount, runCount)
+			}
 			minimumCounts := checker.AddRowsMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(1), 1), 1)
 			minimumCounts["bounded_read/ok"] = 1
 			for name := range checker.AddTransferMinimumCounts(minimumCounts, 1) {

@@ -40,7 +40,7 @@ func TestRecoveredCellGrowsWithoutFullLearner(t *testing.T) {
 		source, full := s.recoverFromFirstNode(), s.Nodes[1]
 		// The first change has only this learner, and the next one has both.
 		s.startWithSmallDisk(full)
-		s.requireNoPut(time.Second, formatKey(s.cell, "key"), source)
+		s.requireNoPut(time.Second, "it has one voter after a recovery", formatKey(s.cell, "key"), source)
 		s.Nodes[2].Start()
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), source)
 		voters := s.GetMembership(s.cell.ID).Voters
