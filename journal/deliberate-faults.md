@@ -147,5 +147,5 @@ The latest first seed of any fault is now 7. A fault that 1 seed in 15 catches s
 | Fault | Test | Gap |
 | --- | --- | --- |
 | `grow_spanning_cell_in_one_region` | A recovery into a region of five zones | Not tried against the random runs |
-| `answer_probe_with_cached_term` | The read scripts of `multiraft` | 200 random seeds missed it, and no closing step reaches it yet |
+| `answer_probe_with_cached_term` | The read scripts of `multiraft`, and a stale row in `TestProbesRevealNewTermToStalledLeader` | 200 random seeds missed it. The fault freezes the first reply, and only a cluster without an earlier election still has that term |
 | `date_proof_by_its_result` | Its scenario, which must end in a safety violation | It needs an idle cell, and has no closing step yet |

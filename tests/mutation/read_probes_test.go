@@ -11,3 +11,12 @@ func TestReadProbeMutations(t *testing.T) {
 		replacement: "known.refreshView(0)",
 	}}, func(string) string { return "./internal/consensus/multiraft" })
 }
+
+func TestReadProbeMutationsInSimulation(t *testing.T) {
+	runScriptedMutations(t, []mutation{{
+		name: "answer_probe_with_cached_term", path: "internal/consensus/multiraft/read_probes.go",
+		scenario: "TestProbesRevealNewTermToStalledLeader", needsViolation: true,
+		original:    "known.refreshView(statusVersion)",
+		replacement: "known.refreshView(0)",
+	}}, func(string) string { return simulationPackage })
+}

@@ -36,6 +36,9 @@ func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, te
 		if !right.cell.IsFrozen() || right.cell.GetRevision() >= log.cell.GetRevision() {
 			i.cluster.Failf("cell %d absorbs cell %d, which is not frozen below that revision", merge.Left, merge.Right)
 		}
+		if !isRecovery {
+			i.cluster.checkMergedRegionCount(merge, log, right)
+		}
 		right.isMerged = true
 		i.mergedStarts = append(i.mergedStarts, string(merge.Keys.Start))
 	}

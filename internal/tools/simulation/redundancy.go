@@ -78,6 +78,16 @@ func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directo
 	}
 }
 
+// checkMergedRegionCount requires that merge, which left has just committed, does not reduce the number of regions with
+// a replica of the keys of right below that of their rule.
+func (c *Cluster) checkMergedRegionCount(merge *directory.Merge, left, right *referenceLog) {
+	kept, absorbed := left.memberships[len(left.memberships)-1], right.memberships[len(right.memberships)-1]
+	if minCount := min(c.countRuleRegions(right), c.countRegions(absorbed)); c.countRegions(kept) < minCount {
+		c.Failf("cell %d with %v absorbs cell %d with %v, whose keys need replicas in %d regions",
+			merge.Left, kept, merge.Right, absorbed, minCount)
+	}
+}
+
 func (c *Cluster) countRegions(membership directory.Membership) int {
 	regions := make(map[int]bool)
 	for _, holder := range c.findNodes(membership.ListReplicas()) {
