@@ -17,9 +17,11 @@ func (s *storeService) GetCut(ctx context.Context, request *cutlinev1.GetCutRequ
 	if err := validateRange(request.Ranges); err != nil {
 		return nil, err
 	}
-	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Cut, error)) {
+	found, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Cut, error)) {
 		backend.root.GetCut(request, getTimeout(ctx), done)
 	})
+	getWatchGapDetector(ctx).recordCut(found)
+	return found, err
 }
 
 func (s *storeService) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grpc.ServerStreamingServer[cutlinev1.Cut]) error {
@@ -34,6 +36,7 @@ func (s *storeService) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grp
 			return err
 		}
 		for _, next := range cuts {
+			getWatchGapDetector(stream.Context()).recordCut(next)
 			if err := stream.Send(next); err != nil {
 				return err
 			}
