@@ -10,5 +10,7 @@
 
 - Installing the copy at once deletes the earlier checkpoint of the parent. That is this node's only copy of the keys of the child, and a recovery of the child may need it.
 - Keeping that checkpoint beside the new one needs a durable record of it, because a start deletes every store that the WAL does not name. Recovery would also have to find it.
+- Moving it to `fenced/`, where a recovery now looks, omits the log after it. A fence applies that log first, which a running replica cannot do with entries that may be uncommitted.
+  If this node has the split in its log, it may also be one of the majority that holds the first state of the child.
 
 **Test.** The script of this name in `tests/knownbugs/testdata`.
