@@ -173,14 +173,16 @@ func (s *Service) commitProvenEntries(entries []provenEntry) {
 	clear(s.inspections)
 }
 
-// computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier restore of the same
-// copies has had the same epoch. The offset grows faster than that cluster can have published cuts.
+// computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier recovery that no survivor
+// knows, as on the same copies, has had the same epoch. The offset grows faster than that root can have published cuts.
 func (s *survey) computeCutOffset(now int64) uint64 {
 	const microsecondsPerNumber = 2000
-	isCopied := s.hasAcceptedCopies(directory.RootGroupID, s.getNewestMembership(directory.RootGroupID, s.cluster.Root))
-	if !isCopied || s.cluster.FeatureLevel < directory.FeatureLevelCorrectedApply {
+	if s.cluster.FeatureLevel < directory.FeatureLevelCorrectedApply {
 		return 0
 	}
+	// After a long downtime, cluster time continues from the last record, which is the same in each start of a copy.
+	_, wallTime := s.findMedianTimes()
+	now = max(now, wallTime)
 	// A gap of half an epoch identifies the start of the next one.
 	return min(uint64(max(0, now-cutOffsetOrigin))/microsecondsPerNumber, directory.NumbersPerEpoch*2/5)
 }

@@ -285,6 +285,26 @@ func TestNodeWithOutdatedRootMembershipDoesNotOpenSupersededRoot(t *testing.T) {
 	})
 }
 
+// The two recoveries have no common node, so each runs in its own simulation of the same cluster.
+func TestRootRecoveryWithoutSurvivorOfEarlierOneRepeatsNoCutNumber(t *testing.T) {
+	t.Parallel()
+	const delay = 10 * time.Second
+	getCutAfterRecovery := func(survivorIndex int, downtime, uptime time.Duration) uint64 {
+		c := StartCluster(t, Config{Seed: 1, RegionCount: 1, CellsPerRegion: 1, HasRecoveries: true})
+		s := &scenario{Cluster: c, cell: c.Initial.Cells[0]}
+		s.waitForPut(failoverTimeout, "first", s.Nodes...)
+		survivor := s.Nodes[survivorIndex]
+		cutPower(excludeNodes(s.Nodes, survivor))
+		s.Scheduler.RunFor(downtime)
+		s.recoverAllGroups(survivor)
+		s.Scheduler.RunFor(uptime)
+		return s.getLatestCut(survivor).Number
+	}
+	if last, first := getCutAfterRecovery(2, 0, delay), getCutAfterRecovery(0, 2*delay, 0); first <= last {
+		t.Errorf("the later recovery has cut %d, and the earlier one had reached %d", first, last)
+	}
+}
+
 func TestConfirmedCopiesDoNotOpenSupersededRoot(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		s.StopLoad()
