@@ -42,7 +42,8 @@ acknowledged. That majority is then lost, and the former leader is the source, w
 
 This argument is weaker than the others. It shows that one of the two responses must be contradicted, and not which. Dropping the uncommitted entries would never apply a failed write.
 That was tried, and lost an acknowledged put that the source held, even without a retry: the commit index reaches the disk only with later entries. Keeping data is the safer error.
-The majority cannot avoid the case, because it never saw the first attempt, and would have to wait for every replica before it fails any condition.
+The majority cannot avoid the case, because it never saw the first attempt, and would have to wait for every replica before it fails any condition. A surviving node that has made the retry itself
+separates the two executions, and the recovery uses that evidence.
 
 Tests: `TestRecoveryAppliesPutWhoseRetryFailedOnlyInLostInterval` and `TestRecoveryKeepsUncommittedPutWhoseRetrySucceeded`. [The first report](bugs/recovery-applies-put-whose-retry-failed.md) has the seeds.
 

@@ -46,7 +46,7 @@ func (n *Node) startRecoveryService() {
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
 		PrepareEpoch: n.rootService.PrepareEpoch, InspectPins: n.InspectPins, KnowsRootRecoveries: n.knowsRootRecoveries,
-		ExportCheckpoint:   n.exportKeptCheckpoint,
+		ListFailedRetries: n.Gateway.ListFailedRetries, ExportCheckpoint: n.exportKeptCheckpoint,
 		InspectCheckpoints: n.inspectKeptCheckpoints, ListCorruptCheckpoints: n.listCorruptCheckpoints, ConfirmRoot: n.confirmRoot,
 	})
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)

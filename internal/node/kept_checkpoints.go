@@ -253,7 +253,7 @@ func (n *Node) deriveKeptSource(cell *directory.Cell, done func(error)) {
 				first := cell.ListCheckpointParts()[0]
 				request := multiraft.Derivation{
 					Keys: first.Keys, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
-					FeatureLevel: n.GetDirectory().FeatureLevel, LaterParts: exports,
+					FeatureLevel: n.GetDirectory().FeatureLevel, LaterParts: exports, FailedRequests: cell.Recovery.FailedRequests,
 				}
 				err := n.useKeptReplica(first.Name, func(kept replica.KeptReplica) error { return n.Replicas.DeriveFromKeptReplica(kept, request) })
 				if observe := n.config.ObserveDerivation; observe != nil && err == nil {
@@ -266,11 +266,14 @@ func (n *Node) deriveKeptSource(cell *directory.Cell, done func(error)) {
 }
 
 // exportKeptCheckpoint is recovery.Config.ExportCheckpoint.
-func (n *Node) exportKeptCheckpoint(part directory.CheckpointPart, lostThrough int64, done func(*recovery.KeptExport, error)) {
+func (n *Node) exportKeptCheckpoint(part directory.CheckpointPart, planned *directory.Recovery, done func(*recovery.KeptExport, error)) {
 	n.kept.worker.Post(func() {
-		key := fmt.Sprintf("%s %q %q %d", part.Name, part.Keys.Start, part.Keys.End, lostThrough)
+		key := fmt.Sprintf("%s %q %q %d", part.Name, part.Keys.Start, part.Keys.End, planned.LostThrough)
 		if n.kept.exports[key] == nil {
-			request := multiraft.Derivation{Keys: part.Keys, LostThrough: lostThrough, FeatureLevel: n.GetDirectory().FeatureLevel}
+			request := multiraft.Derivation{
+				Keys: part.Keys, LostThrough: planned.LostThrough, FeatureLevel: n.GetDirectory().FeatureLevel,
+				FailedRequests: planned.FailedRequests,
+			}
 			var encoded []byte
 			err := n.useKeptReplica(part.Name, func(kept replica.KeptReplica) (err error) {
 				encoded, err = n.Replicas.ExportKeptReplica(kept, request)

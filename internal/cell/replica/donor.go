@@ -84,7 +84,8 @@ func deriveState(versions *history.History, donor *cell.Cell, committed [][]byte
 	}
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donor}
-	return donor.DeriveState(request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, appender)
+	uncommitted := cell.ExpireRequests(request.Uncommitted, request.FailedRequests)
+	return donor.DeriveState(request.Keys, uncommitted, request.LostThrough, request.FeatureLevel, appender)
 }
 
 // historyAppender is a cell.Observer that appends the versions of keys to a history.

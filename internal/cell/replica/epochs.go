@@ -27,7 +27,8 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //  2. They repeat the uncommitted writes, of which most were acknowledged. Those follow the mark, because another
 //     leader may have replaced them: a read at their revisions could then differ from an earlier one. The writes
 //     themselves do not see the mark, so each gets the result of its own epoch, unless this replica knows that it has
-//     acknowledged none. Another leader may then have given those results to other writes.
+//     acknowledged none. Another leader may then have given those results to other writes. A write that a surviving
+//     node has seen fail its condition has no effect.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3), and reopen
 //     the etcd namespaces, which renumbers the keys that step 2 has written.
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
@@ -55,6 +56,12 @@ func (r *replica) BuildEpochEntries(
 	}
 	isContinued := func(other *directory.Cell) bool {
 		return other.Recovery != nil && other.Recovery.SourceCell == r.id && other.Membership.Generation == first.Generation
+	}
+	uncommitted = cell.ExpireRequests(uncommitted, described.Recovery.FailedRequests)
+	for _, child := range cluster.ListCellsInside(keys) {
+		if isContinued(&child) {
+			uncommitted = cell.ExpireRequests(uncommitted, child.Recovery.FailedRequests)
+		}
 	}
 	reopenings := buildReopeningEntries(cluster, firstRevision, func(owner *directory.Cell) bool {
 		return owner.ID == r.id || isContinued(owner) && keys.Includes(owner.Range)

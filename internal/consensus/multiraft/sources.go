@@ -30,6 +30,8 @@ type Derivation struct {
 	Uncommitted [][]byte
 	// FeatureLevel is that of the cluster.
 	FeatureLevel directory.FeatureLevel
+	// FailedRequests is directory.Recovery.FailedRequests.
+	FailedRequests []directory.FailedRequest
 	// LaterParts has the exports of the keys that follow Keys in the same group.
 	LaterParts [][]byte
 }
@@ -62,6 +64,7 @@ func (g *Group) DeriveSource(cell *directory.Cell, level directory.FeatureLevel,
 			request := Derivation{
 				Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
 				DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(), FeatureLevel: level,
+				FailedRequests: cell.Recovery.FailedRequests,
 			}
 			if observe := g.host.config.ObserveDerivation; observe != nil {
 				observe(cell.ID, g, request)

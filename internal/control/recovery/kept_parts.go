@@ -14,9 +14,9 @@ const exportChunkBytes = 256 << 10
 
 // exportCall asks for an exportChunk.
 type exportCall struct {
-	Part        directory.CheckpointPart `json:"part"`
-	LostThrough int64                    `json:"lost_through"`
-	Offset      int                      `json:"offset"`
+	Part     directory.CheckpointPart `json:"part"`
+	Recovery *directory.Recovery      `json:"recovery"`
+	Offset   int                      `json:"offset"`
 }
 
 // KeptExport is an encoded cell.Export of a kept checkpoint.
@@ -38,7 +38,7 @@ type exportChunk struct {
 }
 
 func (s *Service) serveExportCall(request *exportCall, respond func([]byte, error)) {
-	s.config.ExportCheckpoint(request.Part, request.LostThrough, func(export *KeptExport, err error) {
+	s.config.ExportCheckpoint(request.Part, request.Recovery, func(export *KeptExport, err error) {
 		if err != nil {
 			respond(nil, err)
 			return
@@ -60,7 +60,7 @@ func (s *Service) FetchKeptParts(recovery *directory.Recovery, done func(exports
 			return
 		}
 		part := recovery.LaterParts[len(exports)]
-		request := &call{Export: &exportCall{Part: part, LostThrough: recovery.LostThrough, Offset: len(received)}}
+		request := &call{Export: &exportCall{Part: part, Recovery: recovery, Offset: len(received)}}
 		s.callNodes([]directory.NodeID{part.Node}, request, func(responses map[directory.NodeID][]byte) {
 			var chunk exportChunk
 			err := json.Unmarshal(responses[part.Node], &chunk)

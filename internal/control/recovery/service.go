@@ -57,9 +57,11 @@ type Config struct {
 	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node.
 	InspectCheckpoints func(done func([]*KeptCheckpoint, error))
 	// ExportCheckpoint calls done, on any goroutine, with the keys of part in a kept checkpoint of the node.
-	ExportCheckpoint func(part directory.CheckpointPart, lostThrough int64, done func(*KeptExport, error))
+	ExportCheckpoint func(part directory.CheckpointPart, recovery *directory.Recovery, done func(*KeptExport, error))
 	// ListCorruptCheckpoints returns nodeReport.CorruptCheckpoints.
 	ListCorruptCheckpoints func() []string
+	// ListFailedRetries is that method of the gateway.
+	ListFailedRetries func() []directory.FailedRetry
 	// InspectPins is root.Service.InspectPins.
 	InspectPins func(done func(root.PinLog))
 	// PrepareEpoch is root.Service.PrepareEpoch.

@@ -30,11 +30,12 @@ type nodeReport struct {
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 	// PendingRoots holds the unresolved recoveries of the root, and IsRootAdmitted whether its replica serves despite them.
-	PendingRoots   []Pending       `json:"pending_roots,omitempty"`
-	IsRootAdmitted bool            `json:"is_root_admitted,omitempty"`
-	HeldPins       []state.HeldPin `json:"held_pins,omitempty"`
-	Pins           pinReport       `json:"pins,omitzero"`
-	Copy           copyReport      `json:"copy,omitzero"`
+	PendingRoots   []Pending               `json:"pending_roots,omitempty"`
+	IsRootAdmitted bool                    `json:"is_root_admitted,omitempty"`
+	HeldPins       []state.HeldPin         `json:"held_pins,omitempty"`
+	Pins           pinReport               `json:"pins,omitzero"`
+	Copy           copyReport              `json:"copy,omitzero"`
+	FailedRetries  []directory.FailedRetry `json:"failed_retries,omitempty"`
 	// CorruptCheckpoints holds the names of the kept checkpoints from which the node could derive no source.
 	Checkpoints        []*KeptCheckpoint `json:"checkpoints,omitempty"`
 	CorruptCheckpoints []string          `json:"corrupt_checkpoints,omitempty"`
@@ -91,7 +92,7 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
 				FeatureLevel: s.config.FeatureLevel, Copy: s.buildCopyReport(),
-				CorruptCheckpoints: s.config.ListCorruptCheckpoints(),
+				CorruptCheckpoints: s.config.ListCorruptCheckpoints(), FailedRetries: s.config.ListFailedRetries(),
 			}
 			reading := s.config.Clock.GetReading()
 			report.WallTime, report.RecordedTime = reading.WallTime, s.config.Clock.GetRecordedTime()

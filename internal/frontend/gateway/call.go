@@ -180,6 +180,9 @@ func (c *call) finishCall(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != codeUnknown {
 		result = newFailure(codeUnknown, "an attempt may have taken effect; the last one failed: %s", err.Message)
 	}
+	if c.isOutcomeUnknown {
+		f.gateway.failedRetries.recordRetry(c.operation, result)
+	}
 	c.recordOutcome(result.Revision, result.Error.GetCode())
 	result.Id = c.id
 	if c.origin != nil {

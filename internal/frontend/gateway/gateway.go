@@ -77,7 +77,8 @@ type Gateway struct {
 	nextExtraSampleAt atomic.Int64
 
 	// frontEnds has an element for each of Config.ClientLoops.
-	frontEnds []*FrontEnd
+	frontEnds     []*FrontEnd
+	failedRetries failedRetries
 
 	_ cpu.CacheLinePad
 

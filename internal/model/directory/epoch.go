@@ -75,6 +75,8 @@ type Recovery struct {
 	SourceCheckpoint string `json:"source_checkpoint,omitempty"`
 	// LaterParts supply the last keys of the cell, in order, if SourceCheckpoint has only its first ones.
 	LaterParts []CheckpointPart `json:"later_parts,omitempty"`
+	// FailedRequests must have no effect if the source has them as uncommitted. It needs FeatureLevelCorrectedApply.
+	FailedRequests []FailedRequest `json:"failed_requests,omitempty"`
 	// SourceEnd is the end of the keys of the source.
 	SourceEnd []byte `json:"source_end,omitempty"`
 	// LostThrough is at least every revision of the earlier epochs. For the root it is a time after the recovery,

@@ -73,7 +73,8 @@ func (i *invariants) recordDerivation(group directory.GroupID, donor *multiraft.
 	log.newCell = func() *cell.Cell {
 		replayed := i.replayCell(donorLog, int(request.DonorIndex)-1)
 		derived, err := replayed.DeriveState(
-			request.Keys, request.Uncommitted, request.LostThrough, request.FeatureLevel, discardingObserver{})
+			request.Keys, cell.ExpireRequests(request.Uncommitted, request.FailedRequests), request.LostThrough,
+			request.FeatureLevel, discardingObserver{})
 		i.cluster.requireSuccess(err)
 		return copyCell(replayed, derived)
 	}
