@@ -34,7 +34,7 @@ One has no counterpart: a Decide after its deadline returns an unknown outcome, 
   Prepare. A read-only transaction cannot, because its other keys may have changed since, so it goes through the log after 50 ms.
 - **Returning every locked read to the gateway after 50 ms.** With voters across regions each lock lasts longer, and each attempt waited for a new holder. With 12 callers
   on 8 keys in three regions, 7 and 46 of about 12,000 gets timed out after 2.5 s. Such a replica now waits for 1 s: in one run no get and one list timed out,
-  and the p99 of gets fell from 1.9 to 1.1 s. A cell in one region still waits 50 ms, also for a remote home.
+  and the p99 of gets fell from 1.9 to 1.1 s. A cell in one region [now does too](bugs/continuous-transactions-starve-gets.md).
 - **Refusing an undeclared key from the local directory.** A transaction directly after `rule set` failed on other nodes. A node now asks the root first.
 - **Leaving that refusal to the cell of the first key.** Its revision told the client that no earlier attempt had taken effect, although the home may have committed one.
 - **Closing fences at the first key.** A takeover across groups was rejected for ever, because the open fence is in the home.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // A Reader evaluates the read of a locked key again, until the lock is released. That is linearizable, because each
@@ -15,9 +16,9 @@ const (
 	maxLockPollDelay = lockedReadTimeout / 4
 	// After lockedReadTimeout the gateway continues the wait, with longer delays.
 	lockedReadTimeout = 50 * time.Millisecond
-	// With voters across regions, every lock lasts longer than lockedReadTimeout. Each attempt of the gateway has a new
+	// A lock that involves another region lasts longer than lockedReadTimeout. Each attempt of the gateway has a new
 	// first revision, so on a contended key it would wait for the next holder, until the deadline of the read.
-	spanningLockedReadTimeout = time.Second
+	liveHolderTimeout = time.Second
 	// maxLockedReadCount bounds the reads of one Reader that wait for locks.
 	maxLockedReadCount = 4096
 )
@@ -36,8 +37,8 @@ func (r *Reader) waitForLock(read confirmedRead) bool {
 	}
 	timeout := lockedReadTimeout
 	// A READ_TXN passes no newer lock. The gateway repeats it through the log.
-	if read.queue.group.SpansRegions() && operation.Type != cutlinev1.OperationType_OPERATION_TYPE_READ_TXN {
-		timeout = spanningLockedReadTimeout
+	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_READ_TXN && !target.mayWaitForTxnInDoubt(operation) {
+		timeout = liveHolderTimeout
 	}
 	var repeatRead func()
 	repeatRead = func() {
@@ -61,4 +62,15 @@ func (r *Reader) waitForLock(read confirmedRead) bool {
 	}
 	r.loop.PostAfter(minLockPollDelay, repeatRead)
 	return true
+}
+
+// mayWaitForTxnInDoubt reports whether the key of a get, or for any other read the cell, has a lock that is in doubt.
+// Such a read must soon return its admission credit.
+func (r *replica) mayWaitForTxnInDoubt(read *cutlinev1.Operation) bool {
+	keys := r.cell.GetRange()
+	if read.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+		keys = keyspace.NewKeyRange(read.Key)
+	}
+	oldest := r.cell.GetCommitState().FindOldestWriter(keys)
+	return oldest != nil && r.isInDoubt(oldest)
 }

@@ -26,29 +26,6 @@ func (s *twoPhaseScenario) startContinuousTransfers() (stop func()) {
 	return func() { isStopped = true }
 }
 
-// The home has voters in three regions, so each lock outlasts several attempts of a get. The attempt after its release
-// can find the next holder.
-func TestKnownBugContinuousTransactionsStarveGets(t *testing.T) {
-	const getCount, getTimeout = 300, time.Second
-	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		s.setVoters("r02", 3, "r02", "r00", "r01")
-		s.startContinuousTransfers()
-		lockedCount := 0
-		for range getCount {
-			s.Scheduler.RunFor(17 * time.Millisecond)
-			get := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.partKey)
-			startUnrecorded(s.homeNodes[0], get, getTimeout, func(result *cutlinev1.Result) {
-				if result.Error.IsKeyLocked() {
-					lockedCount++
-				}
-			})
-		}
-		s.Scheduler.RunFor(2 * getTimeout)
-		t.Logf("%d of %d gets have timed out", lockedCount, getCount)
-		s.require(lockedCount > 0, "no get with a timeout of %v has failed as KEY_LOCKED", getTimeout)
-	})
-}
-
 func TestKnownBugContinuousTransactionsPostponeMerge(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
 		s.splitAt(s.partKey, s.Nodes...)

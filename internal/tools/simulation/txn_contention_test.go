@@ -104,3 +104,24 @@ func TestTransactionsStarveNoGetOfSpanningCell(t *testing.T) {
 		s.require(failedCount == 0, "%d of %d gets with a timeout of %v have failed", failedCount, getCount, getTimeout)
 	})
 }
+
+// The home has voters in three regions, so each lock lasts long, and the next holder follows at once.
+func TestContinuousTransactionsStarveNoGet(t *testing.T) {
+	const getCount, getTimeout = 300, time.Second
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.setVoters("r02", 3, "r02", "r00", "r01")
+		s.startContinuousTransfers()
+		successCount := 0
+		for range getCount {
+			s.Scheduler.RunFor(17 * time.Millisecond)
+			get := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.partKey)
+			startUnrecorded(s.homeNodes[0], get, getTimeout, func(result *cutlinev1.Result) {
+				if result.Error == nil {
+					successCount++
+				}
+			})
+		}
+		s.Scheduler.RunFor(2 * getTimeout)
+		s.require(successCount == getCount, "%d of %d gets have succeeded within %v", successCount, getCount, getTimeout)
+	})
+}
