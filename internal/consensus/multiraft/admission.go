@@ -192,7 +192,7 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	appliesCopyRule := a.needsFloors() && !a.isNewSource() && !a.isEpochSource()
+	appliesCopyRule := a.appliesCopyRule()
 	a.hasCopiedMajority.Store(appliesCopyRule && membership.HasQuorum(a.isUnconfirmedVoter))
 	mayBeCopy := func(voter directory.ReplicaID) bool { return !hasReplied(voter) || a.isUnconfirmedVoter(voter) }
 	a.excludesCopiedMajority.Store(!appliesCopyRule || !membership.IsVoter(a.group.replicaID) || !membership.HasQuorum(mayBeCopy))
@@ -203,6 +203,11 @@ func (a *admission) hasRequiredReplies() bool {
 	}
 	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) && !a.hasCopiedMajority.Load() &&
 		a.group.host.config.Endpoint.IsDiskVerified() && !a.group.fence.isRecoveryPending()
+}
+
+// appliesCopyRule reports whether rule 5 holds for this replica.
+func (a *admission) appliesCopyRule() bool {
+	return a.needsFloors() && !a.isNewSource() && !a.isEpochSource()
 }
 
 // isNewSource reports whether an operator has made this replica the source of a recovery, and so accepted its losses.

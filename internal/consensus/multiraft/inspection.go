@@ -102,6 +102,8 @@ type ReplicaStatus struct {
 	FloorIndex uint64 `json:"floor_index,omitempty"`
 	// NeedsAllVoters is set for a replica on a restored disk, with or without data, until each voter has answered it.
 	NeedsAllVoters bool `json:"needs_all_voters,omitempty"`
+	// IsCopiedWithinEpoch is NeedsAllVoters, except for the source of an epoch that starts on this copy.
+	IsCopiedWithinEpoch bool `json:"is_copied_within_epoch,omitempty"`
 	// NewestEpoch is the highest that the replica has seen. It takes no part in an earlier one.
 	NewestEpoch directory.Epoch `json:"newest_epoch,omitempty"`
 }
@@ -120,7 +122,8 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
-			NeedsAllVoters: g.admission.needsFloors(), NewestEpoch: g.fence.newestEpoch,
+			NeedsAllVoters: g.admission.needsFloors(), IsCopiedWithinEpoch: g.admission.appliesCopyRule(),
+			NewestEpoch: g.fence.newestEpoch,
 		})
 	}
 	return statuses

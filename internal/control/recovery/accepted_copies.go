@@ -108,7 +108,14 @@ func (s *survey) hasAcceptedCopies(group directory.GroupID, membership directory
 	lacksConsent := func(voter directory.ReplicaID) bool {
 		return isCopy(voter) && !s.reports[voter.GetNode()].Copy.IsLossAccepted
 	}
-	return !membership.IsEpochStart() && membership.HasQuorum(isCopy) && !membership.HasQuorum(lacksConsent)
+	if membership.IsEpochStart() {
+		// The epoch needs a successor only if it had started before the copy.
+		source := s.findReplica(group, membership.Voters[0].GetNode())
+		if source == nil || !source.IsCopiedWithinEpoch || source.Membership.GetEpoch() != membership.GetEpoch() {
+			return false
+		}
+	}
+	return membership.HasQuorum(isCopy) && !membership.HasQuorum(lacksConsent)
 }
 
 // provenEntry is an entry that a majority of the voters of Group has received from the leader of its own term, and that

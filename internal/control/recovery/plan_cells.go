@@ -136,7 +136,7 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 	node := cell.Recovery.SourceNode
 	own := s.findReplica(cell.ID, node)
 	if own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
-		return own.Data == multiraft.DataAbsent
+		return own.Data == multiraft.DataAbsent || s.hasAcceptedCopies(cell.ID, membership)
 	}
 	if cell.Recovery.SourceCheckpoint != "" {
 		return !s.canLoadCheckpoint(cell, own)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
@@ -95,4 +96,30 @@ func TestLaterRestoreOfCopiesStartsAtHigherCut(t *testing.T) {
 	if last, first := getCutAfterRestore(0, delay), getCutAfterRestore(2*delay, 0); first <= last {
 		t.Errorf("the later restore has cut %d, and the earlier one had reached %d", first, last)
 	}
+}
+
+func TestConfirmedCopyOfOnlyVoterIsRecovered(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		key, survivor := formatKey(s.cell, "key"), s.Nodes[2]
+		s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		s.Scheduler.RunFor(time.Second)
+		for _, victim := range s.Nodes[:2] {
+			victim.Destroy()
+		}
+		s.RecoverGroups(newRootRecovery(), survivor)
+		s.RecoverGroups(newPrefixRecovery(""), survivor)
+		restartOnCopies(survivor)
+		createConfirmationFiles(node.ConfirmationFileName, survivor)
+		s.WaitUntil(RecoveryTimeout, "the root and the cell serve their second epochs", func() bool {
+			running := survivor.GetRunning()
+			return running != nil && running.GetDirectory().Root.GetEpoch() == 2 &&
+				running.GetDirectory().FindCellByID(s.cell.ID).Membership.GetEpoch() > 64 && running.CheckReplicas() == nil
+		})
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		read := s.executeUnrecorded(survivor, buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, key), failoverTimeout)
+		s.require(read.Row != nil, "the get returned {%v}", read)
+		epoch := survivor.GetRunning().GetDirectory().Root.GetEpoch()
+		s.require(epoch == 2, "the root has epoch %d; expected no further recovery", epoch)
+	})
 }
