@@ -57,13 +57,20 @@ func TestFlowControlWithSlowMajority(t *testing.T) {
 }
 
 // The queue that is admitted before the first late result has the length for the earlier capacity.
+// About one seed in eight shows the bug, with at most 2.2 s. The test also fails if it becomes more frequent or longer.
 func TestKnownBugSlowMajorityExceedsOutageLimit(t *testing.T) {
-	const maxSeed = 100
+	const minSeedCount, maxSeedCount, maxExcessCount, maxKnownOutage = 16, 100, 8, 3 * time.Second
 	reserveClusterSlot(t)
-	for seed := uint64(1); seed <= maxSeed; seed++ {
-		if measureSlowMajority(t, seed, 2).LongestWriteOutage > maxSlowMajorityOutage {
-			return
+	excessCount := 0
+	for seed := uint64(1); seed <= minSeedCount || excessCount == 0; seed++ {
+		if seed > maxSeedCount {
+			t.Fatalf("none of %d seeds has a write outage above %v, so the known bug is fixed", maxSeedCount, maxSlowMajorityOutage)
+		}
+		outage := measureSlowMajority(t, seed, 2).LongestWriteOutage
+		checkAtMost(t, "the write outage", outage, maxKnownOutage)
+		if outage > maxSlowMajorityOutage {
+			excessCount++
 		}
 	}
-	t.Fatalf("none of %d seeds has a write outage above %v, so the known bug is fixed", maxSeed, maxSlowMajorityOutage)
+	checkAtMost(t, "the number of seeds with a longer outage", excessCount, maxExcessCount)
 }
