@@ -76,7 +76,7 @@ func (i *injector) runCorrelatedFaults() {
 	i.restartUnsyncedCandidate(i.chooseFaultTarget())
 	// The remaining steps send their own requests.
 	i.workload.isRunning = false
-	i.splitUnderBusyWatches(i.chooseFaultTarget())
+	i.splitUnderBusyWatches(i.chooseFaultTarget(), false)
 	resumeBalancers = i.stallBalancers()
 	i.readFromStaleFollower(i.chooseFaultTarget())
 	resumeBalancers()

@@ -356,3 +356,14 @@ func TestSplitsByLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestSpanningCellSplitsUnderOverlappingPutsOfFewKeys(t *testing.T) {
+	runForReplicaCounts(t, newSpanningOptions(), func(s *scenario, replicaCount int) {
+		s.spanFirstCell(replicaCount)
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		target := faultTarget{key: formatKey(s.cell, "correlated"), leader: leader, followers: followers, cell: s.cell.ID}
+		newInjector(s.Cluster).splitUnderBusyWatches(target, true)
+		s.Finish(0)
+	})
+}
