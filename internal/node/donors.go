@@ -41,8 +41,9 @@ func (n *Node) mustKeepKeys(group *multiraft.Group, removedBy *directory.Members
 		return true
 	}
 	if owner.ID == group.GetID() && n.isDerivedHere(owner) && !owner.Membership.IsVoter(group.GetReplicaID()) {
-		// The donor has applied the split after the survey. A repeated recovery selects this replica.
-		return true
+		// The donor has applied the split after the survey. A repeated recovery selects this replica, unless it is frozen:
+		// the donor has then absorbed it.
+		return n.Replicas.GetOutline(group.GetID()).OpenMerge == nil
 	}
 	inside := current.ListCellsInside(keys)
 	for index := range inside {

@@ -29,5 +29,12 @@ The root refused each later split, because its generation followed that of the m
 A recorded child with absorbed keys has the generation of the directory, so the refusal had to include that case. It also stops its reports, which would prevent its recovery.
 `TestCellThatSplitAfterLostMergeIsRecovered` has nine sequences of splits and merges.
 
-**What remains.** The left cell may also have absorbed a later cell that was not recovered. It could be the donor of that cell, but a frozen replica on its node would block the new one.
-`TestKnownBugCellThatAbsorbedAnotherAfterLostMergeCannotBeRecovered` shows that outage, and that the list is still refused.
+## A second merge
+
+The left cell may also have absorbed a later cell that was not recovered. If the replicas of that cell were deleted, it seemed to have a majority, and neither cell could be recovered.
+If they were still frozen, it was recovered from them, and lost the writes that the left cell had acknowledged since. A simulation of the first case found the second.
+
+Such a cell now counts as lost, with the left cell as its donor. A frozen replica on that node is fenced, which lets the new one start. The left cell is planned only once the other has a leader,
+because its own recovery drops those keys. The command repeats its plan until then. No format changes.
+
+`TestCellThatAbsorbedAnotherAfterLostMergeIsRecovered` has both cases.

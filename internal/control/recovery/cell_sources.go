@@ -19,14 +19,17 @@ import (
 // selectCellSource returns cell with its source, if it has one. preceding holds the lost cells with lower keys.
 func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) lostCell {
 	lost := lostCell{Cell: cell}
-	lost.source, lost.err = s.selectSource(cell.ID)
+	isAbsorbed := s.isAbsorbedAfterLostMerge(cell)
+	if !isAbsorbed {
+		lost.source, lost.err = s.selectSource(cell.ID)
+	}
 	if source := lost.source; source != nil && source.Data == multiraft.DataUnverified && !source.hasKnownKeys() {
 		// The parent of this child is still deriving its Machine. If this assumption is wrong, the source does not
 		// start. It is loaded by then, so the next plan is right.
 		source.Keys, source.hasAssumedKeys = cell.Range, true
 		source.SplitCount = int(cell.Generation)
 	}
-	if lost.source != nil || lost.err != nil || cell.ID < directory.FirstChildID {
+	if lost.source != nil || lost.err != nil || cell.ID < directory.FirstChildID && !isAbsorbed {
 		return lost
 	}
 	hasUninspectedAncestor := false

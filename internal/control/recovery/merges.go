@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -78,17 +79,59 @@ func (s *survey) findNewestReplica(id directory.GroupID) *replicaReport {
 	})
 }
 
+// findReplicaWithLostMerge returns the most recent replica of the cell with id if the root can never record one of its
+// merges, or else nil.
+func (s *survey) findReplicaWithLostMerge(id directory.GroupID) *replicaReport {
+	newest := s.findNewestReplica(id)
+	if id == directory.RootGroupID || newest == nil || !newest.hasKnownKeys() ||
+		!s.cluster.HasLostMerge(id, newest.Membership.GetEpoch(), newest.Keys, newest.SplitCount, newest.UnrecordedSplits) {
+		return nil
+	}
+	return newest
+}
+
 // hasLostMerge reports whether the cell with id has absorbed cells that have all been recovered without it. Its source
 // drops their keys, like those of a split that it has missed.
 func (s *survey) hasLostMerge(id directory.GroupID) bool {
-	newest := s.findNewestReplica(id)
-	if id == directory.RootGroupID || newest == nil || !newest.hasKnownKeys() {
+	absorber := s.findReplicaWithLostMerge(id)
+	return absorber != nil && !s.hasUnrecoveredKeys(absorber)
+}
+
+// hasUnrecoveredKeys reports whether another cell may still need keys that absorber has.
+func (s *survey) hasUnrecoveredKeys(absorber *replicaReport) bool {
+	return slices.ContainsFunc(s.cluster.ListCellsInside(absorber.Keys), func(cell directory.Cell) bool {
+		return cell.Membership.GetEpoch() <= absorber.Membership.GetEpoch() ||
+			cell.GetDonorID() == absorber.Group && !s.hasStartedEpoch(cell.ID, cell.Membership)
+	})
+}
+
+// isAbsorbedAfterLostMerge reports whether a cell with a lost merge has absorbed cell too. That cell is its donor, because
+// it may have later writes than a frozen replica. The next command recovers the donor.
+func (s *survey) isAbsorbedAfterLostMerge(cell *directory.Cell) bool {
+	isActive := func(own *replicaReport) bool { return own.Data == multiraft.DataLoaded && own.OpenMerge == nil }
+	if s.cluster.RecoveryVersion == 0 || slices.ContainsFunc(s.replicas[cell.ID], isActive) {
 		return false
 	}
-	epoch := newest.Membership.GetEpoch()
-	isUnrecovered := func(cell directory.Cell) bool { return cell.Membership.GetEpoch() <= epoch }
-	return s.cluster.HasLostMerge(id, epoch, newest.Keys, newest.SplitCount, newest.UnrecordedSplits) &&
-		!slices.ContainsFunc(s.cluster.ListCellsInside(newest.Keys), isUnrecovered)
+	isMergeOfCell := func(split directory.Split) bool { return split.Merge != nil && split.Child == cell.ID }
+	for id := range s.replicas {
+		absorber := s.findReplicaWithLostMerge(id)
+		if absorber != nil && absorber.Keys.Includes(cell.Range) && absorber.Membership.GetEpoch() >= cell.Membership.GetEpoch() &&
+			slices.ContainsFunc(directory.FlattenSplits(absorber.UnrecordedSplits), isMergeOfCell) {
+			return true
+		}
+	}
+	return false
+}
+
+// addAbsorbedKeys extends keys by those of the cells whose recovery must precede that of a cell in keys.
+func (s *survey) addAbsorbedKeys(keys keyspace.Range) keyspace.Range {
+	extended := keys
+	for id := range s.replicas {
+		if absorber := s.findReplicaWithLostMerge(id); absorber != nil && absorber.Keys.Overlaps(keys) && s.hasUnrecoveredKeys(absorber) {
+			extended = extended.Extend(absorber.Keys)
+		}
+	}
+	return extended
 }
 
 // isBlockedByMerge reports whether the cell with id needs a recovery even if it has a leader.

@@ -34,6 +34,7 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 			"no majority of the root answers; recover the root before any cell")
 	}
+	keys = s.addAbsorbedKeys(keys)
 	lostCells, err := s.selectLostCells(keys)
 	if err != nil {
 		return err
@@ -130,7 +131,7 @@ func (s *survey) findOrigin(source *replicaReport) *replicaReport {
 func (s *survey) isLost(cell *directory.Cell) bool {
 	membership := s.getNewestMembership(cell.ID, cell.Membership)
 	if cell.Recovery == nil || !membership.IsEpochStart() {
-		return !s.hasMajority(cell.ID, membership) || s.isBlockedByMerge(cell.ID)
+		return !s.hasMajority(cell.ID, membership) || s.isBlockedByMerge(cell.ID) || s.isAbsorbedAfterLostMerge(cell)
 	}
 	// The last recovery is decided, and the question is whether its source can carry it out.
 	node := cell.Recovery.SourceNode

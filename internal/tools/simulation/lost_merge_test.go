@@ -114,19 +114,43 @@ func newLostMergeOptions() scenarioOptions {
 	return options
 }
 
-// The left cell has the only copy of the third cell, which the root still lists.
-func TestKnownBugCellThatAbsorbedAnotherAfterLostMergeCannotBeRecovered(t *testing.T) {
-	runSeeds(t, newLostMergeOptions(), func(s *scenario) {
-		boundary, writes := s.splitWithWrites()
-		s.StopLoad()
-		s.splitAt(formatKey(s.cell, "t"), s.Nodes...)
-		s.waitForHealth()
-		s.recoverWithoutMerge(boundary, func(gateways []*Node) { s.mergeAt(formatKey(s.cell, "t"), gateways...) })
-		leftKey := string(writes[0].Key)
-		listed := s.listFromKey(leftKey)
-		s.require(listed.Outcome == checker.OutcomeRefused, "the list has the rows %v; expected a refusal", listed.Rows)
-		_, err := s.requestRecovery(newPrefixRecovery(leftKey), s.Nodes...)
-		s.require(err != nil && strings.Contains(err.Error(), "nothing to recover"), "the recovery has the error %v", err)
-		s.requireNoPut(failoverTimeout, "has absorbed keys that a recovery has given to another cell", leftKey, s.Nodes...)
-	})
+// The left cell has the last writes of the third cell, which the root still lists.
+func TestCellThatAbsorbedAnotherAfterLostMergeIsRecovered(t *testing.T) {
+	for name, isRecorded := range map[string]bool{"deleted_replicas": true, "frozen_replicas": false} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, newLostMergeOptions(), func(s *scenario) {
+				boundary, writes := s.splitWithWrites()
+				s.StopLoad()
+				thirdKey, owners := formatKey(s.cell, "t"), s.ListRegionNodes(2)
+				s.splitAt(thirdKey, s.Nodes...)
+				s.waitForHealth()
+				s.recoverWithoutMerge(boundary, func(gateways []*Node) {
+					if isRecorded {
+						s.mergeAt(thirdKey, gateways...)
+					} else {
+						s.Scheduler.RunFor(2 * time.Second)
+						owners[0].GetRunning().RequestMerge(0, []byte(thirdKey), attemptTimeout, func(*cutlinev1.MergeCellResponse, error) {})
+						s.stepUntil(failoverTimeout, "the merge is staged", func() bool {
+							return owners[0].GetRunning().Replicas.GetOutline(s.cell.ID).OpenMerge != nil
+						})
+						s.partitionNodes(owners...)
+						s.WaitUntil(failoverTimeout, "the merge is committed", func() bool {
+							return owners[0].GetRunning().Replicas.GetRange(s.cell.ID).Contains([]byte(thirdKey))
+						})
+					}
+					writes[1] = s.waitForPut(failoverTimeout, formatKey(s.cell, "u"), owners...)
+				})
+				leftKey := string(writes[0].Key)
+				listed := s.listFromKey(leftKey)
+				s.require(listed.Outcome == checker.OutcomeRefused, "the list has the rows %v; expected a refusal", listed.Rows)
+				s.RecoverGroups(newPrefixRecovery(leftKey), s.Nodes...)
+				s.waitForHealth()
+				for _, write := range writes {
+					s.requireValue(write, s.Nodes...)
+					s.waitForContainingCut(s.waitForPut(RecoveryTimeout, string(write.Key), s.Nodes...), s.Nodes...)
+				}
+				s.requireAcknowledged(s.listFromKey(leftKey))
+			})
+		})
+	}
 }
