@@ -10,7 +10,8 @@ import (
 // A node normally fetches the directory from a root replica. If every root replica
 // that it knows has been replaced, it cannot, and it cannot even answer the nodes
 // that replaced its peers. A node therefore pushes its directory to a watched peer
-// that is silent or outdated for directoryPushInterval.
+// that is silent or outdated for directoryPushInterval. A retired disk may have returned
+// at the address of a silent peer, so the retired nodes with that address get it too.
 
 const (
 	directoryPushInterval = 3 * time.Second
@@ -53,6 +54,23 @@ func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
 			}
 			watched.nextPushAt = now + directoryPushInterval
 			e.sendOnLane(watched.id, transport.LaneBulk, kindDirectory, encoded)
+			if watched.directoryVersion == 0 {
+				e.pushToPredecessors(current, watched.id, encoded)
+			}
+		}
+	}
+}
+
+// pushToPredecessors sends encoded to the other nodes of current that are retired and have the address of silent.
+func (e *Endpoint) pushToPredecessors(current *directory.Directory, silent directory.NodeID, encoded []byte) {
+	successor := current.GetNode(silent)
+	if successor == nil || successor.Retired {
+		return
+	}
+	for index := range current.Nodes {
+		node := &current.Nodes[index]
+		if node.Retired && node.PeerAddress == successor.PeerAddress && node.ID != e.config.Self {
+			e.sendOnLane(node.ID, transport.LaneBulk, kindDirectory, encoded)
 		}
 	}
 }

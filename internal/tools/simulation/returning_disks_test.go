@@ -299,3 +299,20 @@ func TestDiskWithDivergedHistoryIsKept(t *testing.T) {
 		}
 	})
 }
+
+// The directory of the first original disk names only retired root replicas, and no node monitors that disk.
+func TestOriginalDisksReturnOneAtATimeAfterReplacementOfAllRootReplicas(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond, seedCount: 2}, func(s *scenario) {
+		originalImages := make(diskImages)
+		for _, victim := range s.Nodes {
+			originalImages[victim] = stopNodes(victim)[victim]
+			startOnWrongDirectories(mountEmptyDirectory, nil, victim)
+			s.requireRecovery(nil)
+		}
+		writes := s.writeToEveryCell()
+		for _, victim := range s.Nodes {
+			restartOnIntactDisks(originalImages, victim)
+			s.requireRecovery(writes)
+		}
+	})
+}
