@@ -1,7 +1,10 @@
 package tests
 
 import (
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/tools/devcluster"
@@ -55,4 +58,26 @@ func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	requirePartialSnapshot("import", writeTemporaryFile(t, "key,value\nvm/a,1\nvm/z,1\n"))
 	directory := c.createBackup()
 	requirePartialSnapshot("restore", directory, "--prefix", "vm/")
+}
+
+// A probe costs one unit for each cell. At 1 unit per second on each of three nodes, one of 12 cells exceeds
+// MaxStaleness on any machine.
+func TestKnownBugRateLimitAgesIdleCacheOfManyCells(t *testing.T) {
+	t.Parallel()
+	const cellCount = 12
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	for index := 1; index < cellCount; index++ {
+		c.runCommand("cell", "split", fmt.Sprintf("policy/%02d", index)).requireExitCode(t, 0)
+	}
+	reader := c.newPrincipal("reader", c.ListEndpoints(), "policy/", "read")
+	cache, err := reader.NewCache(t.Context(), "policy/", client.CacheOptions{MaxStaleness: 3 * time.Second})
+	requireNoError(t, err)
+	defer cache.Close()
+	c.changeAccess("limit", "set", "reader", "1")
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if _, err := cache.Get(t.Context(), "policy/00"); errors.Is(err, client.ErrRefused) {
+			return
+		}
+	}
+	t.Fatal("the cache has stayed within its bound, so the bug is fixed")
 }

@@ -210,3 +210,35 @@ func TestRateLimitIsSharedByConnectionsOfOnePrincipal(t *testing.T) {
 	f.now += 500 * time.Millisecond
 	checkAdmitted("dns", 0, 50)
 }
+
+func TestCacheProbesAndOtherOperationsHaveSeparateBuckets(t *testing.T) {
+	const rate = 100
+	f := newFixture(t, &cutlinev1.UpdateAccessRequest{Grants: serviceGrants, Limits: []*cutlinev1.RateLimit{{Principal: "dns", Rate: rate}}})
+	checkAdmitted := func(probeCount, putCount, expectedProbeCount, expectedPutCount int) {
+		t.Helper()
+		var operations []*cutlinev1.Operation
+		for range probeCount {
+			operations = append(operations, &cutlinev1.Operation{
+				Type: cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL, Key: []byte("dns/"), End: []byte("dns0"),
+			})
+		}
+		operations = append(operations, buildPuts(putCount, 0)...)
+		admitted := f.openCaller(certificates.RoleClient, "dns").AdmitOperations(operations, func(result *cutlinev1.Result) {
+			if result.Error.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || result.Error.RetryAfterMs == 0 {
+				t.Fatalf("the refusal is %v", result.Error)
+			}
+		})
+		counts := map[bool]int{}
+		for _, operation := range admitted {
+			counts[operation.Type.IsWrite()]++
+		}
+		if counts[false] != expectedProbeCount || counts[true] != expectedPutCount {
+			t.Fatalf("%d probes and %d puts were admitted; expected %d and %d", counts[false], counts[true], expectedProbeCount, expectedPutCount)
+		}
+	}
+	checkAdmitted(5*rate, 10, rate, 10)
+	checkAdmitted(10, 5*rate, 0, rate-10)
+	f.now += time.Second
+	checkAdmitted(0, 5*rate, 0, rate)
+	checkAdmitted(10, 10, 10, 0)
+}

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type account struct {
 	renewalUnits float64
 	// lockCheckUnits is the usage of the separate bucket of AdmitLockCheck.
 	lockCheckUnits float64
+	// probeUnits is the usage of the separate bucket of the operations that match isCacheProbe.
+	probeUnits float64
 	// ungrantedInputBytes counts against MaxUngrantedInputBytes.
 	ungrantedInputBytes int
 }
@@ -52,12 +55,16 @@ func (c *Caller) lockBucket(rate uint32) *account {
 	a.usedUnits, a.refilledAt = max(0, a.usedUnits+movedUnits-refilledUnits), now
 	a.renewalUnits = min(max(0, a.renewalUnits-refilledUnits/2), a.usedUnits)
 	a.lockCheckUnits = max(0, a.lockCheckUnits-refilledUnits)
+	a.probeUnits = max(0, a.probeUnits-refilledUnits)
 	return a
 }
 
 // getDelay returns the time until the bucket has a unit. It requires the mutex.
-func (a *account) getDelay(rate uint32) time.Duration {
-	return time.Duration(max(0, a.usedUnits+1-float64(rate)) / float64(rate) * float64(time.Second))
+func (a *account) getDelay(rate uint32) time.Duration { return getRefillDelay(a.usedUnits, rate) }
+
+// getRefillDelay returns the time until a bucket with usedUnits has a unit.
+func getRefillDelay(usedUnits float64, rate uint32) time.Duration {
+	return time.Duration(max(0, usedUnits+1-float64(rate)) / float64(rate) * float64(time.Second))
 }
 
 func (c *Caller) newLimitError(rate uint32, delay time.Duration, refusedCount int) *cutlinev1.Error {
@@ -71,26 +78,47 @@ func (c *Caller) newLimitError(rate uint32, delay time.Duration, refusedCount in
 
 const minRetryDelayMilliseconds = 50
 
-// takeOperations charges the leading operations that are within the limit. refusal is the
-// error of the others.
-func (c *Caller) takeOperations(rights *Rights, operations []*cutlinev1.Operation) (takenCount int, refusal *cutlinev1.Error) {
-	if rights.rate == 0 {
+// isCacheProbe reports whether operation is of the type that a client cache sends to each of its cells several times a
+// second. Probes have a separate bucket of the same rate, so that they and other operations never displace each other.
+func isCacheProbe(operation *cutlinev1.Operation) bool {
+	return operation.Type == cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL
+}
+
+// takeOperations charges the leading operations that are within the limit, and ignores those whose isCacheProbe differs
+// from isProbe. refusal is the error of the operations from the index takenCount on.
+func (c *Caller) takeOperations(
+	rights *Rights, operations []*cutlinev1.Operation, isProbe bool,
+) (takenCount int, refusal *cutlinev1.Error) {
+	isCharged := func(operation *cutlinev1.Operation) bool { return isCacheProbe(operation) == isProbe }
+	if rights.rate == 0 || !slices.ContainsFunc(operations, isCharged) {
 		return len(operations), nil
 	}
 	a := c.lockBucket(rights.rate)
 	defer a.mutex.Unlock()
-	for index, operation := range operations {
-		if a.usedUnits+1 > float64(rights.rate) {
-			return index, c.newLimitError(rights.rate, a.getDelay(rights.rate), len(operations)-index)
-		}
-		a.usedUnits += float64(max(1, operation.SizeVT()/UnitBytes))
+	usedUnits := &a.usedUnits
+	if isProbe {
+		usedUnits = &a.probeUnits
 	}
-	return len(operations), nil
+	takenCount, refusedCount := len(operations), 0
+	for index, operation := range operations {
+		switch {
+		case !isCharged(operation):
+		case *usedUnits+1 > float64(rights.rate):
+			takenCount = min(takenCount, index)
+			refusedCount++
+		default:
+			*usedUnits += float64(max(1, operation.SizeVT()/UnitBytes))
+		}
+	}
+	if refusedCount > 0 {
+		refusal = c.newLimitError(rights.rate, getRefillDelay(*usedUnits, rights.rate), refusedCount)
+	}
+	return takenCount, refusal
 }
 
 // AdmitCall charges one unit, or returns an error if the caller exceeds its limit.
 func (c *Caller) AdmitCall() *cutlinev1.Error {
-	_, refusal := c.takeOperations(c.GetRights(), []*cutlinev1.Operation{{}})
+	_, refusal := c.takeOperations(c.GetRights(), []*cutlinev1.Operation{{}}, false)
 	return refusal
 }
 

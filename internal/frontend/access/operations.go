@@ -97,10 +97,14 @@ func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
 // the others, and overwrites the memory of their request IDs.
 func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(*cutlinev1.Result)) []*cutlinev1.Operation {
 	rights, admitted := c.GetRights(), operations[:0]
-	allowedCount, refusal := c.takeOperations(rights, operations)
+	allowedCount, refusal := c.takeOperations(rights, operations, false)
+	allowedProbeCount, probeRefusal := c.takeOperations(rights, operations, true)
 	for index, operation := range operations {
-		err := refusal
-		if index < allowedCount {
+		err, firstRefusedIndex := refusal, allowedCount
+		if isCacheProbe(operation) {
+			err, firstRefusedIndex = probeRefusal, allowedProbeCount
+		}
+		if index < firstRefusedIndex {
 			err = rights.CheckOperation(operation)
 		}
 		// A repeated advance is harmless.
