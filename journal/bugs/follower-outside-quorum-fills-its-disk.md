@@ -26,4 +26,4 @@ only the deletes that it applies can free its memory.
 
 ## Test
 
-`simulation.TestFollowerOutsideQuorumKeepsFreeSpace`, `TestPausedFollowerResumesWhenQuorumNeedsIt` and `TestPausedFollowerIsReplaced`.
+`simulation.TestFollowerOutsideQuorumKeepsFreeSpace`, `TestPausedFollowerResumesWhenQuorumNeedsIt` and `TestPausedFollowerIsReplaced`. `TestKnownBugPausedFollowerStallsCellRepeatedly` shows the stalls.

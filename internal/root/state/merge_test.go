@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
@@ -65,5 +66,24 @@ func TestCutsKeepTheirLayoutsAcrossMerges(t *testing.T) {
 		updated, err := directory.DecodeUpdate(updates.Encode(root.Directory, previous.Version), previous)
 		assertEqual(t, "error of the update", err, nil)
 		assertEqual(t, "updated directory", updated.Encode(), root.Directory.Encode())
+	}
+}
+
+// The directory has the same cells after each split and merge, and a further tombstone.
+func TestKnownBugEachMergeEnlargesDirectory(t *testing.T) {
+	const mergeCount, minTombstoneBytes = 500, 8
+	cluster := newDirectory(3)
+	cluster.FeatureLevel = directory.FeatureLevelCellMerges
+	for index := range cluster.Cells {
+		cluster.SetMembership(index, cluster.Root)
+	}
+	root := New(cluster)
+	initialBytes := len(root.Directory.Encode())
+	for index := range int64(2 * mergeCount) {
+		changeLayout(t, root, []byte("key0001/split"), (index+1)*(24*time.Hour).Microseconds())
+	}
+	assertEqual(t, "cell count", len(root.Directory.Cells), 3)
+	if addedBytes := len(root.Directory.Encode()) - initialBytes; addedBytes < mergeCount*minTombstoneBytes {
+		t.Fatalf("%d merges have added %d bytes, so the bug is fixed", mergeCount, addedBytes)
 	}
 }
