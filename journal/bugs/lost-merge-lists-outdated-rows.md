@@ -35,6 +35,6 @@ The left cell may also have absorbed a later cell that was not recovered. If the
 If they were still frozen, it was recovered from them, and lost the writes that the left cell had acknowledged since. A simulation of the first case found the second.
 
 Such a cell now counts as lost, with the left cell as its donor. A frozen replica on that node is fenced, which lets the new one start. The left cell is planned only once the other has a leader,
-because its own recovery drops those keys. The command repeats its plan until then. No format changes.
+because its own recovery drops those keys. That takes a second command. No format changes.
 
 `TestCellThatAbsorbedAnotherAfterLostMergeIsRecovered` has both cases.
