@@ -34,3 +34,42 @@ An audit of the documents at 7bd288b found 29 statements that weakened or contra
 | N2 | A cluster that 33a7810 created read times before its creation as empty. | [Fixed](bugs/times-before-creation-read-as-empty.md), except for 2 minutes, which are open. |
 | U2 | "Existing clients keep working" preceded breaking changes. | Wording, in the changelog. |
 | S8 | A revoked grant outlasts the reconnection of a pending node, by one fetch. | [Open](bugs/isolated-node-honours-revoked-grant.md). The comments of `UpdateAccess` state the delay. |
+
+# Conflicts between the promises of a6f3282a
+
+An audit of the documents of release 0.4 found 74 such statements, and that the headline promises omitted their exceptions. Statements with one subject share a row.
+*Stated* is an exception that follows from the requirements or from a fix, and now stands beside its promise. *Open* also has a line in the known issues, and an expected-failure test unless noted.
+
+| Subject | Outcome |
+| --- | --- |
+| Early expiry of leases after a clock step | Fixed. Open for renewals that an overload delays. |
+| The context of a lock that a put has taken | Fixed. |
+| Parts of a large etcd deletion in cuts | Fixed. |
+| Confirmed copies lost writes without a reported interval | Fixed. Stated in the README. |
+| Audit records lost in a flood | Fixed. |
+| Untraced seeds that might be wrong answers | Traced: one was a fault of its test, and the other is fixed. |
+| The README required a fully connected majority | The stronger promise holds: one replica that reaches a majority. |
+| Majorities that wait: restarts with mirrors, after a failed `recover` or among five voters; merges; moves between regions | Open, and linked from the README's guarantee and the fault model. |
+| Keys in doubt refuse requests in a healthy cell | Stated: their outcome would be a guess. |
+| The horizon departs from reported positions, and follows a slow cell | Stated: snapshots must hold whole transactions. The reported view remains, and waits only for keys in doubt. |
+| A cut is not causally closed; an as-of read needs `after_revision` or the clocks | Stated: no leader sees all writes. |
+| An unknown outcome besides a refusal, also for a retry that is `INVALID` | Stated: the table of errors describes one attempt. |
+| A forced recovery loses writes and cuts; voters across regions need another region | Stated, in the README and the edge cases. |
+| The lost interval ends early after an unseen clock step, which affects reads and tokens | Open, and linked from the promises on clocks, intervals and tokens. |
+| A returning majority without a survivor; a rollback in place; a lost disk plus a copy | Open. |
+| A cell that returns with a lost merge | It serves after `recover`, as the page on merges says. |
+| Bounded reads are not linearizable | Stated. [Open](bugs/bounded-read-exceeds-bound-after-freeze.md), and newly listed, after a freeze of both clocks. |
+| Reads and deletes on a full cell | Open for disks without a free block. [Newly listed](bugs/full-cell-refuses-deletes.md) for deletes behind 16 MiB of retry results. |
+| The memory budget does not bound a follower | [Open](bugs/follower-grows-beyond-memory-budget.md), and newly listed. |
+| Huge revisions on slow nodes, relayed scans, later revisions of the source of a restore, watches of clients of 0.3 | Open. |
+| The age of a cache under contention; an unknown outcome under overload | Open, without a test, because no run reproduces them now. |
+| A grace period and clock steps extend deadlines | Stated: they prevent early expiry. |
+| A revoked grant on a node that is cut off | Stated: cells must serve in a partition. |
+| A watch without a start needs a cut | Only if a range lags, as the code does. |
+| Exit code 5 of `recover` | The promise holds: a change that may commit is an unknown outcome. Only the waiting replicas cannot tell. |
+| `physical` compaction keeps the last 10 s | Stated: it fails no current watch. |
+| The design load and 1,000 machines | A limit in the README. The figure for 1,000 is marked as computed. |
+| Disk pressure shortens windows; pod names as zones; the build c5dc526 | No conflict: the first is an option that is off by default, the second holds for the permitted three pods, and the third was no release. |
+| Demotion after 4 to 9 s | No conflict: 12 s is the window in which the stalls count. |
+| Comments in the API on key groups, on updates of watches and on the reported view; `diff --as-reported`; limits of transactions and of the etcd API; exit code 4 of `txn`; `--tls` of `dev`; puts above the memory budget | Outdated or incomplete text, corrected from the code. |
+| `OVERLOADED` for cuts, growing bursts, steps back of one node, zones during a move, votes after a restart, changes of group depth, clocks of a namespace, the grant for monitoring, leaders under overload | Two pages described different cases. Each promise now names the other case, or has lost a dead reference. |

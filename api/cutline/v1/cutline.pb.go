@@ -657,7 +657,8 @@ type Snapshot struct {
 	//	*Snapshot_Pin
 	Selector isSnapshot_Selector `protobuf_oneof:"selector"`
 	// Reads a cut at Cut.ranges instead of Cut.snapshot_ranges. That never waits for a lagging
-	// cell, but may return a part of a transaction across cells. A pin keeps both views.
+	// cell, but may return a part of a transaction across cells. Both views wait for a key that
+	// an undecided transaction may write, and a pin keeps both.
 	AsReported    bool `protobuf:"varint,4,opt,name=as_reported,json=asReported,proto3" json:"as_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1286,9 +1287,9 @@ func (x *IncrementResponse) GetRevision() int64 {
 }
 
 // TxnRequest runs success if all conditions hold, and otherwise failure. All its
-// keys must be in one key group, and a branch may write each key once. It has at
-// most 128 conditions, 128 operations in each branch and 2 MiB. If the call
-// fails with a definite error, no operation has any effect.
+// keys must be in one key group or in cross-cell prefixes, and a branch may write
+// each key once. It has at most 128 conditions, 128 operations in each branch and
+// 2 MiB. If the call fails with a definite error, no operation has any effect.
 type TxnRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Conditions []*TxnCondition        `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`

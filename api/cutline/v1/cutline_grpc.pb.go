@@ -57,8 +57,8 @@ type StoreClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Increment adds to a counter, which is a value that holds a decimal int64.
 	Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*IncrementResponse, error)
-	// Txn checks conditions, then reads and writes keys of one key group
-	// atomically, at one revision.
+	// Txn checks conditions, then reads and writes keys of one key group, or of
+	// cross-cell prefixes, atomically, at one revision.
 	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
 	// of the call, unless the request has bounds.
@@ -336,8 +336,8 @@ type StoreServer interface {
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Increment adds to a counter, which is a value that holds a decimal int64.
 	Increment(context.Context, *IncrementRequest) (*IncrementResponse, error)
-	// Txn checks conditions, then reads and writes keys of one key group
-	// atomically, at one revision.
+	// Txn checks conditions, then reads and writes keys of one key group, or of
+	// cross-cell prefixes, atomically, at one revision.
 	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
 	// of the call, unless the request has bounds.

@@ -628,7 +628,8 @@ func (x *StartWatch) GetFrequentProgress() bool {
 type WatchUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The writes of a transaction are in one update, unless incomplete is set.
+	// The writes of a transaction are in one update, unless incomplete is set. For a
+	// transaction across cells, that holds for each cell, and in an ordered watch for all.
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every write of the watch through this revision has been sent. Without from_revision,
 	// it is 0 until the ranges that the first update names as lagging have caught up.

@@ -60,3 +60,25 @@ func TestFullCellBoundsResultsOfDeletes(t *testing.T) {
 		t.Fatal("deletes are refused after the results have expired")
 	}
 }
+
+// The retry results of earlier deletes stay until their deadlines, and also block a delete that would free memory.
+func TestKnownBugFullCellRefusesDeleteOfExistingKey(t *testing.T) {
+	const batchSize, maxBatchCount = 500, 4000
+	f := newFixture(t)
+	calls := f.submitOperations(f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_PUT, "large", string(make([]byte, 64<<10))))
+	f.applyEntries()
+	f.checkCodes(succeeded, calls...)
+	f.growthError = cutlinev1.Errorf(noSpace, "full")
+	for range maxBatchCount {
+		if f.replica.checkWrite(f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "large", "")).GetCode() == overloaded {
+			return
+		}
+		operations := make([]*cutlinev1.Operation, batchSize)
+		for index := range operations {
+			operations[index] = f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "key", "")
+		}
+		f.submitOperations(operations...)
+		f.applyEntries()
+	}
+	t.Fatal("the delete is never refused, so the bug is fixed")
+}
