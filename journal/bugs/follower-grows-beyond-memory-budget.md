@@ -2,7 +2,8 @@
 
 **Found by** an audit of the documents at a6f3282a.
 
-**Symptom.** While its cell has a majority with space, a follower or a mirror applies every put. In the simulation, one with a budget of 1 MiB holds over 10 MiB. Unless the balancer finds
+**Symptom.** While its cell has a majority with space, a follower or a mirror applies every put. In the simulation, one with a budget of 1 MiB holds over 10 MiB, and a real node with 16 MiB held 141 MiB after 1,200 puts.
+Unless the balancer finds
 a target in time, a smaller or fuller node thus runs out of memory, with all its replicas.
 
 **Cause.** The budget makes only a leader refuse puts, for itself or for a follower that its majority needs.
