@@ -124,7 +124,7 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	}) || len(newest.ListMirrors()) > 0
 	// The endpoint gets each directory after the node, so it is asked first.
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
-		hasMirrors && n.endpoint.KnowsRecoveriesOf(awaited) && n.excludesRootInSilentRegion()
+		hasMirrors && (n.endpoint.KnowsRecoveriesFromReplica(awaited) || n.endpoint.KnowsRecoveriesOf(awaited) && n.excludesRootInSilentRegion())
 	current := n.GetDirectory()
 	if knowsRecoveries && current.RecoveryVersion == 0 {
 		return false

@@ -16,23 +16,23 @@ const rootEpochQueryInterval = 100 * time.Millisecond
 
 // rootKnowledge is safe for concurrent use.
 type rootKnowledge struct {
-	// isConfirmed is set once the directory has each recovery of the root that preceded the start of this node.
-	isConfirmed atomic.Bool
 	// nextQueryAt is an elapsed time.
 	nextQueryAt atomic.Int64
 }
 
 // knowsRootRecoveries is recovery.Config.KnowsRootRecoveries.
 func (n *Node) knowsRootRecoveries() bool {
-	if !n.rootKnowledge.isConfirmed.Load() && n.endpoint.KnowsRootRecoveries() {
-		n.confirmRoot()
+	if !n.endpoint.KnowsRootRecoveries() {
+		return false
 	}
+	// A later change of the directory must not revoke the knowledge.
+	n.confirmRoot()
 	// A reply adds its pending recoveries before it counts.
-	return n.rootKnowledge.isConfirmed.Load() && !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
+	return !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
 }
 
 // confirmRoot is recovery.Config.ConfirmRoot.
-func (n *Node) confirmRoot() { n.rootKnowledge.isConfirmed.Store(true) }
+func (n *Node) confirmRoot() { n.endpoint.ConfirmRoot() }
 
 // excludesRootInSilentRegion reports whether no silent region can have recovered the root. That root could have
 // recovered a cell without any of its replicas, and the majority of the earlier root would know of neither.

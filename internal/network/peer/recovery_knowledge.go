@@ -10,10 +10,15 @@ import (
 
 // The groups of a node may have been recovered while it was stopped. A reply that names no such recovery proves
 // nothing by itself, because its sender may have been stopped too, as when two lost regions return together. A
-// started node therefore knows all recoveries only once it has the directory that its replies name, and these come
+// started node therefore knows all recoveries only once it has the directory that its replies name, these include a
+// majority of the root, which records the recoveries of cells, and one of these excludes a recovery of that root:
 //
-//   - from a node of another region that knows all recoveries, or
-//   - from all nodes that have or have had a root replica, because each recovery needs one of them, and from each other region.
+//   - The replies of all nodes that have or have had a root replica, and of each other region.
+//   - The reply of a root replica that knows all recoveries.
+//   - An operator.
+//
+// A sender knows only the recoveries before its own start, and may have been cut off since. Its reply therefore counts only
+// for the groups with a replica on it, whose recovery needs its answer or the statement that it has stopped.
 
 // recoveryQueryTickCount is the number of ticks between two rounds of queries.
 const recoveryQueryTickCount = 2
@@ -25,10 +30,7 @@ type recoveryKnowledge struct {
 	reportedVersion atomic.Uint64
 	// reportedRootGeneration is the highest generation of the root membership of any reply.
 	reportedRootGeneration atomic.Uint64
-	// hasCompleteReply is set by a reply from another region whose sender knew all recoveries.
-	hasCompleteReply bool
-	// hasCompleteRegionalReply is hasCompleteReply for a reply from this region, which counts only for the root.
-	hasCompleteRegionalReply atomic.Bool
+	isRootConfirmed        atomic.Bool
 	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
 	encodePending    func() []byte
@@ -38,6 +40,8 @@ type recoveryKnowledge struct {
 // recoveryQueryState belongs to one peer.
 type recoveryQueryState struct {
 	needsRecoveryReply, hasRecoveryReply atomic.Bool
+	// hasCompleteReply is set by a reply whose sender knew all recoveries.
+	hasCompleteReply atomic.Bool
 	// lastQueryAt is the elapsed time of the last stamp query of the peer, or 0.
 	lastQueryAt atomic.Int64
 }
@@ -95,10 +99,36 @@ func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
 // KnowsRootRecoveries reports whether the directory has every recovery of the root that preceded the start of this node.
 // It excuses no dead zone, but an operator excuses a silent node by decommissioning it.
 func (e *Endpoint) KnowsRootRecoveries() bool {
-	if e.KnowsAllRecoveries() || e.recoveries.hasCompleteRegionalReply.Load() && e.hasReportedRecoveries() {
+	if e.recoveries.isRootConfirmed.Load() || e.KnowsAllRecoveries() {
 		return true
 	}
-	return e.haveRootWitnessesReplied() && e.hasRootMajorityReplied(e.directory.Load()) && e.hasReportedRecoveries()
+	cluster := e.directory.Load()
+	hasReplies := e.hasCompleteReplyFrom(directory.ListNodes(cluster.Root.ListReplicas())) && e.hasReportedRootGeneration(cluster) ||
+		e.haveRootWitnessesReplied() && e.hasRootMajorityReplied(cluster)
+	return hasReplies && e.hasReportedRecoveries()
+}
+
+// ConfirmRoot makes KnowsRootRecoveries true.
+func (e *Endpoint) ConfirmRoot() { e.recoveries.isRootConfirmed.Store(true) }
+
+// KnowsRecoveriesFromReplica is KnowsRecoveriesOf by the reply of one of replicas in another region that knows all recoveries.
+func (e *Endpoint) KnowsRecoveriesFromReplica(replicas []directory.ReplicaID) bool {
+	return e.hasCompleteReplyFrom(slices.DeleteFunc(directory.ListNodes(replicas), e.IsRegional)) && e.hasReportedRecoveries()
+}
+
+// hasCompleteReplyFrom reports whether one of nodes knew all recoveries in a reply, and otherwise schedules their queries.
+func (e *Endpoint) hasCompleteReplyFrom(nodes []directory.NodeID) bool {
+	for _, node := range nodes {
+		if node == e.config.Self || e.IsRetired(node) {
+			continue
+		}
+		queried := e.getPeer(node)
+		if queried.hasCompleteReply.Load() {
+			return true
+		}
+		queried.needsRecoveryReply.Store(true)
+	}
+	return false
 }
 
 // ListSilentRootWitnesses returns the nodes whose replies KnowsRootRecoveries lacks, and schedules their queries.
@@ -108,8 +138,12 @@ func (e *Endpoint) ListSilentRootWitnesses() []directory.NodeID {
 
 // haveRootWitnessesReplied is false while the directory is older than a reply, because it may then lack a root replica.
 func (e *Endpoint) haveRootWitnessesReplied() bool {
-	generation := uint64(e.directory.Load().Root.Generation)
-	return len(e.ListSilentRootWitnesses()) == 0 && generation >= e.recoveries.reportedRootGeneration.Load()
+	cluster := e.directory.Load()
+	return len(e.ListSilentRootWitnesses()) == 0 && e.hasReportedRootGeneration(cluster)
+}
+
+func (e *Endpoint) hasReportedRootGeneration(cluster *directory.Directory) bool {
+	return uint64(cluster.Root.Generation) >= e.recoveries.reportedRootGeneration.Load()
 }
 
 // recordRootGeneration must precede the recordRecoveryReply of the same reply.
@@ -168,10 +202,8 @@ func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64
 	knowledge := &e.recoveries
 	knowledge.reportedVersion.Store(max(knowledge.reportedVersion.Load(), recoveryVersion))
 	sender.hasRecoveryReply.Store(true)
-	if !e.IsRegional(sender.id) {
-		knowledge.hasCompleteReply = knowledge.hasCompleteReply || knowsAllRecoveries
-	} else if knowsAllRecoveries {
-		knowledge.hasCompleteRegionalReply.Store(true)
+	if knowsAllRecoveries {
+		sender.hasCompleteReply.Store(true)
 	}
 }
 
@@ -185,9 +217,7 @@ func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 	remoteNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node directory.Node) bool {
 		return node.Region == ownRegion || node.Retired
 	})
-	hasRootReplies := len(e.querySilentNodes(directory.ListNodes(cluster.Root.ListReplicas()))) == 0
-	hasReplies := knowledge.hasCompleteReply || hasRootReplies && e.haveRootWitnessesReplied()
-	if hasReplies && e.hasReportedRecoveries() {
+	if e.hasRootMajorityReplied(cluster) && e.KnowsRootRecoveries() && e.hasReportedRecoveries() {
 		knowledge.isComplete.Store(true)
 		return
 	}

@@ -340,3 +340,61 @@ func TestConfirmedCopiesWithoutRootLeaderBlockNoOtherRegion(t *testing.T) {
 		s.waitForPut(2*failoverTimeout, "r00/key", intact...)
 	})
 }
+
+// selectBystander returns a node of region r00 without a replica of the root or of the cell.
+func (s *scenario) selectBystander() *Node {
+	return excludeNodes(s.ListRegionNodes(0), slices.Concat(s.ListReplicaNodes(rootID), s.ListReplicaNodes(s.cell.ID))...)[0]
+}
+
+func TestCutOffBystanderAdmitsNoSupersededMirroredCell(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		lostNodes := s.ListRegionNodes(2)
+		s.partitionNodes(append(slices.Clone(lostNodes), s.selectBystander())...)
+		startLostNodes := cutPower(lostNodes)
+		s.RecoverGroups(newPrefixRecovery("r02"), s.ListRegionNodes(1)...)
+		startLostNodes()
+		s.requireNoAdmission(RecoveryTimeout, s.cell.ID, lostNodes)
+	})
+}
+
+func TestCutOffBystanderConfirmsNoSupersededRoot(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		survivors := s.ListRegionNodes(1)
+		lostNodes := excludeNodes(s.Nodes, append(slices.Clone(survivors), s.selectBystander())...)
+		s.partitionNodes(survivors...)
+		startLostNodes := cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		startLostNodes()
+		s.waitForLeader(RecoveryTimeout, rootID, lostNodes...)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireRootRefusesChanges("refused", lostNodes[0])
+	})
+}
+
+func TestConfirmedRootAdmitsMirroredCellWithoutFormerRootNode(t *testing.T) {
+	options := recoveryOptions
+	options.NodesPerRegion = 4
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		dead := excludeNodes(s.ListReplicaNodes(rootID), excludeNodes(s.Nodes, s.ListRegionNodes(0)...)...)[0]
+		dead.PowerLoss()
+		others, voters := excludeNodes(s.Nodes, dead), s.ListRegionNodes(2)
+		s.WaitUntil(2*RecoveryTimeout, "the root has replaced the dead node", func() bool {
+			root := voters[0].GetRunning().GetDirectory().Root
+			return !root.HasNode(dead.GetID()) && !root.IsChanging()
+		})
+		s.Scheduler.RunFor(failoverTimeout)
+		cutPower(others)()
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "first"), voters...)
+		s.requireSuccess(s.confirmRoot(voters[0], dead))
+		s.Scheduler.RunFor(time.Second)
+		cutPower(s.ListRegionNodes(1))
+		cutPower(voters)()
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "second"), voters...)
+	})
+}
