@@ -18,8 +18,8 @@ func (c *Client) CancelDecommission(ctx context.Context, name string) error {
 	return c.updateNode(ctx, &cutlinev1.DecommissionNodeRequest{Name: name, Cancel: true})
 }
 
-// ConfirmNodeStopped states that the node with name, which was decommissioned while it was unreachable or replaced at
-// another address, no longer runs. Until then it may honor its old grants, so each revocation is ErrOutcomeUnknown.
+// ConfirmNodeStopped states that the node with name, which was decommissioned while it was unreachable or
+// replaced, no longer runs. Until then it may honor its old grants, so each revocation is ErrOutcomeUnknown.
 // The call has no effect on a node that has taken the name, and may be repeated.
 func (c *Client) ConfirmNodeStopped(ctx context.Context, name string) error {
 	const method = cutlinev1.Access_ConfirmNodeStopped_FullMethodName

@@ -60,7 +60,7 @@ func newConfirmStoppedCommand(options *globalOptions) *cobra.Command {
 		Short: "State that a node which has left the cluster no longer runs",
 		Long: `State that a node which has left the cluster no longer runs.
 
-A node that was decommissioned while it was unreachable, or replaced at another address, may still
+A node that was decommissioned while it was unreachable, or replaced by a new directory, may still
 run and honor its old grants. Revocations exit 6 until you confirm that it has stopped. The command
 has no effect on a node that has taken the name. The exit code is 4 if no node of the name has left.`,
 		Args: cobra.ExactArgs(1),

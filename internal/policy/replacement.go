@@ -37,7 +37,7 @@ func FindSuccessor(cluster *directory.Directory, retired *directory.Node) *direc
 }
 
 // FindLocalSuccessor returns the successor of retired if that has its address, and otherwise nil.
-// Unlike a successor at another address, it cannot be running while retired is.
+// Peers then cannot reach retired. It may still run, because a DNS name or an IP address can move to another machine.
 func FindLocalSuccessor(cluster *directory.Directory, retired *directory.Node) *directory.Node {
 	successor := FindSuccessor(cluster, retired)
 	if successor == nil || successor.PeerAddress != retired.PeerAddress {
@@ -70,8 +70,8 @@ func ReinstateNode(cluster *directory.Directory, id directory.NodeID) ([]directo
 	return next.Nodes, nil
 }
 
-// MayServe reports whether node may still run. A retired one does until its replicas have moved, unless its successor
-// has its address.
+// MayServe reports whether node may still run and answer its peers. A retired one does until its replicas have moved,
+// unless its successor has its address. ListUnconfirmedStops names the others that may still answer clients.
 func MayServe(cluster *directory.Directory, node *directory.Node) bool {
 	return !node.Retired || FindLocalSuccessor(cluster, node) == nil && cluster.HasReplicaOn(node.ID)
 }

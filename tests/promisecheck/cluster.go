@@ -34,6 +34,8 @@ type Node struct {
 	exited          chan struct{}
 	isExitExpected  atomic.Bool
 	hasReplacedDisk bool
+	// hasStoppedPredecessors is set while every retired node with name is known to have stopped.
+	hasStoppedPredecessors atomic.Bool
 	// store sends requests only to this node.
 	store      *client.Client
 	connection *grpc.ClientConn

@@ -28,6 +28,7 @@ func copyDisks(nodes ...*Node) {
 // resetDisk removes the data directory of a stopped node, and restores its copy if useCopy is set.
 func resetDisk(node *Node, useCopy bool) {
 	node.hasReplacedDisk = true
+	node.hasStoppedPredecessors.Store(true)
 	requireSuccess(os.RemoveAll(node.dataDirectory))
 	if useCopy {
 		requireSuccess(os.Rename(node.dataDirectory+".copy", node.dataDirectory))

@@ -41,6 +41,7 @@ func (i *Injector) decommissionNode(isInterrupted bool) {
 	}
 	node := i.listRegionNodes(i.chooseRegion())[i.settings.replicaCount*i.random.IntN(2)]
 	node.isExitExpected.Store(true)
+	node.hasStoppedPredecessors.Store(false)
 	err := retryUntilSuccess(
 		20*time.Second,
 		func() error { return i.store.DecommissionNode(context.Background(), node.name) },

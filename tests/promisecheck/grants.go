@@ -47,12 +47,23 @@ func (c *Cluster) toggleGrant(ctx context.Context, random *rand.Rand, prefix str
 		case <-time.After(max(time.Until(unknownUntil), time.Duration(random.IntN(12000))*time.Millisecond)):
 		}
 		if pendingNodes, err := c.store.DeleteGrant(ctx, tenantName, prefix); err != nil || len(pendingNodes) > 0 {
+			c.confirmStoppedNodes(ctx)
 			continue
 		}
 		revocation := Revocation{Prefix: prefix, StartTime: time.Now().UnixMicro()}
 		time.Sleep(500 * time.Millisecond)
 		revocation.EndTime = time.Now().UnixMicro()
 		c.recorder.updateHistory(func(history *History) { history.Revocations = append(history.Revocations, revocation) })
+	}
+}
+
+// confirmStoppedNodes follows the runbook for replaced disks, without which no later revocation would be confirmed
+// and checked. The next failed revocation repeats a failed call.
+func (c *Cluster) confirmStoppedNodes(ctx context.Context) {
+	for _, node := range c.nodes {
+		if node.hasStoppedPredecessors.Load() {
+			_ = c.store.ConfirmNodeStopped(ctx, node.name)
+		}
 	}
 }
 

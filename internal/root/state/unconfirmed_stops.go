@@ -1,12 +1,10 @@
 package state
 
-import (
-	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/policy"
-)
+import "github.com/muralto/cutline/internal/model/directory"
 
 // markUnconfirmedStops sets directory.Node.IsStopUnconfirmed in each node that change has retired, unless that node is
-// known to serve no client. A node that is cut off does not learn of its retirement. previous precedes change.
+// known to serve no client. A node that is cut off does not learn of its retirement, and may run even though its
+// successor has its address. previous precedes change.
 func (s *State) markUnconfirmedStops(previous *directory.Directory, change *Change) {
 	// A recovery of the root adopts nodes with their flags.
 	if s.Directory == previous || s.Directory.FeatureLevel < directory.FeatureLevelCorrectedApply || change.RecoverRoot != nil ||
@@ -21,7 +19,7 @@ func (s *State) markUnconfirmedStops(previous *directory.Directory, change *Chan
 		// MergeLostChanges adds a decommissioned node with its flag, and retires another if its name is in use.
 		earlier := previous.GetNode(node.ID)
 		isNewlyRetired := earlier == nil && !node.Decommissioning || earlier != nil && !earlier.Retired
-		if isNewlyRetired && policy.FindLocalSuccessor(s.Directory, node) == nil {
+		if isNewlyRetired {
 			s.Directory = s.Directory.Clone()
 			s.Directory.Nodes[index].IsStopUnconfirmed = true
 			s.Directory.Version++

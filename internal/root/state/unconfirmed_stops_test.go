@@ -18,13 +18,40 @@ func TestReplacementAtAnotherAddressNeedsConfirmedStop(t *testing.T) {
 			assertEqual(t, "the result of the join", applyNewChange(t, root, 1, Change{Join: joined}), codeOK)
 			return policy.ListUnconfirmedStops(reloadState(t, root).Directory)
 		}
-		listStopsAfterJoin("first", "a:1")
-		assertEqual(t, "the count of stops after a new disk", len(listStopsAfterJoin("second", "a:1")), 0)
+		listStopsAfterJoin("second", "a:1")
 		names := listStopsAfterJoin("third", "b:1")
 		assertEqual(t, fmt.Sprint("a stop is unconfirmed at level ", level), len(names) == 1, level == directory.FeatureLevelCorrectedApply)
 
 		assertEqual(t, "the result", applyNewChange(t, root, 1, Change{Placement: &PlacementChange{ConfirmStop: "spare"}}), codeOK)
 		assertEqual(t, "the count of stops after the confirmation", len(policy.ListUnconfirmedStops(root.Directory)), 0)
 		assertEqual(t, "the successor is active", root.Directory.FindNodeByName("spare").IsActive(), true)
+	}
+}
+
+// A DNS name or an IP address can move to another machine while the first one runs.
+func TestReplacementAtEqualAddressNeedsConfirmedStop(t *testing.T) {
+	for _, address := range []string{"spare.cutline.svc:1", "192.0.2.1:1"} {
+		for _, level := range []directory.FeatureLevel{directory.FeatureLevelCorrectedApply - 1, directory.FeatureLevelCorrectedApply} {
+			root := newAuditedState()
+			root.Directory.FeatureLevel = level
+			for _, diskID := range []string{"old", "new"} {
+				joined := &directory.Node{DiskID: diskID, Name: "spare", Region: "r", Zone: "z", PeerAddress: address, FeatureLevel: level}
+				assertEqual(t, "the result of the join", applyNewChange(t, root, 1, Change{Join: joined}), codeOK)
+			}
+			assertFlag := func(diskID string, isExpected bool) {
+				t.Helper()
+				description := fmt.Sprintf("IsStopUnconfirmed of disk %s at %s and level %d", diskID, address, level)
+				assertEqual(t, description, root.Directory.FindNodeByDisk(diskID).IsStopUnconfirmed, isExpected)
+			}
+			tracksStops := level == directory.FeatureLevelCorrectedApply
+			assertFlag("old", tracksStops)
+			assertFlag("new", false)
+			assertEqual(t, "a stop is listed", len(policy.ListUnconfirmedStops(root.Directory)) == 1, tracksStops)
+
+			reinstatement := &PlacementChange{ReinstateNode: root.Directory.FindNodeByDisk("old").ID}
+			assertEqual(t, "the result of the reinstatement", applyNewChange(t, root, 1, Change{Placement: reinstatement}), codeOK)
+			assertFlag("old", false)
+			assertFlag("new", tracksStops)
+		}
 	}
 }
