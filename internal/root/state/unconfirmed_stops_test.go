@@ -55,3 +55,19 @@ func TestReplacementAtEqualAddressNeedsConfirmedStop(t *testing.T) {
 		}
 	}
 }
+
+// A node of release 0.4 serves its clients until it learns of its retirement, so its last report proves no stop.
+func TestRetirementThatCompletesUpgradeNeedsConfirmedStop(t *testing.T) {
+	root := newAuditedState()
+	root.Directory.FeatureLevel = directory.FeatureLevelCorrectedApply - 1
+	for index := range root.Directory.Nodes {
+		root.Directory.Nodes[index].FeatureLevel = directory.FeatureLevelCorrectedApply
+	}
+	joined := &directory.Node{DiskID: "old", Name: "spare", Region: "r", Zone: "z", PeerAddress: "a:1", FeatureLevel: root.Directory.FeatureLevel}
+	assertEqual(t, "the result of the join", applyNewChange(t, root, 1, Change{Join: joined}), codeOK)
+	leaving := root.Directory.FindNodeByDisk("old")
+	leaving.Decommissioning = true
+	assertEqual(t, "the result", applyNewChange(t, root, 1, Change{Placement: &PlacementChange{RetireNode: leaving.ID}}), codeOK)
+	assertEqual(t, "the feature level", root.Directory.FeatureLevel, directory.FeatureLevelCorrectedApply)
+	assertEqual(t, "the unconfirmed stops", fmt.Sprint(policy.ListUnconfirmedStops(root.Directory)), "[spare]")
+}
