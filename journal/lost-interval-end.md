@@ -84,6 +84,8 @@ These further options were rejected on paper.
 
 `TestKnownBugLostIntervalOmitsStepThatNoSurvivorHasSeen` shows the remaining case.
 
+An independent review at 0dc83d52 confirmed the proof. It noted that premises 2 and 4 are choices of this design and not of the brief, and that an epoch beside each revision could protect `cut wait`, watches and tokens of new clients.
+
 ## Residues, with tokens that start with their epoch
 
 The best remaining design drops premise 4 in two ways. Revisions of unconfirmed time use one residue modulo 8, which all other revisions skip and a recovered cell refuses. External resources get a new

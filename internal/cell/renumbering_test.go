@@ -71,3 +71,13 @@ func TestReopeningOfEarlierFeatureLevelRenumbersNoKey(t *testing.T) {
 	h.execute(&namespace.Request{Kind: namespace.KindPurge})
 	h.requireKeys(0, "a=committed@2 b=tail@7 c=second@6 d=tail@5")
 }
+
+// The source has the same log if the lost majority has acknowledged the put of d at revision 5.
+func TestKnownBugRecoveryChangesRevisionOfKeptEtcdWrite(t *testing.T) {
+	h := newNamespaceHarness(t, 1<<20)
+	h.recoverWithTail(0)
+	reopened := h.execute(&namespace.Request{Kind: namespace.KindPurge}).Revision
+	if d := h.execute(newEtcdRange(reopened)).Results[0].Page.DecodeRows()[3]; string(d.Value) != "tail" || d.ModRevision == 5 {
+		t.Fatalf("the kept key is %v; expected its value with another revision than 5", d)
+	}
+}

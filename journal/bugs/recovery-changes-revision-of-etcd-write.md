@@ -1,4 +1,4 @@
-# A recovery gave a kept etcd write another revision
+# A recovery gave a kept etcd write another revision (open again)
 
 Found by independent testing of recovery at a6f3282a. A put that had returned revision 3 had a revision in microseconds after the recovery.
 
@@ -8,3 +8,5 @@ Found by independent testing of recovery at a6f3282a. A put that had returned re
 The key [cannot keep that revision](replayed-etcd-write-reuses-acknowledged-revision.md) afterwards, unless the source knows the write as committed.
 
 **Test.** `TestReplayedEtcdWriteKeepsItsRevision`.
+
+That half of the bug has therefore returned, as the lesser of the two: `cell.TestKnownBugRecoveryChangesRevisionOfKeptEtcdWrite` shows it.

@@ -21,6 +21,9 @@ clock with the monotonic one, and measures the difference again when they diverg
 | Refuse reads of times | Requests for a time and for a revision are identical, so it refuses every backup too. |
 | Refuse writes, as after a start | One step of the time server would stop a running cluster until an operator acts, and the writes before the step stay misdated. |
 
+An independent review confirmed that the writes cannot be dated correctly. It noted that nodes could refuse pins and reads of times while most wall clocks disagree, and still serve cuts.
+That is not built: the root would also have to keep the misdated span unreadable afterwards.
+
 **Cost.** Each reading of the elapsed time also reads the wall clock. That was not measured.
 
 **Test.** `TestElapsedTimeIncludesSuspendButNoStepOfWallClock`.

@@ -49,7 +49,12 @@ func (s *survey) continueLogAcrossDowntime(survivor *replicaReport) int64 {
 	}
 	// The wall clock may also have become wrong on this node alone. A step that the log has and the root lacks is at most
 	// the distance of their positions.
-	return min(report.WallTime, clusterTime+survivor.Position-s.findReportedPosition(survivor.Keys.Start))
+	reportedPosition := s.findReportedPosition(survivor.Keys.Start)
+	if reportedPosition == 0 {
+		// Root replicas of release 0.4 report no positions.
+		return 0
+	}
+	return min(report.WallTime, clusterTime+survivor.Position-reportedPosition)
 }
 
 // findReportedPosition returns the highest position of key in the latest cuts of the survivors, or 0.

@@ -26,7 +26,6 @@ type Session struct {
 	consumer   consumer
 	reader     func(*cutlinev1.WatchResponse, error)
 	checkRange func(keyspace.Range) *cutlinev1.Error
-	checkStart func(keys keyspace.Range, fromRevision int64) *cutlinev1.Error
 	byID       map[uint64]*watch
 	// watches may hold ended ones until the next tick.
 	watches []*watch
@@ -109,12 +108,6 @@ func (s *Session) CancelWatch(id uint64) {
 // any update. It must precede the first request.
 func (s *Session) SetRangeCheck(check func(keyspace.Range) *cutlinev1.Error) { s.checkRange = check }
 
-// SetStartCheck makes a watch without a resume token fail if check returns an error for its range and its from_revision.
-// It must precede the first request.
-func (s *Session) SetStartCheck(check func(keys keyspace.Range, fromRevision int64) *cutlinev1.Error) {
-	s.checkStart = check
-}
-
 // RequestProgress makes the watch with id get an update whose revision is at least the current time.
 func (s *Session) RequestProgress(id uint64) {
 	s.consumer.hub.postTask(0, func() {
@@ -173,11 +166,6 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	}
 	if err := w.session.checkRange(w.keys); err != nil {
 		return err
-	}
-	if check := w.session.checkStart; check != nil && request.FromRevision != nil && len(request.ResumeToken) == 0 {
-		if err := check(w.keys, *request.FromRevision); err != nil {
-			return err
-		}
 	}
 	w.replica, w.withPrevious, w.isOrdered = request.Replica, request.WithPrevious, request.Ordered
 	w.hasFrequentProgress = request.FrequentProgress

@@ -26,11 +26,11 @@ func (g *Gateway) selectFutureTimeCode(requested, maxLead int64) cutlinev1.Error
 	return codeUnavailable
 }
 
-// checkDowntime refuses a write whose revision may be days before its real time. Reads wait for advances and for the
-// cleanup of transactions, which decide no new write.
+// checkDowntime refuses a write whose revision may be days before its real time. Reads need advances, and the steps of a
+// transaction follow the check of its request.
 func (g *Gateway) checkDowntime(operation *cutlinev1.Operation) *cutlinev1.Error {
 	downtime := g.config.GetUnconfirmedDowntime()
-	if downtime == 0 || operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type.IsCleanupStep() {
+	if downtime == 0 || !operation.Type.IsWrite() || operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type.IsCommitStep() {
 		return nil
 	}
 	return cutlinev1.Errorf(codeUnavailable, "the cluster has started with wall clocks that are %v ahead of its recorded time; "+

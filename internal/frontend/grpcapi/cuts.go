@@ -17,11 +17,9 @@ func (s *storeService) GetCut(ctx context.Context, request *cutlinev1.GetCutRequ
 	if err := validateRange(request.Ranges); err != nil {
 		return nil, err
 	}
-	found, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Cut, error)) {
+	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Cut, error)) {
 		backend.root.GetCut(request, getTimeout(ctx), done)
 	})
-	getWatchGapDetector(ctx).recordCut(found)
-	return found, err
 }
 
 func (s *storeService) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grpc.ServerStreamingServer[cutlinev1.Cut]) error {
@@ -36,7 +34,6 @@ func (s *storeService) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grp
 			return err
 		}
 		for _, next := range cuts {
-			getWatchGapDetector(stream.Context()).recordCut(next)
 			if err := stream.Send(next); err != nil {
 				return err
 			}

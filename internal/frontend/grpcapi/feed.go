@@ -65,7 +65,6 @@ func (s *Server) openWatchSession(ctx context.Context) (*feed.Session, error) {
 		return nil, err
 	}
 	session := backend.feeds.OpenSessionAs(s.getCaller(ctx).GetRights().GetPrincipalID())
-	session.SetStartCheck(getWatchGapDetector(ctx).checkWatchStart)
 	if caller := s.getCaller(ctx); caller != nil {
 		session.SetRangeCheck(func(keys keyspace.Range) *cutlinev1.Error { return caller.GetRights().CheckRange(access.Read, keys) })
 	}

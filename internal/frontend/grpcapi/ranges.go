@@ -40,7 +40,6 @@ func (s *rangeService) ScanRange(
 	if err != nil {
 		return err
 	}
-	getWatchGapDetector(ctx).recordScan(request.Range, scan.GetSnapshot())
 	return s.server.sendRows(scan, s.server.newPageSender(stream, request.Range, keyspace.Order(request.Reverse)))
 }
 

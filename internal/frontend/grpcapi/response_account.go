@@ -98,7 +98,6 @@ type connectionAccount struct {
 	node *responseAccount
 	// backupCalls holds the backupCall bits of the calls so far.
 	backupCalls atomic.Uint32
-	watchGaps   watchGapDetector
 	// mutex guards isClosed, and changes of unsentBytes.
 	mutex       sync.Mutex
 	isClosed    bool

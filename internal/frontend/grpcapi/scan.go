@@ -30,7 +30,6 @@ func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerSt
 			opened.DefineLeases()
 		}
 	}
-	getWatchGapDetector(stream.Context()).recordScan(request.Range, scan.GetSnapshot())
 	return s.server.sendRows(scan, s.server.newPageSender(stream, request.Range, keyspace.Ascending))
 }
 
