@@ -18,10 +18,10 @@ contract had changed, and whether the new one is as strict. The reviewer wrote n
 | Check | Change and reason | Verdict |
 | --- | --- | --- |
 | `TestElectionsAcrossClockOffsetShortenNoTTL` | The bound on lateness adds the lead of the write's revision, at which the TTL starts. | The former bound omitted that lead. The measured lead had no limit; it is now limited to the offset of the regions, 2 s, plus 0.3 s. The bound against early expiry is unchanged. |
-| `invariants.isOutsideLog` | It skips entries that an unadmitted replica of an absorbed cell applies in a later term. | The former invariant was wrong for a fenced replica, which applies its uncommitted tail (seed 43 of `TestRandomDisasters` at 009b9f1d). The exemption now also needs a recovery in the run, but not one of those keys. |
+| `invariants.isOutsideLog` | It skips entries that an unadmitted replica of an absorbed cell applies in a later term. | The former invariant was wrong for a fenced replica, which applies its uncommitted tail (seed 43 of `TestRandomDisasters` at 009b9f1d). The exemption now also needs a later epoch of some of those keys. |
 | `invariants.recordKeptSource` | The reference state of a source from a kept checkpoint is read from the checkpoint that the node has derived. | Only for this new kind of source. The checker verifies that state, and the reference log does not. |
 | `tests.TestClusterRestartsOnNewAddresses` | It waits until the resumed original answers before it starts the copy. | The former test had a race, and the assertions are the same. A copy asks only once, so it starts if its original is silent then; [witnesses](changed-addresses.md#safety) protect I10. |
-| `forwardReadsPastRemovedVoter` | The fault ends early if a split has moved its key. | The former step was wrong: it stalled two of three voters, and then required a put. Such runs now omit the step. |
+| `forwardReadsPastRemovedVoter` | The fault ends early if a split has moved its key. | The former step was wrong: it stalled two of three voters, and then required a put. Such runs now omit the step. `TestRandomFaults` requires it in half of its runs; 15 of 16 had it. |
 
 ## As strict, or stricter
 
@@ -79,3 +79,11 @@ Seed 710011 of `TestRandomFaults` at 4ff5bd5d reported a value that no write exp
 
 `make test-promises-recover` at 4ff5bd5d reported 11 reads at lost revisions. Each was of keys that no transaction had locked, at or below the revision of the source, which [now read](bugs/key-in-doubt-makes-recovery-expire-later-pins.md).
 The response of `Recover` had only the start of the interval for the keys in doubt. It now has `source_revision` and `keys_in_doubt`, and the check compares the results of such reads, which it used to discard.
+
+That took the keys in doubt on trust. `checkKeysInDoubt` now requires a recorded transaction that can have held each lock in the source, and an interval that starts no earlier than the oldest of them.
+The start of an interval without keys in doubt is still the word of the product.
+
+## A list of one page
+
+Seed 7 of `TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered` failed at ae64f4ee, because the test expected both cells in one page. A page may end with its cell after half of its timeout.
+The test now follows the next key, and requires the same rows.
