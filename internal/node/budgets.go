@@ -127,10 +127,23 @@ func (n *Node) hasDiskSpace(membership directory.Membership) bool {
 // shouldPauseAppends is the counterpart of checkQuorumGrowth: a cell that accepts puts without this node would fill
 // its disk. The log of the root does not grow with puts, and carries the floors that free space.
 func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
+	if n.isPausedForDiskShare(follower) {
+		return true
+	}
 	if !n.isDiskExhausted.Load() || follower.GetID() == directory.RootGroupID || n.canApplyDeletes(follower.GetID()) {
 		return false
 	}
-	membership := follower.GetMembership()
+	return n.mayPause(follower.GetMembership())
+}
+
+// isPausedForDiskShare reports whether a prefix of follower has no share left on this disk, and its cell goes on without it.
+func (n *Node) isPausedForDiskShare(follower *multiraft.Group) bool {
+	_, isPaused := n.Replicas.GetDiskSharePause(follower.GetID())
+	return isPaused && n.mayPause(follower.GetMembership())
+}
+
+// mayPause reports whether the group with membership needs no progress of its local replica.
+func (n *Node) mayPause(membership directory.Membership) bool {
 	return !n.canReplacePredecessor(membership) && membership.HasQuorum(func(voter directory.ReplicaID) bool {
 		return voter.GetNode() != n.endpoint.GetNodeID() && n.hasSpace(voter)
 	})

@@ -276,7 +276,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
 		HasDiskSpace: n.hasDiskSpace, MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
-		GetDiskPressure: n.getDiskPressure,
+		GetDiskPressure: n.getDiskPressure, HasSpace: n.hasSpace,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
@@ -327,7 +327,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
-		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
+		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends, ShouldDeferCopy: n.isPausedForDiskShare,
 		ObserveMembershipProposal: config.ObserveMembershipProposal,
 	}, records)
 	if err != nil {

@@ -81,6 +81,8 @@ func (f *fixture) RequestFlushAfterCommit()        { f.RequestFlush() }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }
 
 func (f *fixture) GetMembership() directory.Membership          { return directory.Membership{} }
+func (f *fixture) GetReplicaID() directory.ReplicaID            { return 0 }
+func (f *fixture) GetLaggingVoters() []directory.ReplicaID      { return nil }
 func (f *fixture) CanSplit() bool                               { return false }
 func (f *fixture) NewChildID() directory.GroupID                { return directory.FirstChildID }
 func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }

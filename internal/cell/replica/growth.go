@@ -14,7 +14,8 @@ type quotaState struct {
 	// size is as of the last tick, split or merge, and lacks FileBytes, IsLeader and IsFrozen.
 	size      atomic.Pointer[CellSize]
 	refusal   atomic.Pointer[cutlinev1.Error]
-	diskShare atomic.Pointer[diskShareRefusal]
+	diskShare atomic.Pointer[diskShareRefusals]
+	pause     atomic.Pointer[diskSharePause]
 	// unpurgedBytes is the size of the records in the table that belong to children, which count them too.
 	unpurgedBytes int64
 }

@@ -56,6 +56,8 @@ type Config struct {
 	// HasDiskSpace reports whether this node and a majority of the voters have space on their disks.
 	HasDiskSpace func(directory.Membership) bool
 	HasFullPeer  func() bool
+	// HasSpace reports whether the node of a voter is live, and is not a full peer. RefuseHistory needs it.
+	HasSpace func(directory.ReplicaID) bool
 	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
 	MemoryBudget int64
 	// UsesTLS disables the compression of entries and history files, whose size would confirm a guess of a value in them.

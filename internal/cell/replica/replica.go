@@ -34,6 +34,8 @@ type raftGroup interface {
 	ReportCorruption(err error)
 	SetUnreadable(isUnreadable bool)
 	GetMembership() directory.Membership
+	GetReplicaID() directory.ReplicaID
+	GetLaggingVoters() []directory.ReplicaID
 	CanSplit() bool
 	NewChildID() directory.GroupID
 	CreateChild(split directory.Split) *multiraft.Child

@@ -64,6 +64,9 @@ type Config struct {
 	// ShouldPauseAppends, if set, reports whether follower has no space for entries, and its group needs none
 	// of its acknowledgements. It runs on the loop, for each append.
 	ShouldPauseAppends func(follower *Group) bool
+	// ShouldDeferCopy, if set, reports whether follower, which is intact but behind the log of its leader, must start no
+	// copy yet. It runs on the loop.
+	ShouldDeferCopy func(follower *Group) bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
 	// WasRestored is set if the data directory was a copy at an earlier start, and has been accepted since.

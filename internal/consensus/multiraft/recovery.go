@@ -173,6 +173,7 @@ func (r *recovery) handleTick(now time.Duration) {
 		r.runningCopy.SetClass(class)
 		r.cancelSlowCopy(class, now)
 	case g.machine != nil && !r.isBehindOffer() && !r.isDegraded():
+	case g.machine != nil && !r.isDegraded() && g.host.config.ShouldDeferCopy != nil && g.host.config.ShouldDeferCopy(g):
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
 	case g.admission.needsFloors() || g.mustKeepKeys(nil):
 	case g.getStorageState() == storageUnloaded && r.failureCount%2 == 0:

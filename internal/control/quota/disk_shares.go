@@ -12,8 +12,9 @@ import (
 )
 
 // A quota counts only live rows, but overwrites add history. Each node therefore compares the files of a prefix with its
-// own free space. While they exceed the share of the prefix, it tells the voters of those cells to refuse puts. The disk
-// thus never fills for the other prefixes, whether the node leads, follows or mirrors these cells.
+// own free space. While they exceed the share of the prefix, it tells the voters of those cells. As for a full disk, a cell
+// refuses puts if that node leads it, or if it has no majority without such nodes. Otherwise its leader lets the follower or
+// the mirror pause. The disk thus never fills for the other prefixes.
 
 const (
 	// The files of a prefix may take fileAllowanceFactor times its quota, which the bases of its live rows can need. Beyond
@@ -23,11 +24,18 @@ const (
 	diskRefusalDuration = 2 * callTimeout
 )
 
-// exceedsDiskShare reports whether prefix may not hold fileBytes on this node. The empty prefix has no neighbours.
-func (s *Service) exceedsDiskShare(prefix string, fileBytes int64) bool {
-	quotaBytes := s.limits.bytesByPrefix[prefix]
+// diskUsage is the size of the local replicas of a prefix.
+type diskUsage struct {
+	fileBytes int64
+	// missedBytes is what the paused replicas would add by catching up.
+	missedBytes int64
+}
+
+// exceedsDiskShare reports whether prefix may not have usage on this node. The empty prefix has no neighbours.
+func (s *Service) exceedsDiskShare(prefix string, usage diskUsage) bool {
+	quotaBytes, fileBytes := s.limits.bytesByPrefix[prefix], usage.fileBytes+usage.missedBytes
 	return prefix != "" && quotaBytes > 0 && fileBytes/fileAllowanceFactor > quotaBytes &&
-		fileBytes-fileAllowanceFactor*quotaBytes > s.config.GetAvailableBytes()
+		fileBytes-fileAllowanceFactor*quotaBytes > s.config.GetAvailableBytes()-usage.missedBytes
 }
 
 // checkDiskShares measures the prefixes whose files may exceed their share. sizes holds all local replicas.
@@ -35,52 +43,79 @@ func (s *Service) checkDiskShares(sizes []replica.CellSize) {
 	if s.pendingMeasurementCount > 0 || s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
 		return
 	}
-	maxFileBytes, cells := make(map[string]int64), make(map[string][]directory.GroupID)
+	maxUsages, cells := make(map[string]diskUsage), make(map[string][]directory.GroupID)
 	for _, cell := range sizes {
 		for _, prefix := range s.limits.listPrefixes(cell.Range) {
-			maxFileBytes[prefix] += cell.FileBytes
+			leaderFileBytes, _ := s.config.Replicas.GetDiskSharePause(cell.ID)
+			usage := maxUsages[prefix]
+			maxUsages[prefix] = diskUsage{fileBytes: usage.fileBytes + cell.FileBytes, missedBytes: usage.missedBytes + leaderFileBytes}
 			cells[prefix] = append(cells[prefix], cell.ID)
 		}
 	}
 	for _, prefix := range slices.Sorted(maps.Keys(cells)) {
-		if s.exceedsDiskShare(prefix, maxFileBytes[prefix]) {
+		if s.exceedsDiskShare(prefix, maxUsages[prefix]) {
 			s.enforceDiskShare(prefix, cells[prefix])
 		}
 	}
 }
 
-// enforceDiskShare measures cells, which are the local ones of prefix, and notifies their voters of an excess.
-func (s *Service) enforceDiskShare(prefix string, cells []directory.GroupID) {
-	fileBytes, remainingCount, requests := int64(0), len(cells), make(map[directory.NodeID][]byte)
-	s.pendingMeasurementCount++
+// measureCells calls visit with the result of Manager.MeasureFiles for each of cells, and then done. Both run on Config.Loop.
+func (s *Service) measureCells(
+	cells []directory.GroupID, visit func(cell directory.GroupID, sizeBytes int64, voters []directory.NodeID), done func(),
+) {
+	remainingCount := len(cells)
+	if remainingCount == 0 {
+		done()
+	}
 	for _, cell := range cells {
 		s.config.Replicas.MeasureFiles(cell, func(sizeBytes int64, voters []directory.NodeID) {
 			s.config.Loop.Post(func() {
-				fileBytes += sizeBytes
-				for _, voter := range voters {
-					requests[voter] = codec.AppendUint(requests[voter], uint64(cell))
-				}
+				visit(cell, sizeBytes, voters)
 				remainingCount--
-				if remainingCount > 0 {
-					return
-				}
-				s.pendingMeasurementCount--
-				if s.exceedsDiskShare(prefix, fileBytes) {
-					s.sendDiskRefusals(prefix, requests)
+				if remainingCount == 0 {
+					done()
 				}
 			})
 		})
 	}
 }
 
-// sendDiskRefusals sends prefix to each node, followed by its encoded cells. The next round repeats a failed call.
+// enforceDiskShare measures cells, which are the local ones of prefix, and notifies their voters of an excess.
+func (s *Service) enforceDiskShare(prefix string, cells []directory.GroupID) {
+	usage, requests := diskUsage{}, make(map[directory.NodeID][]byte)
+	s.pendingMeasurementCount++
+	s.measureCells(cells, func(cell directory.GroupID, sizeBytes int64, voters []directory.NodeID) {
+		leaderFileBytes, _ := s.config.Replicas.GetDiskSharePause(cell)
+		usage.fileBytes += sizeBytes
+		usage.missedBytes += max(0, leaderFileBytes-sizeBytes)
+		for _, voter := range voters {
+			requests[voter] = codec.AppendUint(requests[voter], uint64(cell))
+		}
+	}, func() {
+		s.pendingMeasurementCount--
+		if s.exceedsDiskShare(prefix, usage) {
+			s.sendDiskRefusals(prefix, requests)
+		}
+	})
+}
+
+// sendDiskRefusals sends prefix to each node, followed by its encoded cells. The response has the ID and the size of each
+// cell whose local replica may pause. The next round repeats a failed call.
 func (s *Service) sendDiskRefusals(prefix string, encodedCells map[directory.NodeID][]byte) {
 	for _, node := range slices.Sorted(maps.Keys(encodedCells)) {
 		request := append(codec.AppendBytes(nil, []byte(prefix)), encodedCells[node]...)
-		s.config.Endpoint.Call(node, peer.MethodRefuseHistory, request, callTimeout, func([]byte, error) {})
+		s.config.Endpoint.Call(node, peer.MethodRefuseHistory, request, callTimeout, func(response []byte, err error) {
+			for reader := codec.NewReader(response); err == nil && reader.HasMore(); {
+				cell, leaderFileBytes := directory.GroupID(reader.ReadUint()), reader.ReadInt()
+				if err = reader.Err(); err == nil {
+					s.config.Replicas.PauseForDiskShare(cell, leaderFileBytes, diskRefusalDuration)
+				}
+			}
+		})
 	}
 }
 
+// serveDiskRefusal runs on Config.Loop.
 func (s *Service) serveDiskRefusal(from directory.NodeID, request []byte, respond func([]byte, error)) {
 	reader, nodeName := codec.NewReader(request), ""
 	if node := s.config.GetDirectory().GetNode(from); node != nil {
@@ -90,8 +125,14 @@ func (s *Service) serveDiskRefusal(from directory.NodeID, request []byte, respon
 		"the history of the prefix %q exceeds %d times its quota by more than the free disk space of node %q; wait until it "+
 			"expires, shorten the retention, delete pins, or raise the quota with `cutline rule set --quota`",
 		reader.ReadBytes(), fileAllowanceFactor, nodeName)
+	var pausedCells []directory.GroupID
 	for reader.HasMore() {
-		s.config.Replicas.RefuseHistory(directory.GroupID(reader.ReadUint()), refusal, diskRefusalDuration)
+		if cell := directory.GroupID(reader.ReadUint()); s.config.Replicas.RefuseHistory(cell, from, refusal, diskRefusalDuration) {
+			pausedCells = append(pausedCells, cell)
+		}
 	}
-	respond(nil, reader.Err())
+	var response []byte
+	s.measureCells(pausedCells, func(cell directory.GroupID, sizeBytes int64, _ []directory.NodeID) {
+		response = codec.AppendInt(codec.AppendUint(response, uint64(cell)), sizeBytes)
+	}, func() { respond(response, reader.Err()) })
 }

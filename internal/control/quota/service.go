@@ -56,7 +56,9 @@ func Start(config Config) *Service {
 	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetDirectory(), config.GetElapsed())) })
 	})
-	config.Endpoint.Serve(peer.MethodRefuseHistory, s.serveDiskRefusal)
+	config.Endpoint.Serve(peer.MethodRefuseHistory, func(from directory.NodeID, request []byte, respond func([]byte, error)) {
+		config.Loop.Post(func() { s.serveDiskRefusal(from, request, respond) })
+	})
 	config.Loop.Post(s.UpdateLimits)
 	return s
 }

@@ -71,3 +71,114 @@ func TestFilesFromBeforeSplitDoNotCountAgainstPrefix(t *testing.T) {
 		s.requireAcknowledged(s.putRandomValue(prefix+"key", shareValueBytes, s.Nodes...))
 	})
 }
+
+// overwriteKey puts values of totalBytes to one key of prefix, and returns the size of the acknowledged ones.
+func (s *scenario) overwriteKey(prefix string, totalBytes int, gateway *Node) (acceptedBytes int) {
+	for range totalBytes / shareValueBytes {
+		if s.putRandomValue(prefix+"key", shareValueBytes, gateway).Outcome == checker.OutcomeOK {
+			acceptedBytes += shareValueBytes
+		}
+		s.Scheduler.RunFor(50 * time.Millisecond)
+	}
+	return acceptedBytes
+}
+
+func (s *scenario) requireDiskSpaceForOthers(limited *Node) {
+	freeBytes := limited.GetRunning().GetUsage().DiskFreeBytes - shareReserveBytes
+	s.require(freeBytes > shareFreeBytes/4, "overwrites leave %d of %d bytes; expected about half", freeBytes, shareFreeBytes)
+}
+
+func TestFullFollowerOrMirrorDoesNotStopPutsOfPrefix(t *testing.T) {
+	for _, role := range []string{"follower", "mirror"} {
+		for _, freeBytes := range []int64{shareReserveBytes / 2, shareReserveBytes + shareFreeBytes/8} {
+			t.Run(fmt.Sprint(role, "-", freeBytes), func(t *testing.T) {
+				options := newDiskShareOptions()
+				options.RegionCount = 3
+				runSeeds(t, options, func(s *scenario) {
+					s.StopLoad()
+					if role == "mirror" {
+						s.MirrorPrefix("r02", "r01")
+					}
+					prefix := s.startLimitedPrefix(0)
+					s.setQuota(prefix, 2*shareValueBytes)
+					cell := s.FindCell([]byte(prefix)).ID
+					leader, followers := s.getRoles(cell)
+					limited := followers[0]
+					if role == "mirror" {
+						limited = s.findMirror(cell)
+					}
+					s.overwriteKey(prefix, shareFreeBytes/2, leader)
+					limited.SetDiskCapacity(freeBytes)
+					s.Scheduler.RunFor(time.Second)
+					acceptedBytes := s.overwriteKey(prefix, shareFreeBytes/4, leader)
+					s.require(acceptedBytes == shareFreeBytes/4, "the prefix accepts %d of %d bytes", acceptedBytes, shareFreeBytes/4)
+				})
+			})
+		}
+	}
+}
+
+func TestPrefixRefusesPutsWithoutMajorityWithinDiskShare(t *testing.T) {
+	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		for _, limited := range followers {
+			limited.SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+		}
+		acceptedBytes := s.overwriteKey(prefix, 2*shareFreeBytes, leader)
+		s.require(acceptedBytes > shareFreeBytes/4 && acceptedBytes < shareFreeBytes, "the prefix accepts %d bytes", acceptedBytes)
+		for _, limited := range followers {
+			s.requireDiskSpaceForOthers(limited)
+		}
+		s.requireAcknowledged(s.deleteKey(prefix+"key", leader))
+	})
+}
+
+// pauseFollowerOfPrefix writes for several retention windows, each of which exceeds the share on the first follower.
+func (s *scenario) pauseFollowerOfPrefix() (prefix string, leader *Node, followers []*Node) {
+	s.StopLoad()
+	prefix = s.startLimitedPrefix(0)
+	s.setQuota(prefix, 2*shareValueBytes)
+	leader, followers = s.getRoles(s.FindCell([]byte(prefix)).ID)
+	followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+	for range 16 {
+		acceptedBytes := s.overwriteKey(prefix, shareFreeBytes/4, leader)
+		s.require(acceptedBytes == shareFreeBytes/4, "the prefix accepts %d of %d bytes", acceptedBytes, shareFreeBytes/4)
+		s.requireDiskSpaceForOthers(followers[0])
+	}
+	s.require(len(leader.GetGroup(s.FindCell([]byte(prefix)).ID).GetLaggingVoters()) == 1, "the follower has not paused")
+	return prefix, leader, followers
+}
+
+func TestFollowerThatPausedForDiskShareResumes(t *testing.T) {
+	options := newDiskShareOptions()
+	options.Retention = 10 * time.Second
+	t.Run("expired history", func(t *testing.T) {
+		runSeeds(t, options, func(s *scenario) {
+			prefix, leader, _ := s.pauseFollowerOfPrefix()
+			group := leader.GetGroup(s.FindCell([]byte(prefix)).ID)
+			s.WaitUntil(RecoveryTimeout, "the follower has caught up", func() bool { return len(group.GetLaggingVoters()) == 0 })
+		})
+	})
+	for _, fault := range []string{"dead leader", "dead follower", "broken link"} {
+		t.Run(fault, func(t *testing.T) {
+			runSeeds(t, options, func(s *scenario) {
+				prefix, leader, followers := s.pauseFollowerOfPrefix()
+				switch fault {
+				case "dead leader":
+					leader.Kill()
+				case "dead follower":
+					followers[1].Kill()
+				default:
+					s.blockLinks([]*Node{leader}, followers[1:])
+				}
+				start := s.Scheduler.GetTime()
+				s.requireAcknowledged(s.deleteKey(prefix+"key", followers[0]))
+				elapsed := s.Scheduler.GetTime() - start
+				s.require(elapsed < failoverTimeout, "the delete takes %v; expected less than %v", elapsed, failoverTimeout)
+			})
+		})
+	}
+}
