@@ -32,5 +32,5 @@
 //
 // A command that holds locks waits only for a transaction of lower Priority, and otherwise aborts (wait-die). No
 // cycle of transactions that wait for locks can therefore form. The same rule covers a Prepare that waits behind a
-// write: it aborts if that write waits for an older transaction, and its next attempt waits before it takes any lock.
+// write: if that write waits for an older transaction, the Prepare passes it or aborts.
 package twophase

@@ -56,7 +56,7 @@ const (
 	// CommitFailure states that the intents must apply FailureBranch.
 	CommitFailure
 	// Aborted is NoWrites for an attempt without a response. Result.next_key is the key that caused the abort.
-	// Result.row is set if a write has only reserved that key, for which a Prepare with IsOnlyPrepare would wait.
+	// Result.row is set if a write has only reserved that key.
 	Aborted
 	// AlreadyCommitted answers a Prepare without a vote or an intent, because the cell has applied an earlier attempt of
 	// the request. It needs directory.FeatureLevelCorrectedApply.

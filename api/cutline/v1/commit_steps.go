@@ -69,3 +69,12 @@ func (t *TxnRequest) validateHomeKey(homeKey []byte) *Error {
 
 // IsKeyLocked reports whether e refuses an operation that has waited for a transaction across key groups.
 func (e *Error) IsKeyLocked() bool { return e.GetReason() == ErrorReason_ERROR_REASON_KEY_LOCKED }
+
+// SetTxnStartTime stores in o, a Prepare, the cluster time at which its coordinator has started. It is not logged.
+// Limit holds the low 32 bits of the milliseconds, and is 0 from a node of release 0.4.
+func (o *Operation) SetTxnStartTime(clusterTime int64) { o.Limit = uint32(clusterTime / 1000) }
+
+// HasTxnStartedBefore reports whether the argument of SetTxnStartTime is known and before clusterTime.
+func (o *Operation) HasTxnStartedBefore(clusterTime int64) bool {
+	return o.Limit != 0 && int32(uint32(clusterTime/1000)-o.Limit) > 0
+}

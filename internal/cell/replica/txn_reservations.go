@@ -35,6 +35,8 @@ type reservation struct {
 	// priority is that of such a step.
 	priority  twophase.Priority
 	timeoutAt time.Duration
+	// createdAt is a cluster time.
+	createdAt int64
 }
 
 func (v *reservation) overlapsAccess(access cutlinev1.TxnAccess) bool {
@@ -96,6 +98,7 @@ func (r *replica) reserveWrittenKeys(write *cutlinev1.Operation, lock twophase.L
 		ranges = append(ranges, twophase.GetKeys(cutlinev1.TxnAccess{Key: bytes.Clone(access.Key), End: bytes.Clone(access.End)}))
 	}
 	added := reservation{keys: keyspace.NewSet(ranges), requestID: write.RequestId, admitsWriters: isStep}
+	added.createdAt, _ = r.config.Clock.GetClusterTime()
 	if isStep {
 		added.priority = getStepPriority(write)
 	}
@@ -157,7 +160,7 @@ func (r *replica) updateReservations(now time.Duration) {
 	for _, key := range r.cell.ListLockedDueKeys(clusterTime, maxReservationCount/2) {
 		access := cutlinev1.TxnAccess{Key: key, IsWrite: true}
 		if lock, _ := r.cell.GetCommitState().FindConflict(access); !r.isInDoubt(lock.Holder) {
-			queue.addReservation(reservation{keys: keyspace.Set{keyspace.NewKeyRange(key)}}, now)
+			queue.addReservation(reservation{keys: keyspace.Set{keyspace.NewKeyRange(key)}, createdAt: clusterTime}, now)
 		}
 	}
 }
@@ -217,8 +220,17 @@ func (r *replica) isReservedBehindOlderTxn(step *cutlinev1.Operation, accesses [
 	})
 }
 
+// precedesReservations reports whether the transaction of step, a Prepare with accesses, has started before each
+// reservation of its keys. Finitely many have, so they starve no write.
+func (q *lockQueue) precedesReservations(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
+	return !slices.ContainsFunc(q.reservations, func(existing reservation) bool {
+		return !step.HasTxnStartedBefore(existing.createdAt) && existing.findBlockedKey(accesses) != nil
+	})
+}
+
 // yieldToReservation reports whether it has taken over attempt, a Prepare, because it would lock a reserved key. It lets
-// a repeated Prepare pass. It aborts one whose transaction may hold other locks, if it would wait for an older one.
+// a repeated Prepare pass. One whose transaction may hold other locks never waits for an older one: it passes
+// the reservations that are newer than its transaction, and otherwise aborts.
 func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	step := attempt.Operation
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted || len(r.txns.locks.reservations) == 0 {
@@ -237,6 +249,9 @@ func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	case !prepare.IsOnlyPrepare && r.conflictsWithOlderTxn(step, accesses):
 		attempt.finishWithResult(abort)
 	case !prepare.IsOnlyPrepare && r.isReservedBehindOlderTxn(step, accesses):
+		if r.txns.locks.precedesReservations(step, accesses) {
+			return false
+		}
 		abort.Row = &cutlinev1.Row{Key: abort.NextKey}
 		attempt.finishWithResult(abort)
 	default:

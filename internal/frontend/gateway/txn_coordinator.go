@@ -33,8 +33,6 @@ type coordinatorPhase uint8
 const (
 	// phaseProbing reads from a home that may be unreachable. Each Prepare would otherwise leave more keys in doubt.
 	phaseProbing coordinatorPhase = iota
-	// phasePreparingFirst prepares only coordinator.firstPartIndex.
-	phasePreparingFirst
 	phasePreparing
 	phaseDeciding
 	// phaseInquiring asks the home for the response of an earlier attempt, before a final failure.
@@ -57,9 +55,8 @@ type coordinator struct {
 	claim        keyClaim
 	// stepTimeout is the constant of that name, or slowStepTimeout after an attempt that was too slow for it.
 	stepTimeout time.Duration
-	// firstPartIndex, unless 0, is the part whose Prepare a reservation has aborted. The next attempts prepare it before
-	// the others, so that it can wait.
-	firstPartIndex int
+	// startTime is a cluster time.
+	startTime int64
 	// finalFailure is the result of the call unless the home has a response. It is set for phaseInquiring.
 	finalFailure *cutlinev1.Error
 
@@ -77,8 +74,6 @@ type coordinatedAttempt struct {
 	id    twophase.AttemptID
 	phase coordinatorPhase
 	home  *homeCell
-	// preparedPartIndex is the part of phasePreparingFirst, or 0.
-	preparedPartIndex int
 	// pendingCount is the number of steps of phase without a result.
 	pendingCount int
 	// lockedKeys has the key of each part that may hold an intent.
@@ -130,7 +125,7 @@ func (f *FrontEnd) startCoordinator(c *call, plan *twophase.Plan, floor int64) {
 	}
 	f.txns.sizeBytes += c.getSizeBytes()
 	t := &coordinator{front: f, call: c, floor: max(floor, operation.AfterRevision), delayLimit: minAttemptDelay}
-	t.stepTimeout = stepTimeout
+	t.stepTimeout, t.startTime = stepTimeout, f.clusterTime
 	t.continueTask = t.finishPhase
 	t.claim = newKeyClaim(plan)
 	t.decide = twophase.Decide{
@@ -195,8 +190,11 @@ func (t *coordinator) startStep(stepType cutlinev1.OperationType, partIndex int,
 		// The leader of a Prepare leaves its intent to this coordinator for as long.
 		f.txns.step.TimeoutMs = uint32(t.stepTimeout.Milliseconds())
 	}
+	if stepType == cutlinev1.OperationPrepare {
+		f.txns.step.SetTxnStartTime(t.startTime)
+	}
 	timeout := t.stepTimeout
-	if stepType == cutlinev1.OperationPrepare && (len(t.parts) == 2 || t.attempt.phase == phasePreparingFirst) {
+	if stepType == cutlinev1.OperationPrepare && len(t.parts) == 2 {
 		timeout = slowStepTimeout // No other part is locked meanwhile.
 	}
 	caller := Caller{Receiver: t, Tag: uint64(partIndex), Connection: t.call.caller.Connection}
@@ -209,24 +207,9 @@ func (t *coordinator) prepareParts() {
 		t.sendDecide()
 		return
 	}
-	if t.firstPartIndex == 0 {
-		t.prepareRemainingParts()
-		return
-	}
-	prepare, _ := twophase.DecodePrepare(t.parts[t.firstPartIndex].prepare) // startCoordinator has encoded it.
-	prepare.IsOnlyPrepare = true
-	t.attempt.preparedPartIndex = t.firstPartIndex
-	t.startPhase(phasePreparingFirst, 1)
-	t.startStep(cutlinev1.OperationPrepare, t.firstPartIndex, prepare.Encode(), 0)
-}
-
-func (t *coordinator) prepareRemainingParts() {
-	preparedPartIndex := t.attempt.preparedPartIndex
-	t.startPhase(phasePreparing, len(t.parts)-1-min(preparedPartIndex, 1))
+	t.startPhase(phasePreparing, len(t.parts)-1)
 	for index := 1; index < len(t.parts); index++ {
-		if index != preparedPartIndex {
-			t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
-		}
+		t.startStep(cutlinev1.OperationPrepare, index, t.parts[index].prepare, 0)
 	}
 }
 
@@ -255,7 +238,7 @@ func (t *coordinator) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	switch {
 	case attempt.phase == phaseDeciding || attempt.phase == phaseInquiring:
 		attempt.answer = result.CloneVT()
-	case attempt.phase == phasePreparingFirst || attempt.phase == phasePreparing:
+	case attempt.phase == phasePreparing:
 		t.recordVote(int(tag), result)
 	case result.Error != nil:
 		attempt.recordFailure(result.Error)
@@ -275,7 +258,7 @@ func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 		attempt.recordConflict(result.NextKey)
 		if result.Row != nil {
 			// The other coordinators of the key need not take turns for a reservation.
-			t.firstPartIndex, attempt.conflictKey = partIndex, nil
+			attempt.conflictKey = nil
 		}
 		return
 	}
@@ -372,8 +355,6 @@ func (t *coordinator) finishPhase() {
 		t.abortAttempt()
 	case attempt.phase == phaseProbing:
 		t.front.txns.claims.acquireClaim(t)
-	case attempt.phase == phasePreparingFirst:
-		t.prepareRemainingParts()
 	default:
 		t.sendDecide()
 	}

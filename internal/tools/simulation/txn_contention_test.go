@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 )
 
 // countContendedCommits returns how many transactions callerCount closed loops commit in one second. Each increments
@@ -123,5 +124,30 @@ func TestContinuousTransactionsStarveNoGet(t *testing.T) {
 		}
 		s.Scheduler.RunFor(2 * getTimeout)
 		s.require(successCount == getCount, "%d of %d gets have succeeded within %v", successCount, getCount, getTimeout)
+	})
+}
+
+func TestTwoPhaseWritesOfManyComparedKeysStarveNoTxn(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		const keyCount, maxDuration = 12, 4 * time.Second
+		formatKey := func(index int) string { return fmt.Sprint([]string{s.partKey, s.homeKey}[index%2], "-compared", index) }
+		stopWrites := s.startClosedLoops(keyCount, []*Node{s.partNodes[0], s.homeNodes[0]}, func(caller int) *cutlinev1.Operation {
+			return buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, formatKey(caller))
+		})
+		startedAt := make([]time.Duration, 16)
+		stopTxns := s.startClosedLoops(len(startedAt), s.Nodes, func(caller int) *cutlinev1.Operation {
+			now := s.Scheduler.GetTime()
+			s.require(startedAt[caller] == 0 || now-startedAt[caller] < maxDuration, "a transaction took %v", now-startedAt[caller])
+			startedAt[caller] = now
+			txn := client.Txn{Then: []client.Op{client.OpIncrement(fmt.Sprint(s.homeKey, caller), 1)}}
+			for index := range keyCount {
+				txn.Then = append(txn.Then, client.OpGet(formatKey(index)))
+			}
+			operation, _ := txn.BuildOperation()
+			return operation
+		})
+		s.Scheduler.RunFor(12 * time.Second)
+		stopTxns()
+		stopWrites()
 	})
 }
