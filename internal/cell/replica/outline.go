@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/muralto/cutline/internal/cell"
@@ -97,14 +96,11 @@ func (o *Outline) ApplyMerge(data []byte) {
 	}
 }
 
-// ApplySplit narrows o by a committed split entry, and returns the child. An Outline has no key groups, which can
-// reject a split, so childExists must confirm it. childID is 0 if the entry has no effect.
-func (o *Outline) ApplySplit(
-	entry []byte, childExists func(directory.GroupID) bool,
-) (childID directory.GroupID, child Outline) {
+// ApplySplit narrows o by a committed split entry, and returns the child. children is the result of ReplaySplits for
+// the log of entry. childID is 0 if the entry has no effect.
+func (o *Outline) ApplySplit(entry []byte, children Children) (childID directory.GroupID, child Outline) {
 	_, split, err := cell.DecodeSplitEntry(entry)
-	isInside := o.Keys.Contains(split.Key) && !bytes.Equal(split.Key, o.Keys.Start)
-	if err != nil || split.Child == 0 || !isInside || !childExists(split.Child) {
+	if err != nil || children[split.Child] == nil {
 		return 0, Outline{}
 	}
 	child = *o

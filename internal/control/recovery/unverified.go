@@ -52,7 +52,7 @@ func (s *Service) describeInspected(
 		index = len(report.Replicas)
 		report.Replicas = append(report.Replicas, &replicaReport{ReplicaStatus: multiraft.ReplicaStatus{
 			Group: id, ID: directory.NewChildReplicaID(origin.ID.GetNode()),
-			Membership: origin.Membership.NewChildMembership(),
+			Membership: origin.Membership.NewChildMembership(), NeedsAllVoters: origin.NeedsAllVoters,
 		}})
 	}
 	described := report.Replicas[index]
@@ -78,50 +78,70 @@ func (s *Service) getInspection(id directory.GroupID) *inspection {
 	return result
 }
 
-// inspectGroup adds the cell with id and its descendants to result. inherited is what the split of its parent gives
-// to the cell, and nil if the cell is the subject of result.
-func (s *Service) inspectGroup(result *inspection, id directory.GroupID, inherited *replica.Outline) {
+// inheritance is what the split of its parent gives to a cell.
+type inheritance struct {
+	outline replica.Outline
+	state   *cell.Cell
+}
+
+// inspectGroup adds the cell with id and its descendants to result. inherited is nil if the cell is the subject of
+// result. Otherwise inspectGroup releases its state.
+func (s *Service) inspectGroup(result *inspection, id directory.GroupID, inherited *inheritance) {
 	host, childID := s.config.Host, directory.NewChildReplicaID(s.config.Endpoint.GetNodeID())
 	group := host.GetGroup(id)
 	if group == nil {
-		if inherited != nil && !host.HasRemoved(id, childID) {
-			result.outlines[id] = *inherited
+		if inherited != nil {
+			inherited.state.Release()
+			if !host.HasRemoved(id, childID) {
+				result.outlines[id] = inherited.outline
+			}
 		}
 		return
 	}
 	result.pendingCount++
-	group.InspectUnloadedData(cell.IsLayoutEntry, func(data multiraft.UnloadedData, err error) {
-		outline := inherited
-		if inherited != nil && (data.Store != nil || data.ReplicaID != childID) {
-			// This replica of the child gets nothing from its parent.
-			outline = nil
+	group.InspectUnloadedData(func(proposal []byte) bool { return len(proposal) > 0 }, func(data multiraft.UnloadedData, err error) {
+		var outline *replica.Outline
+		var inheritedState *cell.Cell
+		if inherited != nil {
+			defer inherited.state.Release()
+			// Another replica of the child gets nothing from its parent.
+			if data.Store == nil && data.ReplicaID == childID {
+				outline, inheritedState = &inherited.outline, inherited.state
+			}
 		} else if data.Store != nil {
 			outline = new(replica.Outline)
 			*outline, err = replica.ReadOutline(data.Store)
+		}
+		var children replica.Children
+		if err == nil && outline != nil {
+			children, err = replica.ReplaySplits(data.Store, inheritedState, data.Proposals)
 		}
 		s.config.Loop.Post(func() {
 			result.pendingCount--
 			if err != nil && inherited == nil {
 				result.err = err
 			} else if err == nil && outline != nil {
-				s.replaySplits(result, id, *outline, data.Proposals)
+				s.replaySplits(result, id, *outline, data.Proposals, children)
 			}
 		})
 	})
 }
 
-func (s *Service) replaySplits(result *inspection, id directory.GroupID, outline replica.Outline, entries [][]byte) {
-	childExists := func(child directory.GroupID) bool {
-		cluster := s.config.GetDirectory()
-		return s.config.Host.GetGroup(child) != nil || cluster.FindCellByID(child) != nil ||
-			cluster.FindMergedCell(child) != nil
-	}
+func (s *Service) replaySplits(
+	result *inspection, id directory.GroupID, outline replica.Outline, entries [][]byte, children replica.Children,
+) {
 	for _, entry := range entries {
 		if cell.IsMergeEntry(entry) {
 			outline.ApplyMerge(entry)
-		} else if childID, child := outline.ApplySplit(entry, childExists); childID != 0 {
-			s.inspectGroup(result, childID, &child)
+		} else if !cell.IsSplitEntry(entry) {
+			continue
+		} else if childID, child := outline.ApplySplit(entry, children); childID != 0 {
+			s.inspectGroup(result, childID, &inheritance{outline: child, state: children[childID]})
+			delete(children, childID)
 		}
+	}
+	for _, unused := range children {
+		unused.Release()
 	}
 	result.outlines[id] = outline
 }
