@@ -119,8 +119,11 @@ func (n *Node) describeUnconfirmedCopy() string {
 		return ""
 	}
 	if n.Recovery.IsLossAccepted() {
-		return "runs on a confirmed copy of its data directory, and waits for the recovery of its groups, " +
-			"which starts once all their nodes run and most copies are confirmed"
+		const message = "runs on a confirmed copy of its data directory, and waits for the recovery of its groups, "
+		if failure := n.Recovery.GetCopyRecoveryFailure(); failure != "" {
+			return message + "whose last attempt has failed: " + failure
+		}
+		return message + "which starts once all their nodes run this release and most copies are confirmed"
 	}
 	return fmt.Sprintf("runs on an unconfirmed copy of its data directory, %s, or create a file in its data directory: "+
 		"%s if the later writes may be lost, or %s if the node has not run since the copy",

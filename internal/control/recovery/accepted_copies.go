@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,8 @@ const cutOffsetOrigin = 1_767_225_600_000_000
 // copyRecovery is the state of RecoverAcceptedCopies.
 type copyRecovery struct {
 	isLossAccepted, isRunning atomic.Bool
-	// lastFailure belongs to the running attempt.
-	lastFailure string
+	// lastFailure holds the string of GetCopyRecoveryFailure.
+	lastFailure atomic.Value
 }
 
 // copyReport is zero unless a node runs on a copy that may be outdated.
@@ -39,6 +40,12 @@ type copyReport struct {
 
 // IsLossAccepted reports whether RecoverAcceptedCopies has been called.
 func (s *Service) IsLossAccepted() bool { return s.copies.isLossAccepted.Load() }
+
+// GetCopyRecoveryFailure returns the error of the last attempt of RecoverAcceptedCopies, or "" if it had none.
+func (s *Service) GetCopyRecoveryFailure() string {
+	failure, _ := s.copies.lastFailure.Load().(string)
+	return failure
+}
 
 func (s *Service) buildCopyReport() copyReport {
 	if !s.config.Host.IsUnconfirmedCopy() {
@@ -60,8 +67,7 @@ func (s *Service) RecoverAcceptedCopies(logger *slog.Logger) {
 			next()
 			return
 		}
-		if err.Error() != s.copies.lastFailure {
-			s.copies.lastFailure = err.Error()
+		if s.copies.lastFailure.Swap(err.Error()) != err.Error() {
 			logger.Warn("the groups on confirmed copies cannot be recovered yet", "error", err)
 		}
 		s.copies.isRunning.Store(false)
@@ -77,6 +83,7 @@ func (s *Service) RecoverAcceptedCopies(logger *slog.Logger) {
 		s.config.Root.GetCommittedDirectory(decisionTimeout, func(_ *directory.Directory, err error) {
 			finishStep(err, func() {
 				recoverGroups(&cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}}, func() {
+					s.copies.lastFailure.Store("")
 					s.copies.isRunning.Store(false)
 				})
 			})
@@ -166,7 +173,9 @@ func (s *survey) findProvenEntry(group directory.GroupID) (proven provenEntry, i
 		}
 	}
 	return proven, slices.ContainsFunc(s.replicas[group], func(holder *replicaReport) bool {
-		return holder.NeedsAllVoters && endsAfter(holder, proven) && holder.CommitIndex < proven.Index
+		// An earlier release ignores the call, and each repetition would restart the inspections of all nodes.
+		acceptsCall := s.reports[holder.ID.GetNode()].FeatureLevel >= directory.FeatureLevelCorrectedApply
+		return acceptsCall && holder.NeedsAllVoters && endsAfter(holder, proven) && holder.CommitIndex < proven.Index
 	})
 }
 
@@ -180,13 +189,20 @@ func (s *Service) commitProvenEntries(entries []provenEntry) {
 	clear(s.inspections)
 }
 
+// checkCutOffsetSupport returns an error if a new epoch of the root would get no cut offset. Each restore of the same
+// copies would then repeat the same cut numbers.
+func (s *survey) checkCutOffsetSupport() error {
+	if s.buildEpochDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply {
+		return nil
+	}
+	return newUnavailableError("the nodes %s run an earlier release, or did when they last answered; start them with this one",
+		strings.Join(s.listOutdatedNodes(), ", "))
+}
+
 // computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier recovery that no survivor
 // knows, as on the same copies, has had the same epoch. The offset grows faster than that root can have published cuts.
 func (s *survey) computeCutOffset(now int64) uint64 {
 	const microsecondsPerNumber = 2000
-	if s.cluster.FeatureLevel < directory.FeatureLevelCorrectedApply {
-		return 0
-	}
 	// After a long downtime, cluster time continues from the last record, which is the same in each start of a copy.
 	_, wallTime := s.findMedianTimes()
 	now = max(now, wallTime)

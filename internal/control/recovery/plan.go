@@ -109,14 +109,31 @@ func (s *survey) planRoot(planned *plan) error {
 
 // buildEpochDirectory returns the directory for the source of a new epoch of the root. Below directory.MinPeerFeatureLevel,
 // that epoch could reuse the IDs of lost nodes and principals. The handshake then admits no node of an earlier release,
-// so the recovery enables the level of this one.
+// so the recovery enables the level of this one. It also does so if every node supports that level, because the cut
+// offset needs it, and a root without a majority cannot record an upgrade.
 func (s *survey) buildEpochDirectory() *directory.Directory {
-	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel {
+	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel && len(s.listOutdatedNodes()) > 0 {
 		return s.cluster
 	}
 	cluster := s.cluster.Clone()
 	cluster.FeatureLevel = directory.SupportedFeatureLevel
 	return cluster
+}
+
+// listOutdatedNodes returns the names of the nodes that prevent directory.SupportedFeatureLevel. A silent node has the
+// level that it has last advertised.
+func (s *survey) listOutdatedNodes() (names []string) {
+	for index := range s.cluster.Nodes {
+		node := &s.cluster.Nodes[index]
+		level := node.FeatureLevel
+		if report := s.reports[node.ID]; report != nil {
+			level = report.FeatureLevel
+		}
+		if max(level, s.cluster.FeatureLevel) < directory.SupportedFeatureLevel && (!node.Retired || s.cluster.HasReplicaOn(node.ID)) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // describeRecovered completes described. recovery is nil for a cell that has split off since, and if a recovery of
