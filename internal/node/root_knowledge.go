@@ -54,10 +54,27 @@ func (n *Node) getRootEpoch() directory.Epoch {
 
 // checkRootRecoveries is root.Config.CheckRecoveries.
 func (n *Node) checkRootRecoveries(epoch directory.Epoch) *cutlinev1.Error {
+	refusal := n.buildRootRefusal(epoch)
+	if refusal != nil {
+		n.queryRootEpoch(epoch)
+	}
+	return refusal
+}
+
+func (n *Node) describeUnconfirmedRoot() string {
+	if group := n.Host.GetGroup(directory.RootGroupID); group != nil && group.GetLeader() == n.endpoint.GetNodeID() {
+		if refusal := n.buildRootRefusal(group.GetMembership().GetEpoch()); refusal != nil {
+			return "reports that " + refusal.Message
+		}
+	}
+	return ""
+}
+
+// buildRootRefusal returns nil unless a recovery may have superseded epoch.
+func (n *Node) buildRootRefusal(epoch directory.Epoch) *cutlinev1.Error {
 	if n.knowsRootRecoveries() && n.GetDirectory().Root.GetEpoch() <= epoch {
 		return nil
 	}
-	n.queryRootEpoch(epoch)
 	const format = "the root accepts no change of pins, rules, grants or namespaces, because it may have been recovered before node %s has started"
 	var silentNames []string
 	for _, id := range n.endpoint.ListSilentRootWitnesses() {

@@ -29,6 +29,7 @@ var warningChecks = []struct {
 	{health.KindDamagedFiles, (*Node).describeDamagedFiles},
 	{health.KindFailingFlushes, (*Node).describeFailingFlushes},
 	{health.KindTxnInDoubt, (*Node).describeTxnsInDoubt},
+	{health.KindUnconfirmedRoot, (*Node).describeUnconfirmedRoot},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.

@@ -1205,11 +1205,13 @@ func (x *GroupRecovery) GetKeysInDoubt() []*KeyRange {
 
 // RecoveryInterval holds the fields of a GroupRecovery with the same names.
 type RecoveryInterval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostAfter     int64                  `protobuf:"varint,1,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
-	LostThrough   int64                  `protobuf:"varint,2,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LostAfter      int64                  `protobuf:"varint,1,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	LostThrough    int64                  `protobuf:"varint,2,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	SourceRevision int64                  `protobuf:"varint,3,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	KeysInDoubt    []*KeyRange            `protobuf:"bytes,4,rep,name=keys_in_doubt,json=keysInDoubt,proto3" json:"keys_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryInterval) Reset() {
@@ -1254,6 +1256,20 @@ func (x *RecoveryInterval) GetLostThrough() int64 {
 		return x.LostThrough
 	}
 	return 0
+}
+
+func (x *RecoveryInterval) GetSourceRevision() int64 {
+	if x != nil {
+		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *RecoveryInterval) GetKeysInDoubt() []*KeyRange {
+	if x != nil {
+		return x.KeysInDoubt
+	}
+	return nil
 }
 
 type RecoverResponse struct {
@@ -1582,11 +1598,13 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\x126\n" +
 	"\x17source_checkpoint_count\x18\x12 \x01(\rR\x15sourceCheckpointCount\x12'\n" +
 	"\x0fsource_revision\x18\x10 \x01(\x03R\x0esourceRevision\x128\n" +
-	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"T\n" +
+	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"\xb7\x01\n" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
-	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\xb6\x02\n" +
+	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\x12'\n" +
+	"\x0fsource_revision\x18\x03 \x01(\x03R\x0esourceRevision\x128\n" +
+	"\rkeys_in_doubt\x18\x04 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"\xb6\x02\n" +
 	"\x0fRecoverResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.cutline.v1.GroupRecoveryR\x06groups\x12!\n" +
 	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\x12%\n" +
@@ -1669,30 +1687,31 @@ var file_cutline_v1_placement_proto_depIdxs = []int32{
 	0,  // 4: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
 	18, // 5: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
 	23, // 6: cutline.v1.GroupRecovery.keys_in_doubt:type_name -> cutline.v1.KeyRange
-	17, // 7: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	21, // 8: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	20, // 9: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
-	3,  // 10: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 11: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 12: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 13: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 14: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
-	12, // 15: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	14, // 16: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	16, // 17: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 18: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 19: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 20: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 21: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 22: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
-	13, // 23: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	15, // 24: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	19, // 25: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 7: cutline.v1.RecoveryInterval.keys_in_doubt:type_name -> cutline.v1.KeyRange
+	17, // 8: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	21, // 9: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	20, // 10: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 11: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 12: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 13: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 14: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 15: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
+	12, // 16: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	14, // 17: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	16, // 18: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 19: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 20: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 21: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 22: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 23: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
+	13, // 24: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	15, // 25: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	19, // 26: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }

@@ -35,6 +35,7 @@ const (
 	KindDamagedFiles    Kind = "damaged_files"
 	KindFailingFlushes  Kind = "failing_flushes"
 	KindTxnInDoubt      Kind = "transactions_in_doubt"
+	KindUnconfirmedRoot Kind = "unconfirmed_root"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

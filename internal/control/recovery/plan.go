@@ -146,18 +146,21 @@ func (s *survey) describeRecovered(
 		described.Source = s.cluster.GetNode(recovery.SourceNode).Name
 	}
 	if last := len(intervals) - 1; last >= 0 {
-		described.LostAfter, described.LostThrough = intervals[last].After, intervals[last].Through
-		described.EarlierIntervals = convertIntervals(intervals[:last])
-		for _, keys := range intervals[last].InDoubt {
-			described.SourceRevision = intervals[last].SourceRevision
-			described.KeysInDoubt = append(described.KeysInDoubt, &cutlinev1.KeyRange{Start: keys.Start, End: keys.End})
-		}
+		messages := convertIntervals(intervals)
+		described.LostAfter, described.LostThrough = messages[last].LostAfter, messages[last].LostThrough
+		described.SourceRevision, described.KeysInDoubt = messages[last].SourceRevision, messages[last].KeysInDoubt
+		described.EarlierIntervals = messages[:last]
 	}
 }
 
 func convertIntervals(intervals []directory.LostInterval) (messages []*cutlinev1.RecoveryInterval) {
 	for _, lost := range intervals {
-		messages = append(messages, &cutlinev1.RecoveryInterval{LostAfter: lost.After, LostThrough: lost.Through})
+		message := &cutlinev1.RecoveryInterval{LostAfter: lost.After, LostThrough: lost.Through}
+		for _, keys := range lost.InDoubt {
+			message.SourceRevision = lost.SourceRevision
+			message.KeysInDoubt = append(message.KeysInDoubt, &cutlinev1.KeyRange{Start: keys.Start, End: keys.End})
+		}
+		messages = append(messages, message)
 	}
 	return messages
 }

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 func newMembership(generation uint32, nodes ...directory.NodeID) directory.Membership {
@@ -142,5 +143,17 @@ func TestOnlyStartOfSilentNodeFailsPendingRecovery(t *testing.T) {
 		if (err != nil) != isRefused {
 			t.Errorf("the start of node %d has the error %v", id, err)
 		}
+	}
+}
+
+func TestEarlierIntervalKeepsItsKeysInDoubt(t *testing.T) {
+	inDoubt := keyspace.Range{Start: []byte("a"), End: []byte("b")}
+	described := new(cutlinev1.GroupRecovery)
+	new(survey).describeRecovered(described, nil, []directory.LostInterval{
+		{After: 1, SourceRevision: 5, Through: 10, InDoubt: []keyspace.Range{inDoubt}}, {After: 20, Through: 30},
+	})
+	earlier := described.EarlierIntervals[0]
+	if earlier.SourceRevision != 5 || len(earlier.KeysInDoubt) != 1 || string(earlier.KeysInDoubt[0].End) != "b" || len(described.KeysInDoubt) != 0 {
+		t.Errorf("the recovery is {%v}; expected source_revision 5 and the keys %v only in the earlier interval", described, inDoubt)
 	}
 }

@@ -195,3 +195,20 @@ func TestStatusNamesCorruptCutLogUntilItsRepair(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusWarnsWhileRootRefusesChanges(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		const warning = "reports that the root accepts no change .* --stopped"
+		silentNodes := s.ListRegionNodes(2)
+		startSilentNodes := cutPower(silentNodes)
+		restartNodes(excludeNodes(s.Nodes, silentNodes...)...)
+		s.waitForPut(RecoveryTimeout, "r00/key", s.ListRegionNodes(0)...)
+		s.requireRootRefusesChanges("refused", s.Nodes[0])
+		s.waitForWarnings(s.Nodes[0], warning)
+		startSilentNodes()
+		s.waitForHealth()
+		status := s.waitForWarnings(s.Nodes[0])
+		s.require(!hasWarning(status, warning), "the warnings are %q", status.Warnings)
+	})
+}
