@@ -86,7 +86,10 @@ func (o *globalOptions) printAuditGap(gap *cutlinev1.AuditGap) error {
 		{"type", "gap"}, {"principal", gap.Principal}, {"kind", gap.Kind}, {"record_count", gap.RecordCount},
 		{"last_number", gap.LastNumber}, {"last_time", gap.LastTime},
 	}
-	return o.printResult(fields, fmt.Sprintf("gap\t%s\t%s\t%s\t%d records through number %d exceeded the size limit",
-		formatTime(gap.LastTime), formatText(cmp.Or(gap.Principal, "-")), formatText(gap.Kind), gap.RecordCount,
-		gap.LastNumber))
+	cause := fmt.Sprintf("%d records through number %d exceeded the size limit", gap.RecordCount, gap.LastNumber)
+	if gap.RecordCount == 0 {
+		cause = fmt.Sprintf("the file of the records through number %d is damaged", gap.LastNumber)
+	}
+	return o.printResult(fields, fmt.Sprintf("gap\t%s\t%s\t%s\t%s",
+		formatTime(gap.LastTime), formatText(cmp.Or(gap.Principal, "-")), formatText(cmp.Or(gap.Kind, "-")), cause))
 }

@@ -49,11 +49,20 @@ func (m *machine) serveListAuditRecords(incoming *request, argument []byte) {
 	m.service.config.ReadWorkers.Post(func() {
 		defer view.Release()
 		if page, err := view.ListRecords(query); err != nil {
-			m.group.GetLoop().Post(func() { incoming.sendError(m.convertLogError(err)) })
+			m.group.GetLoop().Post(func() {
+				m.isArchiveVerified = false
+				incoming.sendError(m.convertLogError(err))
+			})
 		} else {
 			incoming.sendBody(marshalMessage(page))
 		}
 	})
+}
+
+// shouldReplaceCorruptAuditFiles reports whether a file may be corrupt while this replica is the only voter, as after a
+// recovery. No peer can then repair that file, and no new replica can copy the checkpoint.
+func (m *machine) shouldReplaceCorruptAuditFiles() bool {
+	return !m.isArchiveVerified && m.group.IsAwaitingRepair() && m.group.IsLeader() && len(m.group.GetMembership().ListVoters()) == 1
 }
 
 // logAuditedChange writes the records to the node's log too.

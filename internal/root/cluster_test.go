@@ -113,6 +113,7 @@ func (n *testNode) GetLoop() executor.Loop                         { return n.lo
 func (n *testNode) GetLeader() directory.NodeID                    { return n.leader }
 func (n *testNode) IsLeader() bool                                 { return n.leader == n.id }
 func (n *testNode) IsAdmitted() bool                               { return n.isAdmitted }
+func (*testNode) IsAwaitingRepair() bool                           { return false }
 func (n *testNode) ReportCorruption(err error)                     { n.t.Fatal(err) }
 func (n *testNode) YieldLeadership(cause error)                    { n.t.Fatal(cause) }
 func (*testNode) ListUncommitted() [][]byte                        { return nil }

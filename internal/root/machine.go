@@ -39,6 +39,7 @@ type raftGroup interface {
 	IsLeader() bool
 	GetMembership() directory.Membership
 	IsAdmitted() bool
+	IsAwaitingRepair() bool
 	ReportCorruption(err error)
 	YieldLeadership(cause error)
 	RequestFlush()
@@ -83,6 +84,8 @@ type machine struct {
 	cutAppliedAt time.Duration
 
 	checkpointedAt time.Duration
+	// isArchiveVerified is set from a checkpoint that replaces the corrupt audit files until the next sign of such a file.
+	isArchiveVerified bool
 }
 
 func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (multiraft.Machine, error) {
@@ -109,6 +112,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 
 func (m *machine) handleMaintenanceError(err error) {
 	if !m.isClosed {
+		m.isArchiveVerified = false
 		m.service.config.Logger.Warn("cut log maintenance failed", "error", m.convertLogError(err))
 	}
 }
@@ -208,14 +212,19 @@ func (m *machine) Tick() {
 // NeedsCheckpoint implements multiraft.Machine.
 func (m *machine) NeedsCheckpoint() bool {
 	isDue := m.getElapsed()-m.checkpointedAt >= m.service.config.CheckpointInterval
-	return isDue || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes || m.archive.HasUnwrittenSegments()
+	return isDue || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes || m.archive.HasUnwrittenSegments() || m.shouldReplaceCorruptAuditFiles()
 }
 
 // Checkpoint implements multiraft.Machine.
 func (m *machine) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	snapshot := *m.state
 	flush := m.archive.StartFlush(snapshot.Time)
+	flush.ReplacesCorruptFiles = m.shouldReplaceCorruptAuditFiles()
 	m.log.CheckpointWithFiles(metadata, snapshot.Encode, flush.WriteFiles, func(err error) {
+		if flush.ReplacesCorruptFiles {
+			// After an error, as of an unreadable file, the next checkpoint must not fail for the same reason.
+			m.isArchiveVerified = true
+		}
 		if err == nil {
 			flush.ReleaseSegments()
 			m.checkpointedAt = m.getElapsed()

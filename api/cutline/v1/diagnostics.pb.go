@@ -215,7 +215,8 @@ func (x *AuditRecord) GetPreviousSettings() string {
 }
 
 // AuditGap counts the records that were dropped before the end of their retention,
-// because principal exceeded its share of the log.
+// because principal exceeded its share of the log. With a record_count of 0, it stands
+// for the records of any principal and kind in a damaged file that no replica could repair.
 type AuditGap struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Principal   string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`

@@ -34,6 +34,9 @@ type Flush struct {
 	archive  *Archive
 	segments []*state.AuditLog
 	now      int64
+	// ReplacesCorruptFiles makes WriteFiles verify all files, and give up the records of the corrupt ones. It requires
+	// that no peer can repair them.
+	ReplacesCorruptFiles bool
 }
 
 // StartFlush captures the segments for the checkpoint of a state with the cluster time now.
@@ -57,6 +60,12 @@ func (f Flush) WriteFiles(listed []checkpoint.File) ([]checkpoint.File, error) {
 		summary, err := decodeSummary(file)
 		return err == nil && summary.LastTime < f.now-state.AuditRetention.Microseconds()
 	})
+	if f.ReplacesCorruptFiles {
+		if replacements, err := replaceCorruptFiles(store, retained); err != nil {
+			store.DiscardFiles(append(written, replacements...))
+			return nil, err
+		}
+	}
 	return append(retained, written...), nil
 }
 

@@ -31,7 +31,7 @@ func encodeSummary(summary state.AuditSummary) []byte {
 
 // decodeSummary requires cutlog.IsAttachedFile.
 func decodeSummary(file checkpoint.File) (state.AuditSummary, error) {
-	reader := codec.NewReader(file.Description[1:])
+	reader := codec.NewReader(getEncodedSummary(file))
 	summary := state.AuditSummary{LastNumber: reader.ReadUint(), FirstTime: reader.ReadInt(), LastTime: reader.ReadInt()}
 	for reader.HasMore() {
 		summary.Principals = append(summary.Principals, string(reader.ReadBytes()))

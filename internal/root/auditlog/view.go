@@ -31,8 +31,10 @@ func (v *View) Release() { v.version.Release() }
 // ListRecords returns the page that request selects, whose records are all from one segment. After maxScanBytes without
 // a match it returns a page for which FindCursor succeeds.
 func (v *View) ListRecords(request *cutlinev1.ListAuditRecordsRequest) (*cutlinev1.ListAuditRecordsResponse, error) {
-	// Only the state has gaps, and they also concern the archived records.
+	// The gaps of the state also concern the archived records.
 	page := v.recent.ListRecords(request, v.now)
+	page.Gaps = append(v.listDamagedFiles(request), page.Gaps...)
+	page.Gaps = page.Gaps[:min(len(page.Gaps), cutlinev1.MaxDiagnosticRows)]
 	archived, err := v.listArchivedRecords(request)
 	if len(archived) > 0 {
 		page.Records, page.HasMore = archived, true
@@ -49,6 +51,20 @@ func FindCursor(page *cutlinev1.ListAuditRecordsResponse) (afterNumber uint64, i
 	return page.Records[0].Number, true
 }
 
+// listDamagedFiles returns a gap for each damaged file that request may match. listArchivedRecords reports a malformed description.
+func (v *View) listDamagedFiles(request *cutlinev1.ListAuditRecordsRequest) (gaps []*cutlinev1.AuditGap) {
+	_, files := cutlog.SplitFiles(v.version.Manifest.Files)
+	for _, file := range files {
+		if !isDamaged(file) {
+			continue
+		}
+		if summary, err := decodeSummary(file); err == nil && mayMatchRequest(summary, request) {
+			gaps = append(gaps, &cutlinev1.AuditGap{LastNumber: summary.LastNumber, LastTime: summary.LastTime})
+		}
+	}
+	return gaps
+}
+
 func (v *View) listArchivedRecords(request *cutlinev1.ListAuditRecordsRequest) ([]*cutlinev1.AuditRecord, error) {
 	scannedBytes := int64(0)
 	_, files := cutlog.SplitFiles(v.version.Manifest.Files)
@@ -57,7 +73,7 @@ func (v *View) listArchivedRecords(request *cutlinev1.ListAuditRecordsRequest) (
 		if err != nil {
 			return nil, err
 		}
-		if !mayMatchRequest(summary, request) {
+		if isDamaged(file) || !mayMatchRequest(summary, request) {
 			continue
 		}
 		segment, err := readFile(v.version, file.Number)

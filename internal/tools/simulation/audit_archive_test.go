@@ -95,3 +95,59 @@ func TestAuditLogKeepsGrantsOfLargeFleet(t *testing.T) {
 		s.requireServiceRecords("after a recovery of the root", serviceCount, followers[0])
 	})
 }
+
+func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
+	const serviceCount = 24_000
+	options := newSingleRegionRecoveryOptions()
+	options.NodesPerRegion = 6
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.grantServices(serviceCount)
+		s.Scheduler.RunFor(2 * time.Second)
+		leader, followers := s.getRoles(rootID)
+		source := followers[0]
+		files := slices.DeleteFunc(listFiles(source, ""), func(file environment.FileEntry) bool {
+			return !strings.Contains(file.Path, "/groups/1-") || !strings.HasSuffix(file.Path, ".data") || file.Size < 256<<10
+		})
+		leader.Destroy()
+		followers[1].Destroy()
+		s.requireSuccess(flipBits(source.Machine.GetDisk(), files[1]))
+		s.Scheduler.RunFor(10 * time.Second)
+		request := newRootRecovery()
+		request.AcceptDataLoss = true
+		request.StoppedNodes = []string{leader.Identity.Name, followers[1].Identity.Name}
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			finish := func(_ *cutlinev1.RecoverResponse, err error) { done(err) }
+			source.GetRunning().RecoverAs(directory.AdminPrincipalID, request, recoverTimeout, finish)
+		}))
+		s.WaitUntil(RecoveryTimeout, "the root has three voters and is repaired", func() bool {
+			root := source.GetGroup(rootID)
+			return len(root.GetMembership().Voters) == 3 && !root.GetMembership().IsChanging() && !root.IsAwaitingRepair()
+		})
+
+		// The records before and after the file remain, and its gap ends with the last missing record.
+		var numbers []uint64
+		var gaps []*cutlinev1.AuditGap
+		for query, hasMore := (&cutlinev1.ListAuditRecordsRequest{Action: "grant"}), true; hasMore; {
+			page, err := awaitRequest(s, source, func(running *node.Node, respond func(*cutlinev1.ListAuditRecordsResponse, error)) {
+				running.ListAuditRecords(query, 5*time.Second, respond)
+			})
+			s.requireSuccess(err)
+			if len(numbers) == 0 {
+				gaps = page.Gaps
+			}
+			for _, record := range page.Records {
+				numbers = append(numbers, record.Number)
+				query.AfterNumber = record.Number
+			}
+			hasMore = page.HasMore
+		}
+		s.require(len(gaps) == 1, "the log has the gaps %v; expected one", gaps)
+		index, isListed := slices.BinarySearch(numbers, gaps[0].LastNumber+1)
+		s.require(isListed && index > 0, "the gap %v is not between two of the %d records", gaps[0], len(numbers))
+		missingCount := int(gaps[0].LastNumber - numbers[index-1])
+		s.require(len(numbers)+missingCount == serviceCount && missingCount <= serviceCount/3,
+			"the log has %d records and a gap of %d; expected %d in all", len(numbers), missingCount, serviceCount)
+	})
+}
