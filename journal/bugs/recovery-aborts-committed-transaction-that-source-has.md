@@ -8,7 +8,7 @@ Found by independent testing of recovery at a6f3282a. A region lost power just a
 (`listPastLostIntervals`). Logs with the earlier entry replay as before.
 
 A tail that a later leader has replaced must not get the results of its own epoch, because that leader has given them to other writes. The source cannot see that leader. It does know
-that it has acknowledged nothing of a tail that it has proposed since its own start, and then defers nothing. In either case, etcd keys get [new revisions](replayed-etcd-write-reuses-acknowledged-revision.md) afterwards.
+that it has acknowledged nothing of a tail that it has proposed since its own start, and then defers nothing. [One case remains](replayed-etcd-write-reuses-acknowledged-revision.md).
 
 **Cost.** A few bytes for each interval in checkpoints and in the directory.
 

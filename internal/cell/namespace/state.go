@@ -214,7 +214,6 @@ func (e *editor) saveState() {
 // reopen completes a pending write, continues the namespace from the revision of the cell, and compacts all earlier revisions. It also ends each
 // lease that has keys but no row: a restore of v0.4 skips expired rows, and an expiry deletes no key while rows still arrive.
 func (e *editor) reopen() {
-	firstUncommitted := e.findFirstUncommittedRevision()
 	e.state.phase = phaseOpen
 	initialStep := e.step
 	defer func() { e.step = initialStep }()
@@ -224,9 +223,6 @@ func (e *editor) reopen() {
 		e.executeNextStep()
 		e.budget = initialBudget
 		e.finishCellRevision()
-	}
-	if firstUncommitted != 0 {
-		e.renumberKeys(firstUncommitted)
 	}
 	e.state.revision = e.store.GetRevision()
 	e.state.floor = e.state.revision

@@ -30,7 +30,7 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //     acknowledged none. Another leader may then have given those results to other writes. A write that a surviving
 //     node has seen fail its condition has no effect.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3), and reopen
-//     the etcd namespaces, which renumbers the keys that step 2 has written.
+//     the etcd namespaces.
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
 func (r *replica) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,

@@ -58,8 +58,34 @@ func TestTailOfRunningDeposedLeaderReusesNoEtcdRevision(t *testing.T) {
 	})
 }
 
-func TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision(t *testing.T) {
+func TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		s.require(!s.recoverFromDeposedLeader(true), "a compare with the revision of a lost put holds")
+		s.require(s.recoverFromDeposedLeader(true), "a compare with the revision of a lost put fails")
+	})
+}
+
+// Both leaders give their put the revision after the same after_revision, which is ahead of their clocks.
+func TestKnownBugTailOfDeposedLeaderReusesNativeRevision(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		source, others := s.getRoles(s.homeCell)
+		afterRevision := s.GetTrueTime() + (950 * time.Millisecond).Microseconds()
+		buildPut := func(value string) *cutlinev1.Operation {
+			put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, s.homeKey)
+			put.Value, put.AfterRevision = []byte(value), afterRevision
+			return put
+		}
+		s.partitionNodes(source)
+		startUnrecorded(source, buildPut("replaced"), time.Second, func(*cutlinev1.Result) {})
+		acknowledged := s.executeUnrecorded(others[0], buildPut("acknowledged"), failoverTimeout).Revision
+		for _, victim := range others {
+			victim.Kill()
+		}
+		restartNodes(source)
+		s.Network.Heal()
+		replaceDisks(others...)
+		s.RecoverGroups(newPrefixRecovery(""), s.partNodes...)
+		s.waitForHealth()
+		row := s.executeUnrecorded(source, buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.homeKey), failoverTimeout).Row
+		s.require(string(row.GetValue()) == "replaced" && row.Revision == acknowledged, "the row is {%v}; expected the other value at revision %d", row, acknowledged)
 	})
 }
