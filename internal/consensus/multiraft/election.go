@@ -358,7 +358,8 @@ func (e *election) campaignIfDue(now time.Duration) {
 	if g.getRole() != roleLeaderless || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
 		return
 	}
-	if e.isAwaitingSuccessor(now) {
+	// A copy is admitted only to start the new epoch. As the only voter of the earlier one, it would pass the lost interval.
+	if e.isAwaitingSuccessor(now) || g.admission.isSuspect && g.admission.isNewSource() {
 		return
 	}
 	if !g.hasLiveQuorum() {

@@ -143,6 +143,7 @@ func TestCellThatAbsorbedAnotherAfterLostMergeIsRecovered(t *testing.T) {
 				leftKey := string(writes[0].Key)
 				listed := s.listFromKey(leftKey)
 				s.require(listed.Outcome == checker.OutcomeRefused, "the list has the rows %v; expected a refusal", listed.Rows)
+				s.requireNoPut(failoverTimeout, "has absorbed keys that a recovery has given to another cell", leftKey, s.Nodes...)
 				s.RecoverGroups(newPrefixRecovery(leftKey), s.Nodes...)
 				s.waitForHealth()
 				for _, write := range writes {

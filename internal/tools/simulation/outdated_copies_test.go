@@ -109,7 +109,14 @@ func TestConfirmedCopyOfOnlyVoterIsRecovered(t *testing.T) {
 		}
 		s.RecoverGroups(newRootRecovery(), survivor)
 		s.RecoverGroups(newPrefixRecovery(""), survivor)
-		restartOnCopies(survivor)
+		olderImages := stopNodes(survivor)
+		restartOnIntactDisks(olderImages, survivor)
+		s.Scheduler.RunFor(failoverTimeout)
+		lostTime := s.GetTrueTime()
+		stopNodes(survivor)
+		startOnWrongDirectories((*environment.Disk).RestoreFiles, olderImages, survivor)
+		// The source needs its disk before it starts the new epoch, and could win an election of the earlier one meanwhile.
+		survivor.SetDiskDelay(50 * time.Millisecond)
 		createConfirmationFiles(node.ConfirmationFileName, survivor)
 		s.WaitUntil(RecoveryTimeout, "the root and the cell serve their second epochs", func() bool {
 			running := survivor.GetRunning()
@@ -119,6 +126,7 @@ func TestConfirmedCopyOfOnlyVoterIsRecovered(t *testing.T) {
 		s.Scheduler.RunFor(4 * failoverTimeout)
 		read := s.executeUnrecorded(survivor, buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, key), failoverTimeout)
 		s.require(read.Row != nil, "the get returned {%v}", read)
+		s.requireLostInterval(survivor, Target{AsOf: lostTime}, s.cell.Range)
 		epoch := survivor.GetRunning().GetDirectory().Root.GetEpoch()
 		s.require(epoch == 2, "the root has epoch %d; expected no further recovery", epoch)
 	})
