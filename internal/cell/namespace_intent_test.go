@@ -194,3 +194,27 @@ func TestNamespaceStepsOfStoredLogKeepTheirRevisions(t *testing.T) {
 		}
 	}
 }
+
+// The steps are commits, so deadlines run until the namespace reopens.
+func TestLeaseIsRenewedDuringStepsAfterRecovery(t *testing.T) {
+	const ttlSeconds = 3
+	h := newRecordingHarness(t, 1)
+	h.execute(newEtcdGrant(1, ttlSeconds))
+	h.putNumberedKeys(8)
+	h.execute(newEtcdTxn(newEtcdDelete("k")))
+	h.applyEntry(EncodeExactLossEntry(h.now+1000, false))
+	for h.cell.HasIntents() {
+		h.now += 1_000_000
+		renewed := h.execute(&namespace.Request{Kind: namespace.KindRenewLeases, Leases: []namespace.Lease{{ID: 1}, {ID: 2}}})
+		if expected := []namespace.Lease{{ID: 1, TTL: ttlSeconds}, {ID: 2}}; !slices.Equal(renewed.Leases, expected) {
+			t.Fatalf("the renewal has the response %+v; expected the leases %v", renewed, expected)
+		}
+		var row record.Record
+		if h.cell.table.Find(h.buildLeaseKey(1), &row); h.cell.getCurrentDeadline(&row.Expiry) < h.now+ttlSeconds*1_000_000 {
+			t.Fatalf("after a renewal at %d, the lease has the expiry %+v", h.now, row.Expiry)
+		}
+		h.execute(&namespace.Request{Kind: namespace.KindPurge})
+	}
+	// A renewal must not make the revisions from before the recovery readable.
+	h.requireStatus(namespace.StatusDiscontinued, newEtcdRange(0))
+}

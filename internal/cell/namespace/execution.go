@@ -89,6 +89,9 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 		e.executeNextStep()
 		response.HasMore = true
 		return StatusOK
+	case e.store.HasIntent() && e.state.phase == phaseDiscontinued && request.Kind == KindRenewLeases:
+		// Deadlines run during the remaining steps. A renewal keeps the state row, so the namespace stays discontinued.
+		return e.executeOpenWrite(request, response)
 	case e.store.HasIntent() && e.state.phase != phaseOpen:
 		return StatusDiscontinued
 	case request.Kind == KindDestroy:
