@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,5 +60,37 @@ func TestNamespaceCountsMatchRowsAtEachRevision(t *testing.T) {
 		if limited, _ := h.readPage(request); limited.KeyCount != expected.KeyCount {
 			t.Fatalf("the range %v has the count %d; expected %d", request, limited.KeyCount, expected.KeyCount)
 		}
+	}
+}
+
+// Each acquisition of the lock service leaves the deletion of its own key under the name of the lock.
+func TestCurrentNamespaceReadSkipsDeletedKeys(t *testing.T) {
+	const keyCount, existingCount = 4000, 8
+	h := newNamespaceHarness(t, 1<<30)
+	for index := range keyCount {
+		h.execute(newEtcdTxn(newEtcdPut(fmt.Sprintf("%04d", index), "v", 0)))
+	}
+	beforeDeletions := h.describe().Revision
+	var expected []string
+	for index := range keyCount {
+		if key := fmt.Sprintf("%04d", index); index%(keyCount/existingCount) == 0 {
+			expected = append(expected, key+"=v")
+		} else {
+			deletion := &pb.DeleteRangeRequest{Key: []byte(key)}
+			h.execute(newEtcdTxn(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}))
+		}
+	}
+	request := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
+	page, visitedCount := h.readPage(request)
+	var actual []string
+	for _, row := range page.DecodeRows() {
+		actual = append(actual, fmt.Sprintf("%s=%s", row.Key, row.Value))
+	}
+	if !slices.Equal(actual, expected) || visitedCount > keyCount/100 {
+		t.Errorf("the read has returned %v after %d rows; expected %v", actual, visitedCount, expected)
+	}
+	request.RangeEnd, request.Revision = []byte("1000"), beforeDeletions
+	if page, _ := h.readPage(request); page.KeyCount != 1000 {
+		t.Errorf("revision %d has %d keys; expected 1000", beforeDeletions, page.KeyCount)
 	}
 }

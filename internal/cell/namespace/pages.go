@@ -18,6 +18,8 @@ const (
 	maxVisitedRows = 16 << 10
 	// replacedVersionCost is how many rows the search of a version in the history counts as.
 	replacedVersionCost = 8
+	// maxExcessDeletionCount is the number by which the deletions that a current read has visited may exceed its keys.
+	maxExcessDeletionCount = 16
 	// A cell keeps the response of each write for retries, so a write returns only this much of its ranges. The caller reads
 	// the rest from their snapshots.
 	writePageBytes      = 8 << 10
@@ -143,12 +145,12 @@ func (v *view) scanPage(scan Scan) (page Page) {
 	mayCount := v.isRead && !scan.Keys.IsSingleKey()
 	// Many ranges can share the budget, and their remainders must not each add a stored key to the response.
 	keepsStart := v.hasCorrectedRules
-	for key, current := range v.scanCurrentVersions(scan.Keys) {
+	visitVersion := func(key []byte, current version) (hasMore bool) {
 		if mayCount && scan.RowLimit == 0 {
 			mayCount = false
 			if keyCount, isCounted := v.countKeys(keyspace.Range{Start: key, End: scan.Keys.End}, scan.Snapshot); isCounted {
 				page.KeyCount += keyCount
-				break
+				return false
 			}
 		}
 		if v.visitedCount >= v.maxVisitedCount || !v.addToPage(&page, &scan, key, current) {
@@ -156,9 +158,25 @@ func (v *view) scanPage(scan Scan) (page Page) {
 			if !keepsStart {
 				page.Remainder.Keys.Start = bytes.Clone(key)
 			}
-			break
+			return false
 		}
 		keepsStart = false
+		return true
+	}
+	// The current snapshot needs no deletions. Skipping them takes one more search for each key, so a read does that only
+	// once they are the majority.
+	maySkipDeletions := v.isRead && !v.isPending() && !scan.Snapshot.isBefore(v.getCurrentSnapshot())
+	excessCount := 0
+	for key, current := range v.scanCurrentVersions(scan.Keys) {
+		if current.exists() {
+			excessCount--
+		} else if excessCount++; maySkipDeletions && excessCount > maxExcessDeletionCount {
+			v.scanExistingVersions(keyspace.Range{Start: key, End: scan.Keys.End})(visitVersion)
+			break
+		}
+		if !visitVersion(key, current) {
+			break
+		}
 	}
 	page.encodedRows = v.encodedRows[startIndex:]
 	return page
