@@ -197,3 +197,22 @@ func TestFailedAcquisitionDoesNotWaitForRevocationAfterItsContext(t *testing.T) 
 		t.Error("TryAcquireLock has waited for the revocation after the end of its context")
 	}
 }
+
+// The goroutine of the session checks the clocks only every suspendCheckInterval, and later if its timer is late.
+func TestGetContextEndsSessionWithoutItsTimer(t *testing.T) {
+	const ttl = time.Hour
+	c := connectClient(t, startNode(t, &fakeNode{leases: newFakeSessions()}))
+	step := advanceWallClock(c)
+	session, err := c.OpenSession(t.Context(), ttl)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lock := session.newLock(FencingToken{Lease: session.Lease, Key: "lock"}, ttl, c.getInstant())
+	if err := lock.GetContext().Err(); err != nil {
+		t.Fatalf("the context of a new lock has the error %v", err)
+	}
+	step(ttl)
+	if cause := context.Cause(lock.GetContext()); !errors.Is(cause, ErrSessionEnded) {
+		t.Fatalf("after the TTL, the context of the lock has the cause %v; expected ErrSessionEnded", cause)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/freshness"
@@ -35,6 +36,9 @@ type Session struct {
 	client *Client
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	ttl    time.Duration
+	// renewedAt is the start of the last acknowledged grant or renewal.
+	renewedAt atomic.Pointer[freshness.Instant]
 }
 
 // OpenSession grants a lease and renews it until Close. ctx limits only this call. It fails with ErrRefused if each call
@@ -60,13 +64,16 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 		}
 		return nil, err
 	}
-	session := &Session{Lease: granted.ID, client: c}
+	session := &Session{Lease: granted.ID, client: c, ttl: ttl}
+	session.renewedAt.Store(&requestedAt)
 	session.ctx, session.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		session.cancel(c.confirmUntilEnd(session.ctx, ttl, requestedAt, func(ctx context.Context) error {
+			startedAt := c.getInstant()
 			if err := c.renewSessionLease(ctx, session.Lease); err != nil {
 				return fmt.Errorf("renew lease %v: %w", session.Lease, err)
 			}
+			session.renewedAt.Store(&startedAt)
 			return nil
 		}))
 	}()
@@ -92,8 +99,18 @@ func (c *Client) abandonLease(ctx context.Context, lease LeaseID) {
 
 // GetContext returns a context that ends once the lease may have ended: after Close, after a renewal
 // has found it revoked, or when no renewal was acknowledged for a whole TTL, by the monotonic or the wall clock.
-// A paused process learns of that late, so only WithFence makes its writes safe.
-func (s *Session) GetContext() context.Context { return s.ctx }
+// Each call compares the clocks itself. A context from an earlier call ends late in a paused process, and a pause
+// can follow any check, so only WithFence makes writes safe.
+func (s *Session) GetContext() context.Context {
+	if renewedAt := s.renewedAt.Load(); renewedAt != nil && s.client.measureAge(*renewedAt) >= s.ttl {
+		s.cancel(newUnconfirmedError(s.ttl))
+	}
+	return s.ctx
+}
+
+func newUnconfirmedError(ttl time.Duration) error {
+	return fmt.Errorf("%w: nothing was confirmed within the TTL of %v", ErrSessionEnded, ttl)
+}
 
 func (c *Client) measureAge(start freshness.Instant) time.Duration {
 	return start.MeasureAge(c.getInstant())
@@ -111,7 +128,7 @@ func (c *Client) confirmUntilEnd(
 	for dueAt := time.Now().Add(getDelay()); sleepFor(ctx, min(time.Until(dueAt), suspendCheckInterval)); {
 		remaining := ttl - c.measureAge(confirmedAt)
 		if remaining <= 0 {
-			return fmt.Errorf("%w: nothing was confirmed within the TTL of %v", ErrSessionEnded, ttl)
+			return newUnconfirmedError(ttl)
 		}
 		if time.Now().Before(dueAt) && remaining > ttl-ttl/renewalsPerTTL {
 			continue
