@@ -35,6 +35,7 @@ func (n *Node) newLeaseService() *leases.Service {
 	var checkedVersion atomic.Uint64
 	return leases.NewService(leases.Config{
 		Gateway:      n.Gateway,
+		ReadChanges:  n.Gateway.ReadChanges,
 		GetDirectory: n.GetDirectory,
 		GetElapsed:   n.clock.GetElapsed,
 		Region:       n.config.Identity.Region,

@@ -17,7 +17,9 @@ type droppedEndSearch struct {
 	recovery lease.Recovery
 	cellKeys keyspace.Range
 	dropped  leasing.DroppedEnds
-	done     func(hasSucceeded bool)
+	// unattached has the suspects without a stored range in cellKeys, by ID; see attachmentSearch.
+	unattached map[int64]suspectedEnd
+	done       func(hasSucceeded bool)
 }
 
 // suspectedEnd is the latest end that a lease may have had.
@@ -51,7 +53,7 @@ func (d *droppedEndSearch) searchLeases(leaseKeys keyspace.Range) {
 func (d *droppedEndSearch) selectSuspects(rows []*cutlinev1.Row) (suspects []suspectedEnd) {
 	for _, row := range rows {
 		stored, dropped := lease.Decode(row.Value), d.dropped.FindRevisions(keyspace.NewKeyRange(row.Key))
-		if dropped.LastEnd <= d.recovery.LostAfter || !slices.ContainsFunc(stored.ListRanges(), d.cellKeys.Overlaps) {
+		if dropped.LastEnd <= d.recovery.LostAfter {
 			continue
 		}
 		suspect := suspectedEnd{ReleasedLease: leasing.ReleasedLease{ID: row.Lease, EndRevision: dropped.LastEnd}}
@@ -63,7 +65,11 @@ func (d *droppedEndSearch) selectSuspects(rows []*cutlinev1.Row) (suspects []sus
 		default:
 			suspect.keyRevision = d.recovery.LostThrough + 1
 		}
-		suspects = append(suspects, suspect)
+		if slices.ContainsFunc(stored.ListRanges(), d.cellKeys.Overlaps) {
+			suspects = append(suspects, suspect)
+		} else if row.CreateRevision <= d.recovery.LostThrough {
+			d.unattached[row.Lease] = suspect
+		}
 	}
 	return suspects
 }

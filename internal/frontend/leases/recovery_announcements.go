@@ -21,6 +21,8 @@ type recoveryAnnouncement struct {
 	// retryAt is an elapsed time.
 	retryAt            time.Duration
 	isBusy, isComplete bool
+	// searches follow its completion. They delay no renewal, because no stored range names their cell.
+	searches []*attachmentSearch
 }
 
 // announcementKey has the bounds of the recovered leases, and of the cell that learns of their recovery.
@@ -29,15 +31,19 @@ type announcementKey struct{ leaseStart, leaseEnd, cellStart, cellEnd string }
 // AnnounceRecovery implements replica.ExpiryConfig.AnnounceRecovery.
 func (s *Service) AnnounceRecovery(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool) {
 	isComplete = true
+	includesLostRanges := len(ranges) == 1 && ranges[0].Equal(keyspace.Range{})
 	for _, part := range s.listParts(ranges) {
 		cellKeys := s.config.Gateway.FindCellRange(part.Start)
+		announcement := s.announceToCell(recovery, cellKeys)
+		isAnnounced := announcement.isComplete && (len(announcement.searches) == 0 || !includesLostRanges)
 		// The routes may have changed since listParts.
-		isComplete = s.announceToCell(recovery, cellKeys) && cellKeys.Intersect(part).Equal(part) && isComplete
+		isComplete = isAnnounced && cellKeys.Intersect(part).Equal(part) && isComplete
 	}
 	return isComplete
 }
 
-func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) (isComplete bool) {
+// announceToCell continues an announcement, and returns its state from before that.
+func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) recoveryAnnouncement {
 	now := s.config.GetElapsed()
 	key := announcementKey{
 		leaseStart: string(recovery.Keys.Start), leaseEnd: string(recovery.Keys.End),
@@ -46,33 +52,45 @@ func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Rang
 	s.mutex.Lock()
 	barrier := s.getBarrier(recovery.Version)
 	announcement := barrier.announcements[key]
-	isDue := !announcement.isComplete && !announcement.isBusy && now >= announcement.retryAt
+	isDue := (!announcement.isComplete || len(announcement.searches) > 0) && !announcement.isBusy && now >= announcement.retryAt
 	if isDue {
-		barrier.announcements[key] = recoveryAnnouncement{isBusy: true}
+		barrier.announcements[key] = recoveryAnnouncement{isBusy: true, isComplete: announcement.isComplete, searches: announcement.searches}
 	}
 	s.mutex.Unlock()
 	if !isDue {
-		return announcement.isComplete
+		return announcement
 	}
-	finishAnnouncement := func(hasSucceeded bool) {
+	finishAnnouncement := func(isComplete bool, searches []*attachmentSearch) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, isComplete: hasSucceeded}
+		barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, isComplete: isComplete, searches: searches}
+	}
+	if searches := announcement.searches; len(searches) > 0 {
+		searches[0].continueSearch(func(hasSucceeded bool) {
+			if hasSucceeded {
+				searches = searches[1:]
+			}
+			finishAnnouncement(true, searches)
+		})
+		return announcement
 	}
 	round := &release{service: s, recoveryVersion: barrier.recoveryVersion, deadline: now + releaseTimeout}
 	round.done = func(_ int64, err error) {
 		if err != nil || s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
-			finishAnnouncement(err == nil)
+			finishAnnouncement(err == nil, nil)
 		} else {
-			s.endReleasedLeases(recovery, cellKeys, finishAnnouncement)
+			s.endReleasedLeases(recovery, cellKeys, nil, finishAnnouncement)
 		}
 	}
 	round.sendRound([]keyspace.Range{cellKeys}, lease.Arguments{Action: lease.ActionAnnounceRecovery}, round.finishRelease)
-	return false
+	return announcement
 }
 
-// endReleasedLeases ends the leases of recovery that have lost keys in cellKeys to an end that recovery lacks.
-func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.Range, done func(hasSucceeded bool)) {
+// endReleasedLeases ends the leases of recovery that have lost keys in cellKeys to an end that recovery lacks. It extends
+// searches by those that the leases without a stored range there need.
+func (s *Service) endReleasedLeases(
+	recovery lease.Recovery, cellKeys keyspace.Range, searches []*attachmentSearch, done func(hasSucceeded bool, _ []*attachmentSearch),
+) {
 	arguments := lease.Arguments{
 		Action: lease.ActionListReleases, End: cellKeys.End, CellKeys: recovery.Keys, EndRevision: recovery.LostAfter,
 	}
@@ -81,25 +99,31 @@ func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.R
 		reader := codec.NewReader(result.Row.GetValue())
 		releases, dropped := leasing.ReadReleases(reader)
 		if result.Error != nil || reader.Finish() != nil {
-			done(false)
+			done(false, nil)
 			return
 		}
-		search := &droppedEndSearch{service: s, recovery: recovery, cellKeys: cellKeys, dropped: dropped, done: done}
+		search := &droppedEndSearch{service: s, recovery: recovery, cellKeys: cellKeys, dropped: dropped, unattached: map[int64]suspectedEnd{}}
 		if len(result.NextKey) > 0 {
 			search.cellKeys.End = result.NextKey
-			search.done = func(hasSucceeded bool) {
-				if hasSucceeded {
-					s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done)
-				} else {
-					done(false)
-				}
+		}
+		search.done = func(hasSucceeded bool) {
+			if len(search.unattached) > 0 {
+				searches = append(searches, newAttachmentSearch(search, result.Revision))
+			}
+			switch {
+			case !hasSucceeded:
+				done(false, nil)
+			case len(result.NextKey) > 0:
+				s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, searches, done)
+			default:
+				done(true, searches)
 			}
 		}
 		s.repeatEnds(releases, func(hasSucceeded bool) {
 			if hasSucceeded {
 				search.searchLeases(recovery.Keys)
 			} else {
-				done(false)
+				done(false, nil)
 			}
 		})
 	})

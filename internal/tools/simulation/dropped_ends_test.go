@@ -86,3 +86,49 @@ func TestRecoveredLeaseEndsAfterCellOfItsKeyHasDroppedItsEnd(t *testing.T) {
 		s.requireSuccess(holder.GetKey(liveKey))
 	})
 }
+
+func TestRecoveredLeaseEndsAfterLossOfItsAttachmentAndDroppedEnd(t *testing.T) {
+	options := recoveryOptions
+	options.Tuning = node.Tuning{FlushBytes: 1 << 20, Splits: replica.SplitPolicy{MinWriteRate: math.MaxInt32}}
+	runSeeds(t, options, func(s *scenario) {
+		const ttl = 20 * time.Minute
+		s.MirrorPrefix("", "r01")
+		s.StopLoad()
+		isolated, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
+		endedID, liveID, keylessID := isolated.requireLease(ttl), isolated.requireLease(ttl), isolated.requireLease(ttl)
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(isolated.nodes...)
+		liveKey := formatLeasedKey(s.cell, "live")
+		isolated.requirePut(formatLeasedKey(s.cell, "ended"), &cutlinev1.PutRequest{Lease: endedID})
+		isolated.requirePut(liveKey, &cutlinev1.PutRequest{Lease: liveID})
+		s.requireSuccess(isolated.RevokeLease(endedID))
+		s.releaseLeases(isolated, leasing.MaxReleasedLeaseCount)
+		s.RecoverGroups(newPrefixRecovery(string(lease.BuildKey(endedID))), holder.nodes...)
+		s.Network.Heal()
+		s.WaitUntil(RecoveryTimeout, "the lease has ended", func() bool {
+			return cutlinev1.FindError(holder.RenewLease(endedID)).IsLeaseNotFound()
+		})
+		s.Scheduler.RunFor(10 * time.Second)
+		s.requireSuccess(holder.RenewLease(liveID))
+		s.requireSuccess(holder.RenewLease(keylessID))
+		s.requireSuccess(holder.GetKey(liveKey))
+	})
+}
+
+// A renewal waits only for the cells of the ranges that the recovery has kept.
+func TestKnownBugRenewalPrecedesRepeatedEndAfterLossOfAttachment(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		s.StopLoad()
+		isolated, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
+		id := isolated.requireLease(20 * time.Minute)
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(isolated.nodes...)
+		isolated.requirePut(formatLeasedKey(s.cell, "ended"), &cutlinev1.PutRequest{Lease: id})
+		s.requireSuccess(isolated.RevokeLease(id))
+		s.RecoverGroups(newPrefixRecovery(string(lease.BuildKey(id))), holder.nodes...)
+		s.WaitUntil(RecoveryTimeout, "a renewal is confirmed, as the known bug requires", func() bool { return holder.RenewLease(id) == nil })
+		s.Network.Heal()
+		s.WaitUntil(RecoveryTimeout, "the lease has ended", func() bool { return cutlinev1.FindError(holder.RenewLease(id)).IsLeaseNotFound() })
+	})
+}
