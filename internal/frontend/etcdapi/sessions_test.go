@@ -3,6 +3,8 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -17,8 +19,9 @@ import (
 
 type acquireFunc func(ctx context.Context, service *Service, lease int64) error
 
-// runForLockAndElection runs test for both services. The leases 1 and 2 exist, and the first owns the name "n".
-func runForLockAndElection(t *testing.T, test func(*testing.T, *Service, acquireFunc)) {
+// runForLockAndElection runs test for both services, at both feature levels. The leases 1 and 2 exist, and the first owns
+// the name "n". suffixPattern matches what follows NAME/LEASE in the keys of that service.
+func runForLockAndElection(t *testing.T, test func(_ *testing.T, _ *Service, _ acquireFunc, suffixPattern string)) {
 	for name, acquire := range map[string]acquireFunc{
 		"lock": func(ctx context.Context, service *Service, lease int64) error {
 			_, err := lockService{service: service}.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: lease})
@@ -30,13 +33,18 @@ func runForLockAndElection(t *testing.T, test func(*testing.T, *Service, acquire
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			service := newLockingService(t, directory.FeatureLevelCorrectedApply)
-			if err := acquire(t.Context(), service, 1); err != nil {
-				t.Fatal(err)
-			}
-			test(t, service, acquire)
-		})
+		for _, level := range []directory.FeatureLevel{directory.FeatureLevelAuditLog, directory.FeatureLevelCorrectedApply} {
+			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
+				service, suffixPattern := newLockingService(t, level), ""
+				if name == "lock" && level == directory.FeatureLevelCorrectedApply {
+					suffixPattern = `\.acquisition-[0-9a-f]{16}`
+				}
+				if err := acquire(t.Context(), service, 1); err != nil {
+					t.Fatal(err)
+				}
+				test(t, service, acquire, suffixPattern)
+			})
+		}
 	}
 }
 
@@ -81,14 +89,20 @@ func revokeLease(t *testing.T, service *Service, id int64) {
 
 func requireOnlyKey(t *testing.T, service *Service, expected string) {
 	t.Helper()
+	requireOnlyMatch(t, service, regexp.QuoteMeta(expected))
+}
+
+// requireOnlyMatch requires that service has one key, all of which matches the regular expression expected.
+func requireOnlyMatch(t *testing.T, service *Service, expected string) {
+	t.Helper()
 	listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-	if err != nil || len(listed.Kvs) != 1 || !(contender{leaseKey: expected}).ownsKey(listed.Kvs[0].Key) {
+	if err != nil || len(listed.Kvs) != 1 || !regexp.MustCompile("^"+expected+"$").Match(listed.Kvs[0].Key) {
 		t.Fatalf("the range has the rows %v and the error %v; expected only %s", listed.GetKvs(), err, expected)
 	}
 }
 
 func TestWaiterBecomesOwnerAfterRelease(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		resume := make(chan struct{})
 		results := startWaiter(t.Context(), t, service, acquire, resume)
 		revokeLease(t, service, 1)
@@ -96,12 +110,12 @@ func TestWaiterBecomesOwnerAfterRelease(t *testing.T) {
 		if err := <-results; err != nil {
 			t.Errorf("the waiter ended with %v", err)
 		}
-		requireOnlyKey(t, service, "n/2")
+		requireOnlyMatch(t, service, "n/2"+suffixPattern)
 	})
 }
 
 func TestWaiterWhoseLeaseHasEndedFails(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, _ string) {
 		resume := make(chan struct{})
 		results := startWaiter(t.Context(), t, service, acquire, resume)
 		revokeLease(t, service, 2)
@@ -114,19 +128,19 @@ func TestWaiterWhoseLeaseHasEndedFails(t *testing.T) {
 }
 
 func TestCanceledWaiterDeletesItsKey(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		ctx, cancel := context.WithCancel(t.Context())
 		results := startWaiter(ctx, t, service, acquire, t.Context().Done())
 		cancel()
 		if err := <-results; !errors.Is(err, context.Canceled) {
 			t.Errorf("the canceled waiter ended with %v", err)
 		}
-		requireOnlyKey(t, service, "n/1")
+		requireOnlyMatch(t, service, "n/1"+suffixPattern)
 	})
 }
 
 func TestLateCancellationKeepsKeyThatRetryOwns(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		ctx, cancel := context.WithCancel(t.Context())
 		results := startWaiter(ctx, t, service, acquire, t.Context().Done())
 		revokeLease(t, service, 1)
@@ -137,7 +151,7 @@ func TestLateCancellationKeepsKeyThatRetryOwns(t *testing.T) {
 		if err := <-results; !errors.Is(err, context.Canceled) {
 			t.Errorf("the canceled waiter ended with %v", err)
 		}
-		requireOnlyKey(t, service, "n/2")
+		requireOnlyMatch(t, service, "n/2"+suffixPattern)
 	})
 }
 
@@ -171,7 +185,7 @@ func TestCampaignReturnsRevisionOfRecreatedKey(t *testing.T) {
 }
 
 func TestDeniedWaiterLeavesNoKey(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		results := startWaiter(t.Context(), t, service, acquire, t.Context().Done())
 		backend := service.backend.(*fakeBackend)
 		backend.isRevoked.Store(true)
@@ -179,12 +193,12 @@ func TestDeniedWaiterLeavesNoKey(t *testing.T) {
 			t.Errorf("the waiter without a grant ended with %v", err)
 		}
 		backend.isRevoked.Store(false)
-		requireOnlyKey(t, service, "n/1")
+		requireOnlyMatch(t, service, "n/1"+suffixPattern)
 	})
 }
 
 func TestDeniedOwnerHasUnknownOutcome(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, _ string) {
 		resume := make(chan struct{})
 		results := startWaiter(t.Context(), t, service, acquire, resume)
 		revokeLease(t, service, 1)
@@ -217,7 +231,7 @@ func TestRefusedCampaignKeepsItsKey(t *testing.T) {
 }
 
 func TestWaiterKeepsItsKeyAfterCompaction(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		// The first watch starts at a compacted revision, as a resumed one would. The owner leaves before the second.
 		var watchCount atomic.Int32
 		service.backend.(*fakeBackend).intercept = func(kind namespace.Kind) (err error) {
@@ -238,7 +252,7 @@ func TestWaiterKeepsItsKeyAfterCompaction(t *testing.T) {
 		if err := acquire(t.Context(), service, 2); err != nil {
 			t.Errorf("the waiter ended with %v", err)
 		}
-		requireOnlyKey(t, service, "n/2")
+		requireOnlyMatch(t, service, "n/2"+suffixPattern)
 	})
 }
 
