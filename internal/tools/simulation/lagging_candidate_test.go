@@ -3,8 +3,7 @@ package simulation
 import (
 	"fmt"
 	"testing"
-
-	"github.com/muralto/cutline/internal/tools/checker"
+	"time"
 )
 
 // One of five replicas reaches two others, which have longer logs and do not reach each other.
@@ -50,7 +49,7 @@ func TestKnownBugRestartedVoterBlocksMajorityThroughOneReplica(t *testing.T) {
 		s.waitForPut(2*failoverTimeout, key, center)
 		restartNodes(followers[0])
 		s.Scheduler.RunFor(4 * failoverTimeout)
-		s.require(s.putKey(key, center).Outcome != checker.OutcomeOK, "the cell accepts a put, so the bug is fixed")
+		s.requireNoPut(time.Second, "no leader with a reachable majority", key, center)
 		s.Network.Heal()
 		s.waitForPut(2*failoverTimeout, key, center)
 	})
