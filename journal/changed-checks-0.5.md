@@ -87,3 +87,31 @@ The start of an interval without keys in doubt is still the word of the product.
 
 Seed 7 of `TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered` failed at ae64f4ee, because the test expected both cells in one page. A page may end with its cell after half of its timeout.
 The test now follows the next key, and requires the same rows.
+
+## From ae64f4ee
+
+A second independent review read the removed and edited lines from ae64f4ee to 8af96d97 in the same way.
+
+| Check | Change and reason | Verdict |
+| --- | --- | --- |
+| `etcdapi.runForLockAndElection`, `etcdapi.requireOnlyKey` | At the last feature level, the key of a lock names its acquisition. | New contract. They had dropped the earlier level, and accepted both forms of a key. They now require the exact form at both levels. |
+| `requireNoPut` | Some put must fail with a given error. | Stricter. `TestKnownBugRestartedVoterBlocksMajorityThroughOneReplica` accepted any error, and now uses it too. A timeout and "is reachable", in one test each, would also match other outages. |
+| `TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered` | It follows the next key, and requires no particular error of its puts. | The former test was wrong, and this one is as strict. Only its list must name the lost merge: in seed 5, both puts end with "not the leader". |
+| `isOutsideLog` | The exemption needs a later epoch of the same keys, instead of any recovery. | Stricter. |
+| `TestKnownBugSlowMajorityExceedsOutageLimit` | It allows 3 s, and 8 of 16 seeds above 2 s. | Stricter, but wide: the measured figures are 2.2 s and one seed in eight. |
+| `splitUnderBusyWatches` | A parameter selects 8 keys in a cell that spans regions. | The random test is unchanged, and a new scenario has those 8 keys. |
+| `mutation.safetyChecks` | Four more messages count as a catch. | Each reports a wrong result or a broken invariant. None matches a timeout. |
+| `promisecheck.checkKeysInDoubt` | A recorded transaction must explain each range in doubt. | Stricter. From 16 ranges it checks only their first keys, and not the start of the interval. |
+| `promisecheck.confirmStoppedNodes` | It confirms the stop of each node whose disk it has replaced. | New contract: no revocation succeeds without that. A run still needs no minimum of confirmed revocations. |
+| `cell.namespaceHarness` | A version may replace another at an unresolved revision. | **Looser,** by a new contract: all steps of a deletion have one revision. The cell itself says what is unresolved; `TestSnapshotsHoldAllOfEtcdDeletion` checks the readers. |
+| `comparison.TestEtcdGatewayMatchesEtcd` | It removes that suffix from the key of a lock. | New contract. The rest of the response must still equal that of etcd. |
+| `invariants.recordDerivation` | The reference omits the requests that the recovery names as failed. | New contract. It takes that list from the product, like the uncommitted entries. |
+| `TestRootAcceptsChangesAfterRestartsWithoutOneNode` | The root refuses changes until the silent node is confirmed as stopped. | New contract, with [less availability](../docs/recovery.md#changes-that-the-root-refuses). Both states are checked. |
+| `recovery.TestKeptCheckpointsAreSourceOnlyWithAllKeys`, `etcdapi.TestDeletionOnFullDisksReturnsValuesWithoutKeepingThem`, `history.runIntentSeeds` | Several parts are a source, no value is kept, and further seeds have steps. | New contracts, and stricter. The former seeds of the last are unchanged. |
+| Deliberate faults `get_ignores_intent`, `range_page_passes_old_intent` | They quote changed lines. | The same faults. |
+| The removed expected failures | Their bugs are fixed. | Each has an ordinary test of the correct behaviour. |
+
+Each known issue without † has an expected failure, and each `TestKnownBug` test and script has a known issue. Three clauses have no test of their own: the returning majority of a *mirrored* cell,
+two restores of the same copies, and `revert` among the commands that are not atomic.
+
+The reasons in [the audit of 0.4](audit-of-checks-0.4.md) hold, with one correction there: three entries with † did occur on one machine.
