@@ -36,32 +36,34 @@ type Lock struct {
 	*Session
 	Token FencingToken
 
-	// ctx is nil in a Lock that a program has built itself.
-	ctx context.Context
+	// ctx and checkKeyAge are nil in a Lock that a program has built itself.
+	ctx         context.Context
+	checkKeyAge func()
 }
 
 // GetContext returns a context that ends with that of the Session, and once the key of the lock may have been deleted
 // or taken over. The key is read as often as the lease is renewed. The Session continues until Close.
 func (l *Lock) GetContext() context.Context {
+	if l.checkKeyAge != nil {
+		l.checkKeyAge()
+	}
 	return cmp.Or(l.ctx, l.Session.GetContext())
 }
 
 // newLock returns the lock of token, whose put was acknowledged at acquiredAt.
 func (s *Session) newLock(token FencingToken, ttl time.Duration, acquiredAt freshness.Instant) *Lock {
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	go func() {
-		cancel(s.client.confirmUntilEnd(ctx, ttl, acquiredAt, func(ctx context.Context) error {
-			row, err := s.client.readLockRow(ctx, token.Key)
-			if err != nil {
-				return fmt.Errorf("read the lock %q: %w", token.Key, err)
-			}
-			if row.Lease != token.Lease || row.CreateRevision > token.Revision {
-				return fmt.Errorf("the lock %q was taken over at revision %d", token.Key, row.Revision)
-			}
-			return nil
-		}))
-	}()
-	return &Lock{Session: s, Token: token, ctx: ctx}
+	checkKeyAge := s.client.startConfirming(ctx, cancel, ttl, acquiredAt, func(ctx context.Context) error {
+		row, err := s.client.readLockRow(ctx, token.Key)
+		if err != nil {
+			return fmt.Errorf("read the lock %q: %w", token.Key, err)
+		}
+		if row.Lease != token.Lease || row.CreateRevision > token.Revision {
+			return fmt.Errorf("the lock %q was taken over at revision %d", token.Key, row.Revision)
+		}
+		return nil
+	})
+	return &Lock{Session: s, Token: token, ctx: ctx, checkKeyAge: checkKeyAge}
 }
 
 // readLockRow is Get, but may omit the value. Like a renewal, it waits neither for the other operations of c nor for the

@@ -216,3 +216,16 @@ func TestGetContextEndsSessionWithoutItsTimer(t *testing.T) {
 		t.Fatalf("after the TTL, the context of the lock has the cause %v; expected ErrSessionEnded", cause)
 	}
 }
+
+func TestGetContextEndsLockWithoutItsTimer(t *testing.T) {
+	const ttl = time.Hour
+	c := connectClient(t, startNode(t, &fakeNode{leases: newFakeSessions()}))
+	step := advanceWallClock(c)
+	session, err := c.OpenSession(t.Context(), 100*ttl)
+	checkError(t, err, nil)
+	defer session.cancel(nil)
+	lock := session.newLock(FencingToken{Lease: session.Lease, Key: "lock"}, ttl, c.getInstant())
+	step(ttl)
+	checkError(t, context.Cause(lock.GetContext()), ErrSessionEnded)
+	checkError(t, session.GetContext().Err(), nil)
+}

@@ -36,9 +36,8 @@ type Session struct {
 	client *Client
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	ttl    time.Duration
-	// renewedAt is the start of the last acknowledged grant or renewal.
-	renewedAt atomic.Pointer[freshness.Instant]
+	// checkAge is the result of startConfirming, or nil.
+	checkAge func()
 }
 
 // OpenSession grants a lease and renews it until Close. ctx limits only this call. It fails with ErrRefused if each call
@@ -64,20 +63,39 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 		}
 		return nil, err
 	}
-	session := &Session{Lease: granted.ID, client: c, ttl: ttl}
-	session.renewedAt.Store(&requestedAt)
+	session := &Session{Lease: granted.ID, client: c}
 	session.ctx, session.cancel = context.WithCancelCause(context.Background())
+	session.checkAge = c.startConfirming(session.ctx, session.cancel, ttl, requestedAt, func(ctx context.Context) error {
+		if err := c.renewSessionLease(ctx, session.Lease); err != nil {
+			return fmt.Errorf("renew lease %v: %w", session.Lease, err)
+		}
+		return nil
+	})
+	return session, nil
+}
+
+// startConfirming passes the result of confirmUntilEnd to cancel, which ends ctx. checkAge does so at once if the
+// last confirmation is older than ttl, and depends on no timer.
+func (c *Client) startConfirming(
+	ctx context.Context, cancel context.CancelCauseFunc, ttl time.Duration, confirmedAt freshness.Instant, confirm func(context.Context) error,
+) (checkAge func()) {
+	var lastSuccessAt atomic.Pointer[freshness.Instant]
+	lastSuccessAt.Store(&confirmedAt)
 	go func() {
-		session.cancel(c.confirmUntilEnd(session.ctx, ttl, requestedAt, func(ctx context.Context) error {
+		cancel(c.confirmUntilEnd(ctx, ttl, confirmedAt, func(ctx context.Context) error {
 			startedAt := c.getInstant()
-			if err := c.renewSessionLease(ctx, session.Lease); err != nil {
-				return fmt.Errorf("renew lease %v: %w", session.Lease, err)
+			err := confirm(ctx)
+			if err == nil {
+				lastSuccessAt.Store(&startedAt)
 			}
-			session.renewedAt.Store(&startedAt)
-			return nil
+			return err
 		}))
 	}()
-	return session, nil
+	return func() {
+		if c.measureAge(*lastSuccessAt.Load()) >= ttl {
+			cancel(newUnconfirmedError(ttl))
+		}
+	}
 }
 
 // abandonLease revokes the lease of a failed call. Once ctx has ended, only Close waits for that.
@@ -102,8 +120,8 @@ func (c *Client) abandonLease(ctx context.Context, lease LeaseID) {
 // Each call compares the clocks itself. A context from an earlier call ends late in a paused process, and a pause
 // can follow any check, so only WithFence makes writes safe.
 func (s *Session) GetContext() context.Context {
-	if renewedAt := s.renewedAt.Load(); renewedAt != nil && s.client.measureAge(*renewedAt) >= s.ttl {
-		s.cancel(newUnconfirmedError(s.ttl))
+	if s.checkAge != nil {
+		s.checkAge()
 	}
 	return s.ctx
 }
