@@ -20,15 +20,15 @@ type rootKnowledge struct {
 	nextQueryAt atomic.Int64
 }
 
-// knowsRootRecoveries is recovery.Config.KnowsRootRecoveries.
+// knowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of this node.
 func (n *Node) knowsRootRecoveries() bool {
-	if !n.endpoint.KnowsRootRecoveries() {
-		return false
-	}
-	// A later change of the directory must not revoke the knowledge.
-	n.confirmRoot()
 	// A reply adds its pending recoveries before it counts.
-	return !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
+	return n.endpoint.KnowsRootRecoveries() && !n.isRecoveryPending(directory.RootGroupID, n.getRootEpoch())
+}
+
+// knowsRecoveriesAsRootReplica is recovery.Config.KnowsRootRecoveries. It also excludes the recoveries since the start.
+func (n *Node) knowsRecoveriesAsRootReplica() bool {
+	return n.endpoint.HasLearnedAsRootReplica() && n.knowsRootRecoveries()
 }
 
 // confirmRoot is recovery.Config.ConfirmRoot.
@@ -72,7 +72,7 @@ func (n *Node) describeUnconfirmedRoot() string {
 
 // buildRootRefusal returns nil unless a recovery may have superseded epoch.
 func (n *Node) buildRootRefusal(epoch directory.Epoch) *cutlinev1.Error {
-	if n.knowsRootRecoveries() && n.GetDirectory().Root.GetEpoch() <= epoch {
+	if n.knowsRecoveriesAsRootReplica() && n.GetDirectory().Root.GetEpoch() <= epoch {
 		return nil
 	}
 	const format = "the root accepts no change of pins, rules, grants or namespaces, because it may have been recovered before node %s has started"

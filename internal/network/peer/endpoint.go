@@ -136,6 +136,7 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.addPorts(RoleConsensus, config.Loops.Consensus)
 	e.addPorts(RoleClient, config.Loops.Client)
 	e.SetDirectory(initial)
+	e.recoveries.rootReplica.Store(uint64(e.findRootReplica(initial)))
 	return e
 }
 

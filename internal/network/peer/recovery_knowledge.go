@@ -19,6 +19,7 @@ import (
 //
 // A sender knows only the recoveries before its own start, and may have been cut off since. Its reply therefore counts only
 // for the groups with a replica on it, whose recovery needs its answer or the statement that it has stopped.
+// A superseded root can give it a replica later, so a node that gets a replica of the root learns everything again.
 
 // recoveryQueryTickCount is the number of ticks between two rounds of queries.
 const recoveryQueryTickCount = 2
@@ -30,7 +31,9 @@ type recoveryKnowledge struct {
 	reportedVersion atomic.Uint64
 	// reportedRootGeneration is the highest generation of the root membership of any reply.
 	reportedRootGeneration atomic.Uint64
-	isRootConfirmed        atomic.Bool
+	// rootReplica is the directory.ReplicaID that this node has had in the root since it began to learn, or 0.
+	rootReplica     atomic.Uint64
+	isRootConfirmed atomic.Bool
 	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
 	encodePending    func() []byte
@@ -42,6 +45,8 @@ type recoveryQueryState struct {
 	needsRecoveryReply, hasRecoveryReply atomic.Bool
 	// hasCompleteReply is set by a reply whose sender knew all recoveries.
 	hasCompleteReply atomic.Bool
+	// hasRootReply is hasCompleteReply for a sender that has learned them as a replica of the root.
+	hasRootReply atomic.Bool
 	// lastQueryAt is the elapsed time of the last stamp query of the peer, or 0.
 	lastQueryAt atomic.Int64
 }
@@ -103,7 +108,8 @@ func (e *Endpoint) KnowsRootRecoveries() bool {
 		return true
 	}
 	cluster := e.directory.Load()
-	hasReplies := e.hasCompleteReplyFrom(directory.ListNodes(cluster.Root.ListReplicas())) && e.hasReportedRootGeneration(cluster) ||
+	hasRootReply := func(sender *peerState) bool { return sender.hasRootReply.Load() }
+	hasReplies := e.hasReplyFrom(directory.ListNodes(cluster.Root.ListReplicas()), hasRootReply) && e.hasReportedRootGeneration(cluster) ||
 		e.haveRootWitnessesReplied() && e.hasRootMajorityReplied(cluster)
 	return hasReplies && e.hasReportedRecoveries()
 }
@@ -113,17 +119,50 @@ func (e *Endpoint) ConfirmRoot() { e.recoveries.isRootConfirmed.Store(true) }
 
 // KnowsRecoveriesFromReplica is KnowsRecoveriesOf by the reply of one of replicas in another region that knows all recoveries.
 func (e *Endpoint) KnowsRecoveriesFromReplica(replicas []directory.ReplicaID) bool {
-	return e.hasCompleteReplyFrom(slices.DeleteFunc(directory.ListNodes(replicas), e.IsRegional)) && e.hasReportedRecoveries()
+	hasCompleteReply := func(sender *peerState) bool { return sender.hasCompleteReply.Load() }
+	return e.hasReplyFrom(slices.DeleteFunc(directory.ListNodes(replicas), e.IsRegional), hasCompleteReply) && e.hasReportedRecoveries()
 }
 
-// hasCompleteReplyFrom reports whether one of nodes knew all recoveries in a reply, and otherwise schedules their queries.
-func (e *Endpoint) hasCompleteReplyFrom(nodes []directory.NodeID) bool {
+// HasLearnedAsRootReplica reports whether this node has a replica of the root, and its knowledge is not from before that.
+// It must precede the query of that knowledge.
+func (e *Endpoint) HasLearnedAsRootReplica() bool {
+	replica := e.findRootReplica(e.directory.Load())
+	return replica != 0 && uint64(replica) == e.recoveries.rootReplica.Load()
+}
+
+// findRootReplica returns that of this node, or 0.
+func (e *Endpoint) findRootReplica(cluster *directory.Directory) directory.ReplicaID {
+	for _, replica := range cluster.Root.ListReplicas() {
+		if replica.GetNode() == e.config.Self {
+			return replica
+		}
+	}
+	return 0
+}
+
+// restartLearningAsRootReplica drops the knowledge if this node has a new replica of the root. An operator has selected
+// the source of an epoch.
+func (e *Endpoint) restartLearningAsRootReplica(cluster *directory.Directory, peers []*peerState) {
+	knowledge, replica := &e.recoveries, uint64(e.findRootReplica(cluster))
+	if replica != 0 && replica != knowledge.rootReplica.Load() && !cluster.Root.IsEpochStart() {
+		for _, queried := range peers {
+			queried.hasRecoveryReply.Store(false)
+			queried.hasRootReply.Store(false)
+		}
+		knowledge.isRootConfirmed.Store(false)
+		knowledge.isComplete.Store(false)
+	}
+	knowledge.rootReplica.Store(replica)
+}
+
+// hasReplyFrom reports whether hasReply holds for one of nodes, and otherwise schedules their queries.
+func (e *Endpoint) hasReplyFrom(nodes []directory.NodeID, hasReply func(*peerState) bool) bool {
 	for _, node := range nodes {
 		if node == e.config.Self || e.IsRetired(node) {
 			continue
 		}
 		queried := e.getPeer(node)
-		if queried.hasCompleteReply.Load() {
+		if hasReply(queried) {
 			return true
 		}
 		queried.needsRecoveryReply.Store(true)
@@ -198,21 +237,24 @@ func (e *Endpoint) hasReportedRecoveries() bool {
 	return e.recoveries.reportedVersion.Load() <= e.directory.Load().Version
 }
 
-func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64, knowsAllRecoveries bool) {
+func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64, knowsAllRecoveries, isRootReplica bool) {
 	knowledge := &e.recoveries
 	knowledge.reportedVersion.Store(max(knowledge.reportedVersion.Load(), recoveryVersion))
 	sender.hasRecoveryReply.Store(true)
 	if knowsAllRecoveries {
 		sender.hasCompleteReply.Store(true)
 	}
+	if knowsAllRecoveries && isRootReplica {
+		sender.hasRootReply.Store(true)
+	}
 }
 
 func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
-	knowledge := &e.recoveries
+	knowledge, cluster := &e.recoveries, e.directory.Load()
+	e.restartLearningAsRootReplica(cluster, peers)
 	if e.KnowsAllRecoveries() || !e.IsDiskVerified() {
 		return
 	}
-	cluster := e.directory.Load()
 	ownRegion := cluster.GetNode(e.config.Self).Region
 	remoteNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node directory.Node) bool {
 		return node.Region == ownRegion || node.Retired

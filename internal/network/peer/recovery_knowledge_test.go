@@ -21,7 +21,7 @@ func TestRootKnowsRecoveriesFromRegionalPeer(t *testing.T) {
 		recoveryVersion    uint64
 		knowsAll, expected bool
 	}{{0, false, false}, {0, true, true}, {2, true, false}} {
-		endpoint.recordRecoveryReply(endpoint.getPeer(2), reply.recoveryVersion, reply.knowsAll)
+		endpoint.recordRecoveryReply(endpoint.getPeer(2), reply.recoveryVersion, reply.knowsAll, true)
 		if endpoint.KnowsRootRecoveries() != reply.expected {
 			t.Fatalf("after the reply %+v, KnowsRootRecoveries is %t", reply, !reply.expected)
 		}

@@ -29,6 +29,8 @@ const (
 	// stampQueryVersion is the payload of a query. From this version on, the reply has the generation of the root
 	// membership above the bit with the result of KnowsAllRecoveries. Releases up to 0.4 reply with that bit alone.
 	stampQueryVersion = 2
+	// lacksRootReplicaBit is above that generation, and is set unless HasLearnedAsRootReplica.
+	lacksRootReplicaBit = 1 << 33
 )
 
 type verificationState struct {
@@ -139,11 +141,15 @@ func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload
 	sender.lastQueryAt.Store(int64(e.config.Clock.GetElapsed()))
 	// These are read first, so that the version below is at least as new.
 	var knowledge uint64
+	isRootReplica := e.HasLearnedAsRootReplica()
 	if e.KnowsAllRecoveries() {
 		knowledge = 1
 	}
 	if codec.NewReader(payload).ReadUint() >= stampQueryVersion {
 		knowledge |= uint64(e.directory.Load().Root.Generation) << 1
+		if !isRootReplica {
+			knowledge |= lacksRootReplicaBit
+		}
 	}
 	var pendingRecoveries []byte
 	if encodePending := e.recoveries.encodePending; encodePending != nil {
@@ -175,8 +181,8 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 		if !e.checkStamp(sender.id, seen) {
 			e.verification.isRolledBack = true
 		}
-		e.recordRootGeneration(knowledge >> 1)
-		e.recordRecoveryReply(sender, recoveryVersion, knowledge&1 != 0)
+		e.recordRootGeneration(knowledge &^ lacksRootReplicaBit >> 1)
+		e.recordRecoveryReply(sender, recoveryVersion, knowledge&1 != 0, knowledge&lacksRootReplicaBit == 0)
 		e.removePendingWitness(sender.id)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -396,5 +397,28 @@ func TestConfirmedRootAdmitsMirroredCellWithoutFormerRootNode(t *testing.T) {
 		cutPower(s.ListRegionNodes(1))
 		cutPower(voters)()
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "second"), voters...)
+	})
+}
+
+func TestSupersededRootIsNotConfirmedByItsNewReplica(t *testing.T) {
+	options := recoveryOptions
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		survivors, bystander := s.ListRegionNodes(1), s.selectBystander()
+		lostNodes := excludeNodes(s.Nodes, append(slices.Clone(survivors), bystander)...)
+		s.partitionNodes(survivors...)
+		cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		// The bystander is the only node that can take a further replica.
+		returned := slices.DeleteFunc(slices.Clone(lostNodes), func(lost *Node) bool {
+			return lost.RegionIndex == 0 && !slices.Contains(directory.ListNodes(s.Initial.Root.Voters), lost.GetID())
+		})
+		restartNodes(returned...)
+		s.WaitUntil(3*RecoveryTimeout, "the superseded root has a replica on the bystander", func() bool {
+			return bystander.GetRunning().GetDirectory().Root.HasNode(bystander.GetID())
+		})
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.requireRootRefusesChanges("refused", returned[0])
 	})
 }
