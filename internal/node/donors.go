@@ -31,7 +31,7 @@ func (n *Node) createSource(cell *directory.Cell) {
 
 // mustKeepKeys is multiraft.Config.MustKeepKeys.
 func (n *Node) mustKeepKeys(group *multiraft.Group, removedBy *directory.Membership) bool {
-	if group.GetID() == directory.RootGroupID {
+	if group.GetID() == directory.RootGroupID || n.isIncompleteSource(n.GetDirectory(), group) {
 		return false
 	}
 	current, keys := n.GetDirectory(), n.Replicas.GetRange(group.GetID())

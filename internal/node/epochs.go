@@ -189,7 +189,7 @@ func (n *Node) findOwner(current *directory.Directory, id directory.GroupID) *di
 }
 
 // fenceIfSplitIsLost fences group if it is the child of a split that a recovery of its parent has lost. The
-// gateway routes nothing to such a child.
+// gateway routes nothing to such a child. The parent becomes a kept checkpoint too, because it cannot be a source.
 func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft.Group) {
 	owner := n.findOwner(current, group.GetID())
 	if owner == nil {
@@ -201,7 +201,15 @@ func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft
 		group.QueryChildMembership(current.Nodes[n.checkCount%len(current.Nodes)].ID)
 	case owner.ID != group.GetID():
 		observeLaterEpoch(group, directory.Membership{Generation: owner.Membership.Generation})
+	case n.isIncompleteSource(current, group):
+		group.PreserveIfIncomplete(owner.Membership, func() bool { return n.isIncompleteSource(current, group) })
 	}
+}
+
+// isIncompleteSource is directory.Directory.IsIncompleteSource for group.
+func (n *Node) isIncompleteSource(current *directory.Directory, group *multiraft.Group) bool {
+	id := group.GetID()
+	return current.IsIncompleteSource(id, group.GetReplicaID(), group.GetStartedEpoch(), n.Replicas.GetRange(id), n.Replicas.ListSplits(id))
 }
 
 // planGrowth returns the voters that the group with id should have next after a recovery, or nil. A group that

@@ -84,7 +84,7 @@ func (r *replica) BuildEpochEntries(
 func MatchesRecovery(
 	cluster *directory.Directory, described *directory.Cell, keys keyspace.Range, splitCount int,
 ) bool {
-	return described.Recovery != nil && bytes.Equal(keys.End, described.Recovery.SourceEnd) &&
+	return described.Recovery != nil && bytes.Equal(keys.End, described.Recovery.SourceEnd) && keys.Includes(described.Range) &&
 		splitCount+len(cluster.ListCellsInside(keys)) == int(described.Generation)
 }
 

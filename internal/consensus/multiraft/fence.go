@@ -33,7 +33,8 @@ const (
 //     recovery is pending on its node, a replica does not become admitted, and even an admitted one vouches for no other.
 //  2. The source has kept its ID, so the earlier replicas can address it. It ignores them, and tells them the epoch.
 //  3. A fenced replica may hold the only copy of acknowledged writes. It stays intact while the new epoch has only
-//     its source, so that a repeated recovery can use it. Its checkpoint then moves to FencedDirectoryName.
+//     its source, so that a repeated recovery can use it. Its checkpoint then moves to FencedDirectoryName. That of a
+//     replica that cannot be a source moves at once (PreserveIfIncomplete).
 //
 // testdata/scripts/fence has a script for each rule.
 type fence struct {
@@ -42,6 +43,8 @@ type fence struct {
 	newestEpoch directory.Epoch
 	state       fenceState
 	fencedAt    time.Duration
+	// isIncomplete is set by PreserveIfIncomplete.
+	isIncomplete bool
 }
 
 type fenceState uint8
@@ -83,9 +86,29 @@ func (f *fence) observeMembership(membership directory.Membership) {
 		f.fenceReplica()
 	case f.state == fenceIntact && membership.Contains(g.replicaID):
 		// The source of the previous epoch was lost too, and this replica is the next one.
-		f.state = fenceAbsent
+		f.state, f.isIncomplete = fenceAbsent, false
 		g.removal.removedBy = nil
 	}
+}
+
+// PreserveIfIncomplete fences a replica that is from before the epoch of current, and moves its checkpoint to
+// FencedDirectoryName, even if current names it as the source. isIncomplete runs on the loop once the replica has applied
+// its log, and reports whether it lacks keys that a source needs. It is safe for concurrent use.
+func (g *Group) PreserveIfIncomplete(current directory.Membership, isIncomplete func() bool) {
+	g.loop.executor.Post(func() {
+		g.changes.observeMembership(current)
+		isEarlier := g.GetStartedEpoch() < current.GetEpoch() && g.fence.newestEpoch == current.GetEpoch()
+		if !isEarlier || g.isDeleted() || !g.drainBacklog() || g.getDataState() != DataLoaded || !isIncomplete() {
+			return
+		}
+		if current.IsEpochStart() && current.IsVoter(g.replicaID) && !g.fence.isFenced() {
+			// This epoch never starts, so no other membership has the next generation.
+			g.logger.Warn("fenced the source of a recovery, because it has split since the survey", "epoch", current.GetEpoch())
+			g.fence.fenceReplica()
+			g.removal.recordRemoval(&directory.Membership{Generation: current.Generation + 1})
+		}
+		g.fence.isIncomplete = g.fence.isFenced()
+	})
 }
 
 func (f *fence) fenceReplica() {
@@ -125,7 +148,7 @@ func (f *fence) preserveReplica(removedBy *directory.Membership) (isDone bool) {
 			return true
 		}
 		isReplaced := len(removedBy.Voters) != 1 || removedBy.HasNode(g.replicaID.GetNode())
-		if isReplaced && g.loop.getNow() >= f.fencedAt+preservationDelay {
+		if (isReplaced || f.isIncomplete) && g.loop.getNow() >= f.fencedAt+preservationDelay {
 			f.applyUncommitted()
 		}
 	case fenceSaving:

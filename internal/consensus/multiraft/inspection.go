@@ -106,6 +106,8 @@ type ReplicaStatus struct {
 	IsCopiedWithinEpoch bool `json:"is_copied_within_epoch,omitempty"`
 	// NewestEpoch is the highest that the replica has seen. It takes no part in an earlier one.
 	NewestEpoch directory.Epoch `json:"newest_epoch,omitempty"`
+	// HasUnappliedSplit is set for a loaded replica whose apply is paused before a committed split.
+	HasUnappliedSplit bool `json:"has_unapplied_split,omitempty"`
 }
 
 // InspectReplicas calls done, on a loop, with all replicas of this node.
@@ -123,8 +125,16 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
 			NeedsAllVoters: g.admission.needsFloors(), IsCopiedWithinEpoch: g.admission.appliesCopyRule(),
-			NewestEpoch: g.fence.newestEpoch,
+			NewestEpoch: g.fence.newestEpoch, HasUnappliedSplit: g.machine != nil && g.hasUnappliedSplit(),
 		})
+		if status := statuses[len(statuses)-1]; status.HasUnappliedSplit && !status.HasLeader {
+			// A recovery waits for the keys that the replica has after that split.
+			l.executor.Post(func() {
+				if !g.isDeleted() {
+					g.drainBacklog()
+				}
+			})
+		}
 	}
 	return statuses
 }

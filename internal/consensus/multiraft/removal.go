@@ -134,10 +134,13 @@ func (r *removal) deleteReplica() {
 // The child of a split needs its keys, and a fenced replica is kept for inspection.
 func (r *removal) mayDropBacklog() bool {
 	g := r.group
-	isSplit := func(entry raftpb.Entry) bool {
+	return g.truncation.flushWait.hasFailed && !g.fence.isFenced() && !g.hasUnappliedSplit()
+}
+
+func (g *Group) hasUnappliedSplit() bool {
+	return g.id != directory.RootGroupID && slices.ContainsFunc(g.listUnappliedEntries(), func(entry raftpb.Entry) bool {
 		return entry.Type == raftpb.EntryNormal && g.host.config.IsSplitEntry(entry.Data)
-	}
-	return g.truncation.flushWait.hasFailed && !g.fence.isFenced() && !slices.ContainsFunc(g.listUnappliedEntries(), isSplit)
+	})
 }
 
 // encodeTombstone returns a base record whose replica ID is 0.

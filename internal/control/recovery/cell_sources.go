@@ -67,6 +67,40 @@ func (r *replicaReport) hasKnownKeys() bool {
 	return r.Data == multiraft.DataLoaded || r.Position != 0 || !r.Keys.Equal(keyspace.Range{})
 }
 
+// lacksKeys reports whether survivor cannot be the source of its cell, because it is from before a merge, as on an old disk,
+// or has applied a split that the root can never record. checkSplitsAreRecorded waits for any other split.
+func (s *survey) lacksKeys(survivor *replicaReport) bool {
+	if survivor.Group == directory.RootGroupID || !survivor.hasKnownKeys() {
+		return false
+	}
+	cell := &s.cluster.Cells[s.cluster.FindCellIndex(survivor.Keys.Start)]
+	isAhead := survivor.SplitCount > int(cell.Generation) && survivor.Membership.GetEpoch() >= cell.Membership.GetEpoch()
+	return cell.ID == survivor.Group && !isAhead && !survivor.Keys.Includes(cell.Range) || s.isIncompleteSource(survivor)
+}
+
+func (s *survey) isIncompleteSource(survivor *replicaReport) bool {
+	return s.cluster.IsIncompleteSource(survivor.Group, survivor.ID, survivor.Membership.GetEpoch(), survivor.Keys, survivor.UnrecordedSplits)
+}
+
+// checkLostSplitsAreKept fails while the parent or a child of a lost split has keys of cell, which has no source. Their
+// nodes turn both into kept checkpoints within seconds.
+func (s *survey) checkLostSplitsAreKept(cell *directory.Cell) error {
+	for _, group := range slices.Sorted(maps.Keys(s.replicas)) {
+		for _, survivor := range s.replicas[group] {
+			if group == directory.RootGroupID || survivor.Data != multiraft.DataLoaded || survivor.Position == 0 || !survivor.Keys.Overlaps(cell.Range) {
+				continue
+			}
+			// A child with keys of a further cell stays as its donor.
+			isLostChild := group != cell.ID && cell.Range.Includes(survivor.Keys) && survivor.Membership.GetEpoch() < cell.Membership.GetEpoch()
+			if isLostChild || s.isIncompleteSource(survivor) {
+				return newUnavailableError("node %s has only a part of the keys of cell %d in its replica of group %d, and has yet to save that as a checkpoint",
+					s.cluster.GetNode(survivor.ID.GetNode()).Name, cell.ID, group)
+			}
+		}
+	}
+	return nil
+}
+
 // selectAncestor returns the most recent replica of another cell that has all keys of cell, or nil.
 func (s *survey) selectAncestor(cell *directory.Cell) (best *replicaReport, _ error) {
 	for _, group := range slices.Sorted(maps.Keys(s.replicas)) {
@@ -80,7 +114,7 @@ func (s *survey) selectAncestor(cell *directory.Cell) (best *replicaReport, _ er
 					return nil, s.newLoadingError(survivor)
 				}
 			case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || !survivor.hasKnownKeys():
-			case !survivor.Keys.Includes(cell.Range):
+			case !survivor.Keys.Includes(cell.Range) || s.isIncompleteSource(survivor):
 			case survivor.Position == 0 && !s.mayBeAncestor(group, cell):
 				// A replica that has closed during the survey reports the zero Range.
 			case best == nil || compareAncestors(survivor, best) > 0:

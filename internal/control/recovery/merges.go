@@ -32,16 +32,6 @@ func (r *replicaReport) hasStagedKeys(keys keyspace.Range) bool {
 	return r.OpenMerge != nil && r.OpenMerge.Left == r.Group && r.OpenMerge.Keys.Overlaps(keys)
 }
 
-// lacksAbsorbedKeys reports whether survivor is from before a merge of its cell, as on an old disk.
-func (s *survey) lacksAbsorbedKeys(survivor *replicaReport) bool {
-	if len(s.cluster.MergedCells) == 0 || !survivor.hasKnownKeys() {
-		return false
-	}
-	cell := &s.cluster.Cells[s.cluster.FindCellIndex(survivor.Keys.Start)]
-	isAhead := survivor.SplitCount > int(cell.Generation) && survivor.Membership.GetEpoch() >= cell.Membership.GetEpoch()
-	return cell.ID == survivor.Group && !isAhead && !survivor.Keys.Includes(cell.Range)
-}
-
 // listUndecidedMerges returns the open merges of the directory, and those of frozen cells that a recovered root has
 // lost.
 func (s *survey) listUndecidedMerges() []directory.Merge {

@@ -294,10 +294,15 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
 			return nil, s.newLoadingError(survivor)
-		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || s.lacksAbsorbedKeys(survivor):
+		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || s.lacksKeys(survivor):
 		case source == nil || compareLogs(survivor, source) > 0:
 			source = survivor
 		}
+	}
+	if source != nil && source.HasUnappliedSplit {
+		// The root records a split only before the recovery of its cell.
+		return nil, newUnavailableError("the replica of group %d on node %s has yet to apply a split; "+
+			"that needs memory, or a disk on which it can flush", group, s.cluster.GetNode(source.ID.GetNode()).Name)
 	}
 	return source, nil
 }

@@ -97,6 +97,9 @@ func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 	}
 	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool { return !isPlanned[lost.ID] })
 	for _, lost := range lostCells {
+		if lost.source == nil && lost.err == nil {
+			lost.err = s.checkLostSplitsAreKept(lost.Cell)
+		}
 		if err := cmp.Or(lost.err, s.checkSplitsAreRecorded(lost.Cell)); err != nil {
 			return nil, err
 		}

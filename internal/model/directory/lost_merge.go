@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -24,6 +25,24 @@ func (s Split) GetEpoch() Epoch {
 // hasLostSplit reports whether d lacks split, which may be a merge, and has given its key to a later epoch.
 func (d *Directory) hasLostSplit(split Split) bool {
 	return d.Cells[d.FindCellIndex(split.Key)].Membership.GetEpoch() > split.GetEpoch() && !d.HasRecordedSplit(split)
+}
+
+// endsAtLostSplit reports whether keys, those of a replica with splits, end inside a cell of d because of a split that d
+// can never record. The child of that split has the other keys of the cell.
+func (d *Directory) endsAtLostSplit(keys keyspace.Range, splits []Split) bool {
+	return slices.ContainsFunc(splits, func(split Split) bool {
+		return split.Merge == nil && bytes.Equal(split.Key, keys.End) && d.hasLostSplit(split) &&
+			!bytes.Equal(d.Cells[d.FindCellIndex(split.Key)].Range.Start, split.Key)
+	})
+}
+
+// IsIncompleteSource reports whether replica, of the cell with id and in epoch, must become a kept checkpoint because of
+// endsAtLostSplit. A recovery can then join it with that of its child. The present source of a cell is exempt if it has
+// all keys of that cell, as after a lost merge.
+func (d *Directory) IsIncompleteSource(id GroupID, replica ReplicaID, epoch Epoch, keys keyspace.Range, splits []Split) bool {
+	owner := &d.Cells[d.FindCellIndex(keys.Start)]
+	return d.FeatureLevel >= FeatureLevelCorrectedApply && owner.ID == id && owner.Membership.GetEpoch() > epoch &&
+		d.endsAtLostSplit(keys, splits) && (!owner.Membership.Contains(replica) || !keys.Includes(owner.Range))
 }
 
 // OmitLostSplits returns FlattenSplits(splits) without those that d can never record. The later ones of the same parent

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -63,6 +64,12 @@ func (s *State) recoverCells(recoveries []CellRecovery) *cutlinev1.Error {
 		if s.getSilence(index) < MinSilence.Microseconds() {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 				"cell %d still reports positions to the root, so it has a majority", cell.ID)
+		}
+		sourceKeys := keyspace.Range{Start: cell.Range.Start, End: recovery.Recovery.SourceEnd}
+		if next.FeatureLevel >= directory.FeatureLevelCorrectedApply && !sourceKeys.Includes(cell.Range) {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+				"nothing was changed, because the source of cell %d lacks the keys from %q on; repeat the command on a node of this release",
+				cell.ID, sourceKeys.End)
 		}
 		next.SetMembership(index, recovery.Membership)
 		cell.Generation = recovery.SplitCount

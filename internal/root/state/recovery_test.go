@@ -133,3 +133,20 @@ func TestLostIntervalCoversDriftDuringSilence(t *testing.T) {
 		assertEqual(t, "LostThrough", root.Directory.Cells[0].Recovery.LostThrough, expected)
 	}
 }
+
+func TestRootRefusesSourceThatLacksKeysOfItsCell(t *testing.T) {
+	const startTime = 1_000_000_000
+	for level, expected := range map[directory.FeatureLevel]cutlinev1.ErrorCode{
+		directory.FeatureLevelCorrectedApply - 1: codeOK,
+		directory.FeatureLevelCorrectedApply:     cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+	} {
+		cluster := newDirectory(1)
+		cluster.FeatureLevel = level
+		root, cell := New(cluster), cluster.Cells[0]
+		change := Change{RecoverCells: []CellRecovery{{
+			Cell: cell.ID, Membership: directory.Epoch(1).NewMembership(cell.Membership.Voters[0]),
+			Recovery: directory.Recovery{SourceNode: 1, SourceCell: cell.ID, SourceEnd: []byte("m")},
+		}}}
+		assertEqual(t, fmt.Sprint("the recovery at level ", level), applyNewChange(t, root, startTime, change), expected)
+	}
+}
