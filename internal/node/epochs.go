@@ -122,9 +122,14 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	hasMirrors := slices.ContainsFunc(awaited, func(replica directory.ReplicaID) bool {
 		return n.GetDirectory().GetNode(replica.GetNode()) != nil && !n.endpoint.IsRegional(replica.GetNode())
 	}) || len(newest.ListMirrors()) > 0
+	// A recovery asks only for the replicas that the root has recorded.
+	isUnrecorded := func(replica directory.ReplicaID) bool {
+		return !n.GetDirectory().GetMembership(group.GetID()).Contains(replica)
+	}
 	// The endpoint gets each directory after the node, so it is asked first.
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
-		hasMirrors && (n.endpoint.KnowsRecoveriesFromReplica(awaited) || n.endpoint.KnowsRecoveriesOf(awaited) && n.excludesRootInSilentRegion())
+		hasMirrors && (n.endpoint.KnowsRecoveriesFromReplica(slices.DeleteFunc(slices.Clone(awaited), isUnrecorded)) ||
+			n.endpoint.KnowsRecoveriesOf(awaited) && n.excludesRootInSilentRegion())
 	current := n.GetDirectory()
 	if knowsRecoveries && current.RecoveryVersion == 0 {
 		return false

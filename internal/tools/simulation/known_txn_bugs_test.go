@@ -51,3 +51,13 @@ func TestKnownBugTransactionsOfManyGroupsAbortThoseOfOtherNodes(t *testing.T) {
 		s.require(4*allNodesCount < 3*oneNodeCount, "all nodes reach three quarters of the rate of one")
 	})
 }
+
+// The home waits for the revision of the vote for longer than a step may take.
+func TestKnownBugClockOffsetBelowSkewLimitStopsTxnsAcrossRegions(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.moveRegionTime(4*time.Second, s.partNodes)
+		s.Scheduler.RunFor(failoverTimeout)
+		failure := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 10*time.Second).Error
+		s.require(strings.Contains(failure.GetMessage(), "did not answer in time"), "the transaction has the error %v", failure)
+	})
+}
