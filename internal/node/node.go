@@ -152,6 +152,8 @@ type Node struct {
 	quotas      *quota.Service
 	traces      *tracing.Service
 	directory   atomic.Pointer[directory.Directory]
+	// diskID is a copy, because only diskLoop may use the Disk of a running node.
+	diskID string
 	// isDrained is set while directory shows that this node only waits for its retirement.
 	isDrained atomic.Bool
 	// initial is the directory that created the cluster; nil on a node that joined later.
@@ -222,6 +224,7 @@ func (n *Node) recoverState() error {
 		// The node must also start on a full disk. The next save of the directory repeats this.
 		config.Logger.Warn("could not upgrade the identity file", "error", err)
 	}
+	n.diskID = disk.GetID()
 	n.updateDrained(current)
 	n.directory.Store(current)
 	first, err := directory.Decode(disk.GetFirstDirectory())

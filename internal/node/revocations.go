@@ -108,7 +108,7 @@ func (n *Node) ConfirmNodeStopped(
 
 // updateDrained precedes the publication of current, which the report of this node proves to the root leader.
 func (n *Node) updateDrained(current *directory.Directory) {
-	n.isDrained.Store(policy.IsDrained(current, current.FindNodeByDisk(n.config.Disk.GetID())))
+	n.isDrained.Store(policy.IsDrained(current, current.FindNodeByDisk(n.diskID)))
 }
 
 // GetEnforcedDirectory returns the directory whose grants the clients of this node have. It returns nil while the node

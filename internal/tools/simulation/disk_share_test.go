@@ -182,3 +182,13 @@ func TestFollowerThatPausedForDiskShareResumes(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
+	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
+		_, _, followers := s.pauseFollowerOfPrefix()
+		followers[1].Kill()
+		s.WaitUntil(RecoveryTimeout, "the follower has no space for other prefixes", func() bool {
+			return followers[0].GetRunning().GetUsage().DiskFreeBytes < shareReserveBytes
+		})
+	})
+}
