@@ -185,10 +185,16 @@ func TestFollowerThatPausedForDiskShareResumes(t *testing.T) {
 
 func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
 	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
-		_, _, followers := s.pauseFollowerOfPrefix()
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+		s.overwriteKey(prefix, shareFreeBytes, leader)
+		s.requireDiskSpaceForOthers(followers[0])
 		followers[1].Kill()
-		s.WaitUntil(RecoveryTimeout, "the follower has no space for other prefixes", func() bool {
-			return followers[0].GetRunning().GetUsage().DiskFreeBytes < shareReserveBytes
-		})
+		s.Scheduler.RunFor(RecoveryTimeout)
+		freeBytes := followers[0].GetRunning().GetUsage().DiskFreeBytes - shareReserveBytes
+		s.require(freeBytes < shareFreeBytes/8, "the follower keeps %d of %d bytes for other prefixes", freeBytes, shareFreeBytes)
 	})
 }
