@@ -76,3 +76,8 @@ func (n *Node) recordSource(group directory.GroupID, epoch directory.Epoch) {
 		disk.sources.states.Store(key, true)
 	})
 }
+
+// hasWitnessedRecovery is multiraft.Config.HasWitnessedRecovery. The host is created before n.Recovery.
+func (n *Node) hasWitnessedRecovery(group directory.GroupID, epoch directory.Epoch) bool {
+	return n.Recovery.HasWitnessedRecovery(group, epoch)
+}

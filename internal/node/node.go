@@ -324,6 +324,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MustKeepKeys:         n.mustKeepKeys,
 		ObserveDerivation:    config.ObserveDerivation,
 		IsSourceRecorded:     disk.sources.hasSource,
+		HasWitnessedRecovery: n.hasWitnessedRecovery,
 		MinAppendLimitBytes:  tuning.MinAppendLimitBytes,
 		MinSparseGroupCount:  tuning.MinSparseGroupCount,
 		LogTargetBytes:       tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,

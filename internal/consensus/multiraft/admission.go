@@ -207,13 +207,20 @@ func (a *admission) hasRequiredReplies() bool {
 
 // appliesCopyRule reports whether rule 5 holds for this replica.
 func (a *admission) appliesCopyRule() bool {
-	return a.needsFloors() && !a.isNewSource() && !a.isEpochSource()
+	return (a.needsFloors() && !a.isNewSource() || a.isOutdatedSource()) && !a.isEpochSource()
 }
 
 // isNewSource reports whether an operator has made this replica the source of a recovery, and so accepted its losses.
 func (a *admission) isNewSource() bool {
 	membership := a.group.changes.getNewestMembership()
 	return membership.IsEpochStart() && membership.GetEpoch() > a.group.GetMembership().GetEpoch()
+}
+
+// isOutdatedSource reports whether the recovery that names this replica may be older than this copy. The original may then
+// have started that epoch, so the group needs another one.
+func (a *admission) isOutdatedSource() bool {
+	membership := a.group.changes.getNewestMembership()
+	return a.isNewSource() && membership.IsVoter(a.group.replicaID) && a.group.mayPrecedeCopy(membership.GetEpoch())
 }
 
 // isEpochSource reports whether the newest epoch has started on this copy, which therefore lacks nothing of it.

@@ -35,6 +35,9 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 		if !isLoaded || !isSource || g.fence.isFenced() || g.membership.Load().GetEpoch() >= first.GetEpoch() {
 			return
 		}
+		if g.mayPrecedeCopy(first.GetEpoch()) {
+			return
+		}
 		if record := g.host.config.RecordSource; record != nil && g.host.IsUnconfirmedCopy() && !g.isRecordedSource(first.GetEpoch()) {
 			record(g.id, first.GetEpoch())
 			return
@@ -51,6 +54,12 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 		term := max(first.GetEpoch().GetFirstTerm(), g.hardState.Term+1)
 		g.forceCommit(term, []raftpb.Entry{{Type: raftpb.EntryConfChangeV2, Data: change}}, proposals)
 	})
+}
+
+// mayPrecedeCopy reports whether the recovery into epoch may have been decided before the data directory was copied.
+func (g *Group) mayPrecedeCopy(epoch directory.Epoch) bool {
+	check := g.host.config.HasWitnessedRecovery
+	return check != nil && g.host.IsUnconfirmedCopy() && !check(g.id, epoch)
 }
 
 // isRecordedSource reports whether epoch begins on this copy of the data directory.

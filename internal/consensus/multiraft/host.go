@@ -75,6 +75,8 @@ type Config struct {
 	// reports whether that is durable. Both are set, or neither.
 	RecordSource     func(group directory.GroupID, epoch directory.Epoch)
 	IsSourceRecorded func(group directory.GroupID, epoch directory.Epoch) bool
+	// HasWitnessedRecovery, if set, reports whether the command that started epoch of group has surveyed this process.
+	HasWitnessedRecovery func(group directory.GroupID, epoch directory.Epoch) bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
 	// MustKeepKeys, if set, reports whether a recovery of another group may need the keys of a loaded replica, which

@@ -102,7 +102,8 @@ type ReplicaStatus struct {
 	FloorIndex uint64 `json:"floor_index,omitempty"`
 	// NeedsAllVoters is set for a replica on a restored disk, with or without data, until each voter has answered it.
 	NeedsAllVoters bool `json:"needs_all_voters,omitempty"`
-	// IsCopiedWithinEpoch is NeedsAllVoters, except for the source of an epoch that starts on this copy.
+	// IsCopiedWithinEpoch is NeedsAllVoters, except for the source of an epoch that starts on this copy. It is also set for
+	// the source of a recovery that may be older than the copy.
 	IsCopiedWithinEpoch bool `json:"is_copied_within_epoch,omitempty"`
 	// NewestEpoch is the highest that the replica has seen. It takes no part in an earlier one.
 	NewestEpoch directory.Epoch `json:"newest_epoch,omitempty"`

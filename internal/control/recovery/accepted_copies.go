@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,31 @@ type copyRecovery struct {
 	isLossAccepted, isRunning atomic.Bool
 	// lastFailure holds the string of GetCopyRecoveryFailure.
 	lastFailure atomic.Value
+	// witnessed has a witnessedEpoch as a key for each group that a command has planned since the start of this process.
+	witnessed sync.Map
+}
+
+// witnessedEpoch has the cell 0 if a command of release 0.4 has not named its cells.
+type witnessedEpoch struct {
+	isRoot bool
+	cell   directory.GroupID
+	epoch  directory.Epoch
+}
+
+func (s *Service) recordWitnessedRecovery(pending Pending, cells []directory.GroupID) {
+	if len(cells) == 0 {
+		s.copies.witnessed.Store(witnessedEpoch{isRoot: pending.IsRoot(), epoch: pending.Epoch}, true)
+	}
+	for _, cell := range cells {
+		s.copies.witnessed.Store(witnessedEpoch{cell: cell, epoch: pending.Epoch}, true)
+	}
+}
+
+// HasWitnessedRecovery is multiraft.Config.HasWitnessedRecovery.
+func (s *Service) HasWitnessedRecovery(group directory.GroupID, epoch directory.Epoch) bool {
+	_, isNamed := s.copies.witnessed.Load(witnessedEpoch{cell: group, epoch: epoch})
+	_, isImplied := s.copies.witnessed.Load(witnessedEpoch{isRoot: group == directory.RootGroupID, epoch: epoch})
+	return isNamed || isImplied
 }
 
 // copyReport is zero unless a node runs on a copy that may be outdated.
@@ -110,16 +136,20 @@ func (s *survey) hasAcceptedCopies(group directory.GroupID, membership directory
 	}
 	isCopy := func(voter directory.ReplicaID) bool {
 		found := s.findReplica(group, voter.GetNode())
-		return s.reports[voter.GetNode()].Copy.IsUnconfirmed && (found == nil || found.NeedsAllVoters)
+		return s.reports[voter.GetNode()].Copy.IsUnconfirmed && (found == nil || found.NeedsAllVoters || found.IsCopiedWithinEpoch)
 	}
 	lacksConsent := func(voter directory.ReplicaID) bool {
 		return isCopy(voter) && !s.reports[voter.GetNode()].Copy.IsLossAccepted
 	}
 	if membership.IsEpochStart() {
-		// The epoch needs a successor only if it had started before the copy.
+		// The epoch needs a successor only if the original may have started it.
 		source := s.findReplica(group, membership.Voters[0].GetNode())
-		if source == nil || !source.IsCopiedWithinEpoch || source.Membership.GetEpoch() != membership.GetEpoch() {
+		if source == nil || !source.IsCopiedWithinEpoch || max(source.Membership.GetEpoch(), source.NewestEpoch) != membership.GetEpoch() {
 			return false
+		}
+		if !s.isLimitedToCopies {
+			// The command of an operator is the consent.
+			return membership.HasQuorum(isCopy)
 		}
 	}
 	return membership.HasQuorum(isCopy) && !membership.HasQuorum(lacksConsent)
@@ -166,7 +196,7 @@ func (s *survey) findProvenEntry(group directory.GroupID) (proven provenEntry, i
 		last := provenEntry{Group: group, Term: survivor.LastTerm, Index: survivor.LastIndex}
 		isHolder := func(voter directory.ReplicaID) bool {
 			holder := s.findReplica(group, voter.GetNode())
-			return endsAfter(holder, last) && holder.ID == voter
+			return endsAfter(holder, last) && holder.ID == voter && holder.Membership.GetEpoch() == membership.GetEpoch()
 		}
 		if last.Index > proven.Index && membership.HasQuorum(isHolder) {
 			proven = last

@@ -33,6 +33,8 @@ type call struct {
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
 	StorePending    *Pending `json:"store_pending,omitempty"`
+	// PlannedCells comes with StorePending of cells, and has all cells of the plan. Release 0.4 omits it.
+	PlannedCells []directory.GroupID `json:"planned_cells,omitempty"`
 	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
 	StartInterval time.Duration `json:"start_interval,omitempty"`
 	// ConfirmsRoot also comes with StorePending, and is the result of command.confirmsRoot.
@@ -149,6 +151,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		case request.ConfirmedRootEpoch != nil:
 			respond(nil, s.acceptRootConfirmation(*request.ConfirmedRootEpoch))
 		case request.StorePending != nil:
+			s.recordWitnessedRecovery(*request.StorePending, request.PlannedCells)
 			since := s.config.Clock.GetElapsed() - request.StartInterval
 			s.config.StorePending(*request.StorePending, request.ConfirmsRoot, func() {
 				respond(json.Marshal(storedPending{StartingNodes: s.config.Endpoint.ListStartingNodes(since)}))
@@ -189,6 +192,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 	s.rootCallCount++
 	if request.ReserveEpoch != 0 {
 		s.reservedEpoch = request.ReserveEpoch
+		s.recordWitnessedRecovery(Pending{Cell: directory.RootGroupID, Epoch: request.ReserveEpoch}, nil)
 		group.ReserveEpoch(request.ReserveEpoch, func(isReserved bool) {
 			if isReserved {
 				done(nil)

@@ -77,6 +77,9 @@ func (c *command) storePending(
 	// StartInterval begins between the surveys, so it omits the last queries of nodes that stopped before the command.
 	request := &call{StorePending: &pending, StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2}
 	request.ConfirmsRoot = c.confirmsRoot()
+	for _, recovery := range planned.cells {
+		request.PlannedCells = append(request.PlannedCells, recovery.Cell)
+	}
 	c.callNodes(survivors, request, func(responses map[directory.NodeID][]byte) {
 		for _, survivor := range survivors {
 			if err := c.checkStoredPending(planned, survivor, responses[survivor]); err != nil {

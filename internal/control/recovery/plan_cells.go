@@ -139,8 +139,11 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 	// The last recovery is decided, and the question is whether its source can carry it out.
 	node := cell.Recovery.SourceNode
 	own := s.findReplica(cell.ID, node)
+	if s.hasAcceptedCopies(cell.ID, membership) {
+		return true
+	}
 	if own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
-		return own.Data == multiraft.DataAbsent || s.hasAcceptedCopies(cell.ID, membership)
+		return own.Data == multiraft.DataAbsent
 	}
 	if cell.Recovery.SourceCheckpoint != "" {
 		return !s.canLoadCheckpoint(cell, own)
@@ -156,6 +159,10 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 		return true
 	}
 	hasStarted := source.Membership.GetEpoch() >= membership.GetEpoch()
+	if !hasStarted && s.hasAcceptedCopies(source.Group, s.cluster.GetMembership(source.Group)) {
+		// That source repeats the split only in a further epoch.
+		return true
+	}
 	return source.Data == multiraft.DataLoaded && !hasStarted &&
 		!replica.MatchesRecovery(s.cluster, s.cluster.FindCellByID(source.Group), source.Keys, source.SplitCount)
 }
