@@ -2,7 +2,6 @@ package cell
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -60,7 +59,7 @@ func (c *Cell) FindUnannouncedStart() (lostAfter int64) {
 func (c *Cell) listReleases(requested keyspace.Range, arguments *lease.Arguments, buffer *ResultBuffer) *cutlinev1.Result {
 	result := buffer.startResult(c.revision)
 	releases := c.expiry.leases.ListReleases(arguments.CellKeys, arguments.EndRevision)
-	result.Row = &cutlinev1.Row{Value: leasing.AppendReleases(nil, releases, c.expiry.leases.GetDroppedEnds())}
+	result.Row = &cutlinev1.Row{Value: releases.AppendEncoding(nil)}
 	result.NextKey = c.findNextCellKey(requested)
 	return result
 }

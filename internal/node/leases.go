@@ -35,7 +35,6 @@ func (n *Node) newLeaseService() *leases.Service {
 	var checkedVersion atomic.Uint64
 	return leases.NewService(leases.Config{
 		Gateway:      n.Gateway,
-		ReadChanges:  n.Gateway.ReadChanges,
 		GetDirectory: n.GetDirectory,
 		GetElapsed:   n.clock.GetElapsed,
 		Region:       n.config.Identity.Region,

@@ -8,15 +8,14 @@
 
 **Fix.** A cell records the ID and the end of each lease whose keys it deletes (`leasing.ReleasedLeases`). After announcing a recovery to a cell, the recovered leader reads the ends in its lost interval and repeats them. Only then does it confirm renewals of the leases with keys there. It needs `FeatureLevelCorrectedApply`.
 
-**Beyond the limit.** A cell cannot know when an end has reached every mirror, so the record is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region and one kind of end, so the turnover of other regions does not displace the expiries of a lost one. An evicted end was not repeated at first, so the bug remained.
+**Still open.** A cell cannot know when an end has reached every mirror, so the record is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region and one kind of end, so the turnover of other regions does not displace the expiries of a lost one. An evicted end is not repeated.
 
-A cell now keeps the highest evicted end of each region (`leasing.DroppedEnds`). If that is in the lost interval, the recovered leader goes through its leases with a range in that cell. A release deletes all
-keys of a lease, so one key from the earlier epoch proves that the lease was not released. Every other lease ends. That proof fails if the lease still had keys at the eviction, or if the cell has merged with one
-that may lack the release. The summary records both cases, and all those leases then end.
-
-**Failed attempts.** The hashed `endRevisions`, and any Bloom filter of a fixed size, is saturated by the ends that cause an eviction. Neither was built.
+**Failed attempts.** Two designs were rejected before they were written. The hashed `endRevisions` cannot name a lease, and ending every lease without a key after an eviction would delete the other keys of live leases.
 
 **Cost.** Up to 768 KiB of memory and about 400 KiB of checkpoint state in a cell with a high turnover of leases, in cell state format 7. After a recovery, the first confirmed renewal takes two more round trips to the cells of its keys.
-After an eviction in the lost interval, it takes one read for each lease, and a live lease whose holder has deleted or rewritten its keys in that cell can end too. No renewal of it was confirmed since the recovery, and its holder learns of the end.
 
-**Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs, and `TestRecoveredLeaseEndsAfterCellOfItsKeyHasDroppedItsEnd` the eviction.
+**Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs, and `TestKnownBugCellForgetsOldestReleasedLeases` the open part.
+
+**Failed attempt beyond the limit (b8b01497).** A cell kept the highest evicted end of each region, and the recovered leader then ended each lease that had no key of the earlier epoch left there. Independent testing showed
+that a split, a failover or a second recovery repeated that search later, and ended live leases whose keys were rewritten and whose renewals were confirmed since. Deleting those keys is worse than the bug, so the search was removed.
+A correct one needs a durable record that it has run for each lease and range.

@@ -42,7 +42,6 @@ type ExpiryConfig struct {
 	AdvanceBarrier func(recoveryVersion uint64) (isComplete, hasReachedAllCells bool)
 	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recovery, and each lease
 	// of recovery whose keys they have deleted has ended. Otherwise it starts that. It must not block or retain ranges.
-	// Only a call for the whole keyspace also waits for the leases whose ranges in those cells are lost.
 	AnnounceRecovery func(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool)
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.

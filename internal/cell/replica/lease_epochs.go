@@ -115,9 +115,6 @@ func (r *replica) announceRecovery(cluster *directory.Directory, ranges []keyspa
 	recovery := lease.Recovery{
 		Version: cluster.RecoveryVersion, Keys: r.cell.GetRange().Intersect(lease.Keys), LostAfter: r.cell.FindUnannouncedStart(),
 	}
-	if intervals := r.cell.ListLostIntervals(); len(intervals) > 0 {
-		recovery.LostThrough = intervals[len(intervals)-1].Through
-	}
 	return r.config.Expiry.AnnounceRecovery(recovery, ranges)
 }
 

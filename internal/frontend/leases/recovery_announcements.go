@@ -21,8 +21,6 @@ type recoveryAnnouncement struct {
 	// retryAt is an elapsed time.
 	retryAt            time.Duration
 	isBusy, isComplete bool
-	// searches follow its completion. They delay no renewal, because no stored range names their cell.
-	searches []*attachmentSearch
 }
 
 // announcementKey has the bounds of the recovered leases, and of the cell that learns of their recovery.
@@ -31,19 +29,15 @@ type announcementKey struct{ leaseStart, leaseEnd, cellStart, cellEnd string }
 // AnnounceRecovery implements replica.ExpiryConfig.AnnounceRecovery.
 func (s *Service) AnnounceRecovery(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool) {
 	isComplete = true
-	includesLostRanges := len(ranges) == 1 && ranges[0].Equal(keyspace.Range{})
 	for _, part := range s.listParts(ranges) {
 		cellKeys := s.config.Gateway.FindCellRange(part.Start)
-		announcement := s.announceToCell(recovery, cellKeys)
-		isAnnounced := announcement.isComplete && (len(announcement.searches) == 0 || !includesLostRanges)
 		// The routes may have changed since listParts.
-		isComplete = isAnnounced && cellKeys.Intersect(part).Equal(part) && isComplete
+		isComplete = s.announceToCell(recovery, cellKeys) && cellKeys.Intersect(part).Equal(part) && isComplete
 	}
 	return isComplete
 }
 
-// announceToCell continues an announcement, and returns its state from before that.
-func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) recoveryAnnouncement {
+func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) (isComplete bool) {
 	now := s.config.GetElapsed()
 	key := announcementKey{
 		leaseStart: string(recovery.Keys.Start), leaseEnd: string(recovery.Keys.End),
@@ -52,78 +46,49 @@ func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Rang
 	s.mutex.Lock()
 	barrier := s.getBarrier(recovery.Version)
 	announcement := barrier.announcements[key]
-	isDue := (!announcement.isComplete || len(announcement.searches) > 0) && !announcement.isBusy && now >= announcement.retryAt
+	isDue := !announcement.isComplete && !announcement.isBusy && now >= announcement.retryAt
 	if isDue {
-		barrier.announcements[key] = recoveryAnnouncement{isBusy: true, isComplete: announcement.isComplete, searches: announcement.searches}
+		barrier.announcements[key] = recoveryAnnouncement{isBusy: true}
 	}
 	s.mutex.Unlock()
 	if !isDue {
-		return announcement
+		return announcement.isComplete
 	}
-	finishAnnouncement := func(isComplete bool, searches []*attachmentSearch) {
+	finishAnnouncement := func(hasSucceeded bool) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, isComplete: isComplete, searches: searches}
-	}
-	if searches := announcement.searches; len(searches) > 0 {
-		searches[0].continueSearch(func(hasSucceeded bool) {
-			if hasSucceeded {
-				searches = searches[1:]
-			}
-			finishAnnouncement(true, searches)
-		})
-		return announcement
+		barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, isComplete: hasSucceeded}
 	}
 	round := &release{service: s, recoveryVersion: barrier.recoveryVersion, deadline: now + releaseTimeout}
 	round.done = func(_ int64, err error) {
 		if err != nil || s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
-			finishAnnouncement(err == nil, nil)
+			finishAnnouncement(err == nil)
 		} else {
-			s.endReleasedLeases(recovery, cellKeys, nil, finishAnnouncement)
+			s.endReleasedLeases(recovery, cellKeys, finishAnnouncement)
 		}
 	}
 	round.sendRound([]keyspace.Range{cellKeys}, lease.Arguments{Action: lease.ActionAnnounceRecovery}, round.finishRelease)
-	return announcement
+	return false
 }
 
-// endReleasedLeases ends the leases of recovery that have lost keys in cellKeys to an end that recovery lacks. It extends
-// searches by those that the leases without a stored range there need.
-func (s *Service) endReleasedLeases(
-	recovery lease.Recovery, cellKeys keyspace.Range, searches []*attachmentSearch, done func(hasSucceeded bool, _ []*attachmentSearch),
-) {
+// endReleasedLeases ends the leases of recovery that have lost keys in cellKeys to an end that recovery lacks.
+func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.Range, done func(hasSucceeded bool)) {
 	arguments := lease.Arguments{
 		Action: lease.ActionListReleases, End: cellKeys.End, CellKeys: recovery.Keys, EndRevision: recovery.LostAfter,
 	}
 	read := s.newOperation(cutlinev1.OperationReadLeaseKeys, cellKeys.Start, &arguments, s.config.GetElapsed()+releaseTimeout)
 	s.executeOperation(read, func(result *cutlinev1.Result) {
 		reader := codec.NewReader(result.Row.GetValue())
-		releases, dropped := leasing.ReadReleases(reader)
+		releases := leasing.ReadReleasedLeases(reader)
 		if result.Error != nil || reader.Finish() != nil {
-			done(false, nil)
+			done(false)
 			return
 		}
-		search := &droppedEndSearch{service: s, recovery: recovery, cellKeys: cellKeys, dropped: dropped, unattached: map[int64]suspectedEnd{}}
-		if len(result.NextKey) > 0 {
-			search.cellKeys.End = result.NextKey
-		}
-		search.done = func(hasSucceeded bool) {
-			if len(search.unattached) > 0 {
-				searches = append(searches, newAttachmentSearch(search, result.Revision))
-			}
-			switch {
-			case !hasSucceeded:
-				done(false, nil)
-			case len(result.NextKey) > 0:
-				s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, searches, done)
-			default:
-				done(true, searches)
-			}
-		}
 		s.repeatEnds(releases, func(hasSucceeded bool) {
-			if hasSucceeded {
-				search.searchLeases(recovery.Keys)
+			if hasSucceeded && len(result.NextKey) > 0 {
+				s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done)
 			} else {
-				done(false, nil)
+				done(hasSucceeded)
 			}
 		})
 	})

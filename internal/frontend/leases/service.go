@@ -12,12 +12,9 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
-	"github.com/muralto/cutline/internal/storage/history"
 )
 
 const microsecondsPerMillisecond = 1000
@@ -41,8 +38,6 @@ type Config struct {
 	StartID uint64
 	// OnGrant runs before each grant of a lease whose ID names Region.
 	OnGrant func()
-	// ReadChanges is gateway.Gateway.ReadChanges. Only AnnounceRecovery needs it.
-	ReadChanges func(request replica.ChangeRequest, route gateway.ChangeRoute, done func(history.ChangePage, error))
 	// ListFormerIDs is directory.Access.ListFormerIDs. It may be nil.
 	ListFormerIDs func(principal uint32) []uint32
 }

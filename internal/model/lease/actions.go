@@ -35,7 +35,7 @@ const (
 // These need directory.FeatureLevelCorrectedApply.
 const (
 	// ActionListReleases is a read of lease keys. Its row has the ends above Arguments.EndRevision of those leases in
-	// Arguments.CellKeys of which the cell has deleted keys, and the bounds of those that it has dropped.
+	// Arguments.CellKeys of which the cell has deleted keys.
 	ActionListReleases Action = 18 + iota
 	// ActionRepeatEnd is a removal that ends a live lease instead, if a recovery has lost its end at
 	// Arguments.EndRevision.

@@ -127,8 +127,6 @@ type Recovery struct {
 	// Keys has the records of the leases. The cell may lack their ends above the revision LostAfter.
 	Keys      keyspace.Range
 	LostAfter int64
-	// LostThrough is the end of its last lost interval.
-	LostThrough int64
 }
 
 // Lease is the value of a lease record.
