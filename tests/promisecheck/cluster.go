@@ -85,6 +85,8 @@ func createCluster(settings *Settings, directory string, recorder *Recorder) *Cl
 				endpoint:      fmt.Sprintf("127.0.0.1:%d", port),
 				peerAddress:   fmt.Sprintf("127.0.0.1:%d", port+1),
 			}
+			// A name has one process, so any start that joins as a new node follows the exit of its predecessor.
+			node.hasStoppedPredecessors.Store(true)
 			node.listenAddress = node.endpoint
 			node.sparePeerAddress = fmt.Sprintf("%s:%d", serverHost, port+2)
 			if settings.useProxy {

@@ -46,14 +46,40 @@ func (c *Cluster) toggleGrant(ctx context.Context, random *rand.Rand, prefix str
 			return
 		case <-time.After(max(time.Until(unknownUntil), time.Duration(random.IntN(12000))*time.Millisecond)):
 		}
-		if pendingNodes, err := c.store.DeleteGrant(ctx, tenantName, prefix); err != nil || len(pendingNodes) > 0 {
-			c.confirmStoppedNodes(ctx)
+		if c.revokeGrant(ctx, prefix) != nil {
 			continue
 		}
 		revocation := Revocation{Prefix: prefix, StartTime: time.Now().UnixMicro()}
 		time.Sleep(500 * time.Millisecond)
 		revocation.EndTime = time.Now().UnixMicro()
 		c.recorder.updateHistory(func(history *History) { history.Revocations = append(history.Revocations, revocation) })
+	}
+}
+
+// revokeGrant returns nil if all nodes have confirmed that the tenant lacks prefix.
+func (c *Cluster) revokeGrant(ctx context.Context, prefix string) error {
+	pendingNodes, err := c.store.DeleteGrant(ctx, tenantName, prefix)
+	if err == nil && len(pendingNodes) > 0 {
+		err = fmt.Errorf("the nodes %v are pending", pendingNodes)
+	}
+	if err != nil {
+		c.confirmStoppedNodes(ctx)
+	}
+	return err
+}
+
+// requireConfirmedRevocation runs after the faults. Without it, a fault that blocks all later revocations would
+// disable checkRevocations unnoticed.
+func (c *Cluster) requireConfirmedRevocation() {
+	ctx, prefix := context.Background(), openLoopSpace.getShardPrefix(shards[0])
+	err := retryUntilSuccess(recoveryTimeout, func() error {
+		if _, err := c.store.SetGrant(ctx, tenantName, prefix, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE); err != nil {
+			return err
+		}
+		return c.revokeGrant(ctx, prefix)
+	})
+	if err != nil {
+		c.recorder.addViolation("revocation", "no revocation was confirmed within %v after the faults: %v", recoveryTimeout, err)
 	}
 }
 

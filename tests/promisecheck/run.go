@@ -99,6 +99,9 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	}
 	stopStreams()
 	bench.Wait()
+	if settings.useTLS {
+		cluster.requireConfirmedRevocation()
+	}
 	if settings.usesRestore {
 		if err := observers.restoreBackup(<-backups); err != nil {
 			recorder.addViolation("restore", "%v", err)
