@@ -107,9 +107,7 @@ func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
 		s.Scheduler.RunFor(2 * time.Second)
 		leader, followers := s.getRoles(rootID)
 		source := followers[0]
-		files := slices.DeleteFunc(listFiles(source, ""), func(file environment.FileEntry) bool {
-			return !strings.Contains(file.Path, "/groups/1-") || !strings.HasSuffix(file.Path, ".data") || file.Size < 256<<10
-		})
+		files := listAuditFiles(source)
 		leader.Destroy()
 		followers[1].Destroy()
 		s.requireSuccess(flipBits(source.Machine.GetDisk(), files[1]))
@@ -149,5 +147,36 @@ func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
 		missingCount := int(gaps[0].LastNumber - numbers[index-1])
 		s.require(len(numbers)+missingCount == serviceCount && missingCount <= serviceCount/3,
 			"the log has %d records and a gap of %d; expected %d in all", len(numbers), missingCount, serviceCount)
+	})
+}
+
+func TestKnownBugTruncatedAuditFileLeavesRootWithoutSource(t *testing.T) {
+	options := newSingleRegionRecoveryOptions()
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.grantServices(24_000)
+		s.Scheduler.RunFor(2 * time.Second)
+		leader, followers := s.getRoles(rootID)
+		source := followers[0]
+		files := listAuditFiles(source)
+		leader.Destroy()
+		followers[1].Destroy()
+		source.Kill()
+		s.requireSuccess(truncateFile(source.Machine.GetDisk(), files[1]))
+		source.Start()
+		s.Scheduler.RunFor(10 * time.Second)
+		response, err := awaitRequest(s, source, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
+			running.RecoverAs(directory.AdminPrincipalID, newRootRecovery(), recoverTimeout, respond)
+		})
+		s.requireSuccess(err)
+		s.require(response.Groups[0].State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE, "the plan is {%v}, so the bug is fixed", response)
+	})
+}
+
+// listAuditFiles distinguishes them from the other files of the root by their size.
+func listAuditFiles(member *Node) []environment.FileEntry {
+	return slices.DeleteFunc(listFiles(member, ""), func(file environment.FileEntry) bool {
+		return !strings.Contains(file.Path, "/groups/1-") || !strings.HasSuffix(file.Path, ".data") || file.Size < 256<<10
 	})
 }
