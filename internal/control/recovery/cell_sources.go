@@ -101,6 +101,20 @@ func (s *survey) checkLostSplitsAreKept(cell *directory.Cell) error {
 	return nil
 }
 
+// hasKeysInLostChild reports whether a running replica of a split that a recovery has lost holds keys of cell, which must
+// therefore not start empty. It becomes a kept checkpoint once no other cell needs it as a donor.
+func (s *survey) hasKeysInLostChild(cell *directory.Cell) bool {
+	for group, survivors := range s.replicas {
+		if group != directory.RootGroupID && s.cluster.FindCellByID(group) == nil && slices.ContainsFunc(survivors, func(survivor *replicaReport) bool {
+			return survivor.Data == multiraft.DataLoaded && survivor.Position != 0 && survivor.Keys.Overlaps(cell.Range) &&
+				survivor.Membership.GetEpoch() < cell.Membership.GetEpoch()
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // selectAncestor returns the most recent replica of another cell that has all keys of cell, or nil.
 func (s *survey) selectAncestor(cell *directory.Cell) (best *replicaReport, _ error) {
 	for _, group := range slices.Sorted(maps.Keys(s.replicas)) {

@@ -58,7 +58,7 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 				planned.lacksReplica = true
 				s.selectCheckpoint(lost, described)
 			}
-			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty)
+			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty && !s.hasKeysInLostChild(cell))
 			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {
 				// It may hold the keys of the following cells.
 				allowsEmpty, allowsCheckpoint = false, false

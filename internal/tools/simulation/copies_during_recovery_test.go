@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,29 @@ func TestInterruptedRootRecoveryOfCopiesIsRepeated(t *testing.T) {
 		s.require(source.GetGroup(directory.RootGroupID).GetStartedEpoch() == 1, "the source has started the second epoch")
 		source.SetDiskDelay(0)
 		cutPower([]*Node{source})()
+		s.waitForPut(2*RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
+	})
+}
+
+func TestKnownBugRestartOfCopiedRootSourceStallsRecovery(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		s.StopLoad()
+		s.restartOnAcceptedCopies()
+		for _, member := range s.Nodes {
+			member.SetDiskDelay(50 * time.Millisecond)
+		}
+		s.stepUntil(RecoveryTimeout, "two replicas are fenced", func() bool { return s.countLogLines("fenced the replica") == 2 })
+		s.require(s.countLogLines("starting a new epoch") == 0, "the source has started its epoch")
+		for _, member := range s.Nodes {
+			member.SetDiskDelay(0)
+		}
+		index := slices.IndexFunc(s.Nodes, func(member *Node) bool {
+			return !strings.Contains(s.log.String(), `recovered without it" node=`+member.Identity.Name)
+		})
+		cutPower(s.Nodes[index : index+1])()
+		s.Scheduler.RunFor(2 * RecoveryTimeout)
+		s.require(s.FindLeader(directory.RootGroupID) == nil, "the root has a leader")
+		cutPower(s.Nodes)()
 		s.waitForPut(2*RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
 	})
 }

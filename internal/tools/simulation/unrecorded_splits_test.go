@@ -122,3 +122,50 @@ func TestSourceThatSplitsAfterSurveyKeepsBothHalves(t *testing.T) {
 		s.requireValues(writes)
 	})
 }
+
+// loseSplitsAndSplitAgain loses the splits of s.cell at lostKeys in a recovery. The only voter of the new epoch then
+// splits at newKey and stops, and the earlier majority returns.
+func (s *scenario) loseSplitsAndSplitAgain(newKey string, lostKeys ...string) (writes []*checker.Operation, startSource func()) {
+	s.StopLoad()
+	nodes, writes := s.ListRegionNodes(2), s.putAroundSplitKey()
+	startSource = cutPower(nodes[:1])
+	s.Scheduler.RunFor(failoverTimeout)
+	s.partitionNodes(nodes...)
+	s.Scheduler.RunFor(time.Second)
+	for index, key := range lostKeys {
+		s.NewClient("splitter", nodes[1:]...).SplitCell([]byte(formatKey(s.cell, key)), func(error) {})
+		s.WaitUntil(failoverTimeout, "the voters have split", func() bool { return s.countLogLines("split a cell") >= 2*(index+1) })
+		s.Scheduler.RunFor(2 * time.Second)
+	}
+	startMajority := cutPower(nodes[1:])
+	s.Network.Heal()
+	startSource()
+	s.Scheduler.RunFor(failoverTimeout)
+	s.RecoverGroups(newPrefixRecovery("r02"), s.Nodes[0])
+	s.splitAt(formatKey(s.cell, newKey), s.Nodes[0])
+	s.Scheduler.RunFor(2 * time.Second)
+	startSource = cutPower(nodes[:1])
+	startMajority()
+	s.Scheduler.RunFor(failoverTimeout)
+	return writes, startSource
+}
+
+func TestAllowEmptyKeepsHalvesOfLostSplitBelowNewSplit(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		writes, startSource := s.loseSplitsAndSplitAgain("t", "m")
+		request := newPrefixRecovery("r02")
+		request.ReplaceSource, request.AllowEmpty = true, true
+		s.RecoverGroups(request, s.Nodes[0])
+		startSource()
+		s.requireValues(writes)
+	})
+}
+
+func TestKnownBugLostSplitAcrossNewCellsLeavesNoSource(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.loseSplitsAndSplitAgain("p", "m", "t")
+		request := newPrefixRecovery("r02")
+		request.ReplaceSource, request.AllowEmpty = true, true
+		requireFailure(s.reporter.(*testing.T), s.Cluster, "RECOVERY_STATE_NO_SOURCE", func() { s.RecoverGroups(request, s.Nodes[0]) })
+	})
+}
