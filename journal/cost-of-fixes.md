@@ -52,3 +52,12 @@ make bench CELLS=96 CPUS_PER_NODE=4 KEYS=6000000 RATE=920000 WARMUP=3 DURATION=1
 | Write p99, ms | 6.8, 7.2, 6.6 | 7.5, 6.6, 6.0 |
 | Write p99.9, ms | 16.4, 11.9, 14.9 | 11.1, 16.6, 9.4 |
 | Read p99, ms | 4.1, 4.1, 3.5 | 4.1, 4.0, 3.6 |
+
+4de92270 has the later fixes. It alternated with a6f3282a in the same way, on another machine, and the differences are again within the spread, except for up to 1% of CPU time.
+
+| Figure | 4de92270 | a6f3282a |
+| --- | --- | --- |
+| CPU of the servers, s | 182.1, 182.1, 181.2 | 181.2, 180.2, 180.9 |
+| Write p99, ms | 6.3, 6.2, 6.0 | 6.6, 6.8, 6.1 |
+| Write p99.9, ms | 8.9, 12.3, 10.0 | 9.8, 12.9, 14.6 |
+| Read p99, ms | 3.6, 3.8, 3.6 | 3.7, 3.7, 3.6 |

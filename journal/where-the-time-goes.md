@@ -1,0 +1,32 @@
+# Where the time of the main job goes
+
+**This is 8% of the full size.** The full job has 23M requests/s and 900M keys on many machines, and only one machine was available: 32 virtual CPUs and one disk. It ran three nodes of four cores, each in the
+role of a machine, with the generator on the other 20. One run at 4de92270: 36M keys in 192 cells, then 1.84M requests/s of `control-plane.json` for 60 s of warm-up and 300 s. None of its 552M requests failed or got a wrong answer.
+
+| | Load of the keys | Requests |
+| --- | --- | --- |
+| **Time** | 43.6 s | 300 s, which the workload fixes. A write took 6.3 ms and a read 3.1 ms, at the median. |
+| **Limit** | 13 s, so the load took 3.3 times that | 6.5 ms and 4.6 ms for a program that only moves the messages, so the medians are at that reference |
+| How it was counted | The leaders sent 4.7 GB to each follower. Three replicas must write that once, and three `dd` processes together wrote 1.05 GB/s. | `tests/networkfloor` at the same rate on the same cores, with a sync of each write on three servers. It polls every 1 ms, so it is no strict bound: one sync takes 0.14 ms. |
+| **Half, 90% and the last** | The second node ended at 43.9 s, and the last at 44.2 s, which is also the 90% of three. The first ended at 43.7 s. | All nodes serve until the end. The slowest 1% took over 14.6 ms for a write, and 8.8 ms for a read. The slowest request took 97 ms. |
+| **Computing**, as a share of the nodes' cores | 56% | 74% |
+| **Sending** and receiving | 2% | 14% |
+| **Disk**: in its code; idle with I/O pending | 1%; 7% | 2%; 5% |
+| **Waiting** otherwise; taken by the host | 33%; 1.5% | 5%; 1% |
+| For what | Commits: 86% of the time of the 120 slowest batches. A WAL sync took 3.1 ms, on a disk that was 63% busy. | Of the time of the 586 slowest requests, 48% preceded the proposal and 44% awaited the commit. A WAL sync took 0.8 ms, on a disk that was 86% busy. |
+| **Why the last were last** | There is no tail: the nodes ended within 0.5 s, with 64 or 65 leaders each. | Garbage collections. One fell into 57% of the 30 seconds with the highest p99, into 9% of the others, and into all of the worst eight. The host also took twice as much CPU time in those 30. |
+
+## Method
+
+- A node has finished the load when `cutline_memory_bytes` reaches 99.9% of its final value, sampled every 0.25 s.
+- `/proc/stat` gives the busy, idle and stolen time of each node's cores. Stacks from `perf record -e cpu-clock`, over 15 s of the load and 20 s of the requests, divide the busy time. Scheduling counts as computing, and is 2-3% of it.
+- The stages are those of `cutline slow-requests`. The p99 of each second is from `bench --timeline`.
+- `networkfloor` ran once for 10 s. Its p99 of 146 ms is no useful reference. At a quarter of the rate it had 10 ms.
+
+## What stands in the way
+
+No speed work followed, because release 0.5 only fixes bugs.
+
+- **The load** writes 29 GB, or twice the limit, because each row goes to the WAL and then to the history. That alone is 28 s of this disk. The cores are idle for 40% of the time, so neither resource is used up, and batches wait for their commits.
+- **The requests** keep the cores 89% busy, so each node needs less work for a higher rate. Their p99 misses the target of 10 ms through collections, as [earlier measurements](tail-causes.md) found. Those list what was tried.
+- Three nodes on one disk show no slow machine and no distance. [The runs on 72 machines](peak-on-machines.md) are the last evidence for those.
