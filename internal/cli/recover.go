@@ -23,7 +23,8 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 
 Each group continues from its surviving replica or mirror with the most recent log. Without
 --accept-data-loss the command prints its plan and changes nothing. With it, --stopped must name each
-silent node of those groups. You assert that these nodes are stopped for good, and not only cut off.
+silent node that can have a replica of those groups. You assert that these nodes are stopped for good,
+and not only cut off.
 Recover the root before any cell. The command may be repeated after an interruption. The exit code is 4
 if --stopped lacks a node or names one that answers, or if no group needs a recovery or has had one.
 A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 20s.

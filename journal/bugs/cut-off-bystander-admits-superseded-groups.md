@@ -8,7 +8,7 @@
 
 **Fix.** Such a reply counts only for the groups with a replica on the sender, because their recovery needs its answer or its name in `--stopped`. For all other cells, a node needs the replies of a majority of a root that it knows to be current.
 
-**Rejected.** Requiring every silent node in `--stopped` would block a recovery during any other partition, or invite a false statement.
+Requiring every silent node in `--stopped` was at first rejected, because it can invite a false statement. It was [added later](recovery-ignores-replicas-moved-in-partition.md).
 
 **Cost.** A restarted mirrored cell waits if it reaches neither a running mirror nor a majority of the root. A restarted root is no longer confirmed by a running node without a root replica.
 

@@ -10,14 +10,6 @@
 
 **Cost.** Until the root has recorded a moved mirror, a restarted cell needs a majority of the root.
 
+The same holds for [voters and root replicas](recovery-ignores-replicas-moved-in-partition.md).
+
 **Test.** `TestUnrecordedMirrorAdmitsNoSupersededCell`.
-
-## Open: the root
-
-Nothing above the root records its membership. A majority that moves a replica in a partition, and is then lost, leaves a running replica that no survivor knows (`TestKnownBugRootReplicaFromPartitionConfirmsSupersededRoot`).
-
-| Option, not built | Result |
-| --- | --- |
-| Trust no running replica | Each restart of a root node needs an operator while any present or former root node is down. |
-| Require every silent node in `--stopped` | A recovery waits for the end of any other partition, or gets a false statement. |
-| Trust a replica only once every replica of the membership before it has confirmed it, or an operator has | It could be complete, and needs that confirmation in the state of the root. |

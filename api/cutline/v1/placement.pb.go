@@ -1276,7 +1276,7 @@ type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
 	Groups []*GroupRecovery `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	// The nodes that have not answered, and hold replicas of the groups without a majority.
+	// The nodes that have not answered, and may hold replicas of the groups without a majority.
 	SilentNodes []string `protobuf:"bytes,2,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// Those of silent_nodes that alone have what a group has committed since an earlier recovery. If there are any,
 	// a request with accept_data_loss fails as CONDITION_FAILED, unless it sets replace_source.

@@ -89,7 +89,7 @@ func (s *survey) planRoot(planned *plan) error {
 		return nil
 	}
 	planned.response.Groups = append(planned.response.Groups, described)
-	planned.response.SilentNodes = s.listSilentNodes(membership)
+	planned.response.SilentNodes = s.listSilentHosts(membership, func(*directory.Node) bool { return true })
 	described.EarlierIntervals = convertIntervals(s.cluster.LostCuts)
 	source, err := s.selectSource(id)
 	if source == nil {

@@ -195,7 +195,7 @@ func (s *survey) planCell(
 	planned *plan, described *cutlinev1.GroupRecovery, lost lostCell, epoch directory.Epoch, allowsEmpty bool,
 ) {
 	membership := s.getNewestMembership(lost.ID, lost.Membership)
-	planned.response.SilentNodes = append(planned.response.SilentNodes, s.listSilentNodes(membership)...)
+	planned.response.SilentNodes = append(planned.response.SilentNodes, s.listSilentCellHosts(lost.Cell, membership)...)
 	recovery := state.CellRecovery{Cell: lost.ID, Recovery: directory.Recovery{SourceEnd: lost.Range.End}}
 	var voter directory.ReplicaID
 	switch source := lost.source; {

@@ -5,7 +5,32 @@ import (
 	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 )
+
+// listSilentHosts returns the silent nodes of membership, and the others that mayHost. A majority that was cut off may
+// have moved replicas to those without the knowledge of any survivor. The confirmation of copies covers their originals.
+func (s *survey) listSilentHosts(membership directory.Membership, mayHost func(*directory.Node) bool) []string {
+	names := s.listSilentNodes(membership)
+	for index := range s.cluster.Nodes {
+		if node := &s.cluster.Nodes[index]; !node.Retired && s.reports[node.ID] == nil && !s.isLimitedToCopies && mayHost(node) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// listSilentCellHosts is listSilentHosts for the regions of membership, the newest of cell, and those of its rule.
+func (s *survey) listSilentCellHosts(cell *directory.Cell, membership directory.Membership) []string {
+	rule := s.cluster.ResolveRule(cell.Range.Start)
+	regions := slices.Concat([]string{rule.Region}, rule.VoterRegions, rule.Mirrors)
+	for _, id := range directory.ListNodes(membership.ListReplicas()) {
+		if node := s.cluster.GetNode(id); node != nil {
+			regions = append(regions, node.Region)
+		}
+	}
+	return s.listSilentHosts(membership, func(node *directory.Node) bool { return slices.Contains(regions, node.Region) })
+}
 
 // checkStoppedNodes returns an error unless stoppedNames has each silent node of planned, and no node that answers.
 // A survey cannot tell a stopped node from one that is cut off and still acknowledges writes, but the operator can.

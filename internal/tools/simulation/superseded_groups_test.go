@@ -440,29 +440,3 @@ func TestUnrecordedMirrorAdmitsNoSupersededCell(t *testing.T) {
 		s.requireNoAdmission(RecoveryTimeout, s.cell.ID, lostNodes)
 	})
 }
-
-// The survivors do not know that replica, so the recovery does not ask for its node to be stopped.
-func TestKnownBugRootReplicaFromPartitionConfirmsSupersededRoot(t *testing.T) {
-	options := recoveryOptions
-	options.Tuning.Balancer = randomBalancerSettings
-	runSeeds(t, options, func(s *scenario) {
-		s.StopLoad()
-		survivors, bystander := s.ListRegionNodes(1), s.selectBystander()
-		lostNodes := excludeNodes(s.Nodes, append(slices.Clone(survivors), bystander)...)
-		returned := slices.DeleteFunc(slices.Clone(lostNodes), func(lost *Node) bool {
-			return lost.RegionIndex == 0 && !slices.Contains(directory.ListNodes(s.Initial.Root.Voters), lost.GetID())
-		})
-		s.partitionNodes(survivors...)
-		cutPower(excludeNodes(lostNodes, returned...))
-		s.WaitUntil(3*RecoveryTimeout, "the root has a replica on the bystander", func() bool {
-			return bystander.GetRunning().GetDirectory().Root.HasNode(bystander.GetID())
-		})
-		s.Scheduler.RunFor(2 * failoverTimeout)
-		startLostNodes := cutPower(returned)
-		s.RecoverGroups(newRootRecovery(), survivors...)
-		startLostNodes()
-		s.waitForLeader(RecoveryTimeout, rootID, append(returned, bystander)...)
-		s.Scheduler.RunFor(failoverTimeout)
-		s.requireRootAcceptsChanges("dropped", returned[0])
-	})
-}
