@@ -45,7 +45,7 @@ type Budgets struct {
 
 // Usage describes the resources of a node.
 type Usage struct {
-	MemoryBytes, DiskFreeBytes int64
+	MemoryBytes, DiskFreeBytes, DiskCapacityBytes int64
 	// DiskFillRate is the recent loss of free space, in bytes per second.
 	DiskFillRate float64
 	// SecondsUntilFull is the time until the disk reserve is reached at that rate.
@@ -188,6 +188,7 @@ func (n *Node) checkBudgets() {
 		return
 	}
 	usage := &Usage{MemoryBytes: n.Replicas.GetMemoryBytes(), DiskFreeBytes: int64(min(space.AvailableBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
+	usage.DiskCapacityBytes = int64(min(space.TotalBytes, math.MaxInt64))
 	if previous := n.usage.Load(); previous != nil {
 		rate := float64(previous.DiskFreeBytes-usage.DiskFreeBytes) / budgetInterval.Seconds()
 		usage.DiskFillRate = previous.DiskFillRate + (rate-previous.DiskFillRate)/fillRateSampleCount

@@ -370,6 +370,7 @@ func (n *Node) startComponents() {
 	n.quotas = quota.Start(quota.Config{
 		Endpoint: n.endpoint, Replicas: n.Replicas, Loop: n.controlLoop,
 		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory, GetAvailableBytes: n.getAvailableBytes,
+		GetCapacityBytes: func() int64 { return n.GetUsage().DiskCapacityBytes },
 	})
 	n.startCatchUp()
 	n.endpoint.Start()

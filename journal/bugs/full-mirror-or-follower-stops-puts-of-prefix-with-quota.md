@@ -13,6 +13,8 @@ missed against the share. It would otherwise resume once its own history had exp
 
 An exemption for nodes below their reserve was rejected, because a node just above it would still have stopped the prefix. Without the pause, a tenant could fill a smaller follower.
 
+That pause was later [limited to nodes that other data has nearly filled](paused-prefix-fills-disk-on-failover-or-split.md).
+
 **Cost.** A follower or a mirror with less space than its leader lags from the share on, instead of from a quarter of the reserve. If its cell then needs it, the cell
 waits for its copy, after up to 2 s if only a link is broken.
 

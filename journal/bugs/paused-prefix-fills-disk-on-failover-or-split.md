@@ -1,14 +1,31 @@
-# A prefix fills the disk of its paused follower after a failover or a split (open)
+# A prefix filled the disk of its paused follower after a failover or a split
 
 **Found by** independent testing of the [fix that pauses such a follower](full-mirror-or-follower-stops-puts-of-prefix-with-quota.md). Release 0.4 has no share, and fills that disk at once.
 
 **Symptom.** A follower with less space than its leader paused for a prefix with a quota. After another node died, or the cell split, it copied the history that it had missed into its reserve. Other prefixes on it then refused puts.
 
-**Cause.** The leader accepts history without a bound while the follower pauses, and no share applies to a copy that its cell needs, or to that of a child.
+**Cause.** The leader accepted history without a bound while the follower paused, and no share applies to a copy that its cell needs, or to that of a child.
 
-| Option | Result |
+**Fix.** A voter or a mirror beyond the share makes its cells refuse puts, so it misses nothing. Only a node that other data has nearly filled pauses instead. It
+tells that from two signs: the others leave the prefix under a tenth of the disk, or the free space is far below the level at which the prefix stops.
+A paused node that loses that exemption stays paused, and stops the puts until the history fits.
+
+| Rejected option | Reason |
 | --- | --- |
-| Refuse the puts of the prefix while any replica exceeds its share (cc4b57a8) | It protects the neighbours, but one full follower or mirror then stops a cell with a healthy majority, which 0.4 does not. |
-| Refuse such copies | Not built. The cell then has no majority after one failure, and a missed split must not hold back the parent. |
+| Refuse the puts while any replica exceeds its share (cc4b57a8) | One full follower or mirror then stops a cell with a healthy majority, which 0.4 does not. |
+| Bound the history by the capacity of each disk | The disks of the reproduction have equal capacities, and differ in their other data. |
+| Refuse such copies | The cell then has no majority after one failure, and a missed split must not hold back the parent. |
 
-**Test.** `TestKnownBugPausedFollowerExceedsDiskShareAfterFailover`.
+**Cost.** The replica with the least space bounds the history of a prefix with a quota, although not below a twentieth of its disk. The request of `MethodRefuseHistory`, which no release has, gains a flag.
+
+**Test.** `TestPrefixKeepsDiskShareAfterFailoverOrSplit` and `TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix`.
+`TestFollowerThatPausedForDiskShareResumes` required the bug: on a disk without other data, it demanded more history than fits and then a failover, which left 0.9 of 16 MiB.
+Its follower now has the same free space on a nearly full disk.
+
+## Open: a node that is nearly full or down
+
+If the history exceeds the space of a voter, one of three things must give: the puts of the prefix, the majority of its cell after one failure, or the space of the
+neighbours. For a nearly full node it is the last, because a full disk must not stop a cell with a healthy majority. A node that is down reports no share,
+so only the other disks bound what it copies on its return.
+
+`TestKnownBugPausedFollowerExceedsDiskShareAfterFailover` shows the first.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 type diskShareRefusal struct {
 	err       *cutlinev1.Error
 	expiresAt time.Duration
+	// isUnconditional is set if err applies even while the cell does not need that node.
+	isUnconditional bool
 }
 
 // diskShareRefusals is immutable once it is published.
@@ -43,9 +46,11 @@ func (m *Manager) MeasureFiles(id directory.GroupID, done func(sizeBytes int64, 
 }
 
 // RefuseHistory records for duration that node has no share left for the cell with id. The local replica, if there is one,
-// refuses all puts and increments with err while the cell needs that node. mayPause is set if this replica leads, and needs
-// no acknowledgement of node. Calls must not be concurrent.
-func (m *Manager) RefuseHistory(id directory.GroupID, node directory.NodeID, err *cutlinev1.Error, duration time.Duration) (mayPause bool) {
+// refuses all puts and increments with err if isUnconditional is set, or while the cell needs that node. mayPause is set if
+// this replica leads, and needs no acknowledgement of node. Calls must not be concurrent.
+func (m *Manager) RefuseHistory(
+	id directory.GroupID, node directory.NodeID, err *cutlinev1.Error, isUnconditional bool, duration time.Duration,
+) (mayPause bool) {
 	target, refusal := m.registry.Load().findReplica(id)
 	if refusal != nil {
 		return false
@@ -55,7 +60,7 @@ func (m *Manager) RefuseHistory(id directory.GroupID, node directory.NodeID, err
 		maps.Copy(refusals, *previous)
 		maps.DeleteFunc(refusals, func(_ directory.NodeID, refusal diskShareRefusal) bool { return now >= refusal.expiresAt })
 	}
-	refusals[node] = diskShareRefusal{err: err, expiresAt: now + duration}
+	refusals[node] = diskShareRefusal{err: err, expiresAt: now + duration, isUnconditional: isUnconditional}
 	target.quota.diskShare.Store(&refusals)
 
 	// A change of the membership and a merge wait until their replicas have caught up.
@@ -84,13 +89,24 @@ func (r *replica) findBlockingRefusal(refusals diskShareRefusals, excludedVoters
 	return refusals[voters[index].GetNode()].err
 }
 
+// findUnconditionalRefusal returns the error of the first replica of the cell whose refusal has isUnconditional set.
+func (r *replica) findUnconditionalRefusal(refusals diskShareRefusals) *cutlinev1.Error {
+	now, firstNode, err := r.config.Clock.GetElapsed(), directory.NodeID(0), (*cutlinev1.Error)(nil)
+	for node, refusal := range refusals {
+		if refusal.isUnconditional && now < refusal.expiresAt && (err == nil || node < firstNode) && r.group.GetMembership().HasNode(node) {
+			firstNode, err = node, refusal.err
+		}
+	}
+	return err
+}
+
 // checkDiskShare returns the error of RefuseHistory if that applies to operation.
 func (r *replica) checkDiskShare(operation *cutlinev1.Operation) *cutlinev1.Error {
 	refusals := r.quota.diskShare.Load()
 	if refusals == nil || operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || !operation.CanGrow() {
 		return nil
 	}
-	if err := r.findBlockingRefusal(*refusals, nil); err != nil {
+	if err := cmp.Or(r.findUnconditionalRefusal(*refusals), r.findBlockingRefusal(*refusals, nil)); err != nil {
 		return cloneError(err)
 	}
 	return nil

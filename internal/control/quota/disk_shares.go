@@ -12,14 +12,20 @@ import (
 )
 
 // A quota counts only live rows, but overwrites add history. Each node therefore compares the files of a prefix with its
-// own free space. While they exceed the share of the prefix, it tells the voters of those cells. As for a full disk, a cell
-// refuses puts if that node leads it, or if it has no majority without such nodes. Otherwise its leader lets the follower or
-// the mirror pause. The disk thus never fills for the other prefixes.
+// own free space. While they exceed the share of the prefix, it tells the voters of those cells, which refuse puts. A pause
+// of its replicas would protect the disk only until a failover or a split made them copy what they have missed.
+//
+// A node that other data has nearly filled must not stop the prefix, though. As for a full disk, a cell then refuses puts
+// if that node leads it, or if it has no majority without such nodes. Otherwise its leader lets the replica pause.
 
 const (
 	// The files of a prefix may take fileAllowanceFactor times its quota, which the bases of its live rows can need. Beyond
 	// that, they may take half of the space that the others leave.
 	fileAllowanceFactor = 4
+	// A disk is nearly full if other data leaves a prefix less than 1/minSpaceDivisor of its capacity.
+	minSpaceDivisor = 10
+	// The files of a prefix stop growing when they equal the free space. Only other data raises that ratio to maxFileToFreeRatio.
+	maxFileToFreeRatio = 3
 	// diskRefusalDuration exceeds a round in which one accountant does not answer.
 	diskRefusalDuration = 2 * callTimeout
 )
@@ -36,6 +42,14 @@ func (s *Service) exceedsDiskShare(prefix string, usage diskUsage) bool {
 	quotaBytes, fileBytes := s.limits.bytesByPrefix[prefix], usage.fileBytes+usage.missedBytes
 	return prefix != "" && quotaBytes > 0 && fileBytes/fileAllowanceFactor > quotaBytes &&
 		fileBytes-fileAllowanceFactor*quotaBytes > s.config.GetAvailableBytes()-usage.missedBytes
+}
+
+// isFilledByOtherData reports whether this node would lack space even if prefix, which has usage, had kept to its share.
+func (s *Service) isFilledByOtherData(prefix string, usage diskUsage) bool {
+	availableBytes := s.config.GetAvailableBytes()
+	return availableBytes < s.config.GetCapacityBytes()/minSpaceDivisor-usage.fileBytes ||
+		availableBytes < (usage.fileBytes-fileAllowanceFactor*s.limits.bytesByPrefix[prefix])/maxFileToFreeRatio ||
+		availableBytes == 0
 }
 
 // checkDiskShares measures the prefixes whose files may exceed their share. sizes holds all local replicas.
@@ -94,20 +108,22 @@ func (s *Service) enforceDiskShare(prefix string, cells []directory.GroupID) {
 	}, func() {
 		s.pendingMeasurementCount--
 		if s.exceedsDiskShare(prefix, usage) {
-			s.sendDiskRefusals(prefix, requests)
+			s.sendDiskRefusals(prefix, !s.isFilledByOtherData(prefix, usage), requests)
 		}
 	})
 }
 
-// sendDiskRefusals sends prefix to each node, followed by its encoded cells. The response has the ID and the size of each
-// cell whose local replica may pause. The next round repeats a failed call.
-func (s *Service) sendDiskRefusals(prefix string, encodedCells map[directory.NodeID][]byte) {
+// sendDiskRefusals sends prefix and isUnconditional to each node, followed by its encoded cells. The response has the ID and
+// the size of each cell whose local replica may pause. The next round repeats a failed call.
+func (s *Service) sendDiskRefusals(prefix string, isUnconditional bool, encodedCells map[directory.NodeID][]byte) {
 	for _, node := range slices.Sorted(maps.Keys(encodedCells)) {
-		request := append(codec.AppendBytes(nil, []byte(prefix)), encodedCells[node]...)
+		request := append(codec.AppendBool(codec.AppendBytes(nil, []byte(prefix)), isUnconditional), encodedCells[node]...)
 		s.config.Endpoint.Call(node, peer.MethodRefuseHistory, request, callTimeout, func(response []byte, err error) {
 			for reader := codec.NewReader(response); err == nil && reader.HasMore(); {
 				cell, leaderFileBytes := directory.GroupID(reader.ReadUint()), reader.ReadInt()
-				if err = reader.Err(); err == nil {
+				// Without puts a replica needs no pause, unless it has already missed more than its share.
+				_, isPaused := s.config.Replicas.GetDiskSharePause(cell)
+				if err = reader.Err(); err == nil && (isPaused || !isUnconditional) {
 					s.config.Replicas.PauseForDiskShare(cell, leaderFileBytes, diskRefusalDuration)
 				}
 			}
@@ -125,9 +141,11 @@ func (s *Service) serveDiskRefusal(from directory.NodeID, request []byte, respon
 		"the history of the prefix %q exceeds %d times its quota by more than the free disk space of node %q; wait until it "+
 			"expires, shorten the retention, delete pins, or raise the quota with `cutline rule set --quota`",
 		reader.ReadBytes(), fileAllowanceFactor, nodeName)
+	isUnconditional := reader.ReadBool()
 	var pausedCells []directory.GroupID
 	for reader.HasMore() {
-		if cell := directory.GroupID(reader.ReadUint()); s.config.Replicas.RefuseHistory(cell, from, refusal, diskRefusalDuration) {
+		cell := directory.GroupID(reader.ReadUint())
+		if s.config.Replicas.RefuseHistory(cell, from, refusal, isUnconditional, diskRefusalDuration) {
 			pausedCells = append(pausedCells, cell)
 		}
 	}

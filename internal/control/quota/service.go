@@ -34,6 +34,8 @@ type Config struct {
 	GetDirectory func() *directory.Directory
 	// GetAvailableBytes returns the free disk space of this node above its reserve.
 	GetAvailableBytes func() int64
+	// GetCapacityBytes returns the size of that disk.
+	GetCapacityBytes func() int64
 }
 
 // Service enforces the quotas on the replicas of one node, and is an accountant for any node.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -136,13 +137,22 @@ func TestPrefixRefusesPutsWithoutMajorityWithinDiskShare(t *testing.T) {
 	})
 }
 
+// fillDiskWithOtherData leaves freeBytes on the disk of limited, which is less than a tenth of its capacity.
+func (s *scenario) fillDiskWithOtherData(limited *Node, freeBytes int64) {
+	filler, err := limited.GetProcess().GetFileSystem().Create("/filler")
+	s.require(err == nil, "the creation of the filler has the error %v", err)
+	err = errors.Join(filler.Preallocate(0, 20*freeBytes), filler.Close())
+	s.require(err == nil, "the allocation of the filler has the error %v", err)
+	limited.SetDiskCapacity(freeBytes)
+}
+
 // pauseFollowerOfPrefix writes for several retention windows, each of which exceeds the share on the first follower.
 func (s *scenario) pauseFollowerOfPrefix() (prefix string, leader *Node, followers []*Node) {
 	s.StopLoad()
 	prefix = s.startLimitedPrefix(0)
 	s.setQuota(prefix, 2*shareValueBytes)
 	leader, followers = s.getRoles(s.FindCell([]byte(prefix)).ID)
-	followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+	s.fillDiskWithOtherData(followers[0], shareReserveBytes+shareFreeBytes)
 	for range 16 {
 		acceptedBytes := s.overwriteKey(prefix, shareFreeBytes/4, leader)
 		s.require(acceptedBytes == shareFreeBytes/4, "the prefix accepts %d of %d bytes", acceptedBytes, shareFreeBytes/4)
@@ -183,13 +193,68 @@ func TestFollowerThatPausedForDiskShareResumes(t *testing.T) {
 	}
 }
 
+func TestPrefixKeepsDiskShareAfterFailoverOrSplit(t *testing.T) {
+	for _, name := range []string{"follower/failover", "follower/split", "mirror/split"} {
+		t.Run(name, func(t *testing.T) {
+			options := newDiskShareOptions()
+			options.RegionCount = 3
+			runSeeds(t, options, func(s *scenario) {
+				s.StopLoad()
+				if name == "mirror/split" {
+					s.MirrorPrefix("r02", "r01")
+				}
+				prefix := s.startLimitedPrefix(0)
+				s.setQuota(prefix, 2*shareValueBytes)
+				cell := s.FindCell([]byte(prefix)).ID
+				leader, followers := s.getRoles(cell)
+				limited := followers[0]
+				if name == "mirror/split" {
+					limited = s.findMirror(cell)
+				}
+				limited.SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+				acceptedBytes := s.overwriteKey(prefix, shareFreeBytes, leader)
+				if name == "follower/failover" {
+					followers[1].Kill()
+				} else {
+					s.splitAt(prefix+"a", leader)
+				}
+				s.Scheduler.RunFor(RecoveryTimeout)
+				s.requireDiskSpaceForOthers(limited)
+				s.require(acceptedBytes > shareFreeBytes/4 && acceptedBytes < 3*shareFreeBytes/4,
+					"the prefix accepts %d bytes; expected about half of %d", acceptedBytes, shareFreeBytes)
+				s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "other"), shareValueBytes, leader))
+				s.requireAcknowledged(s.deleteKey(prefix+"key", leader))
+			})
+		})
+	}
+}
+
+// The follower has paused on a nearly full disk, and gets less space than the history that it has missed.
+func TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix(t *testing.T) {
+	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		s.fillDiskWithOtherData(followers[0], shareReserveBytes+shareFreeBytes)
+		s.overwriteKey(prefix, shareFreeBytes, leader)
+		freeBytes := followers[0].GetRunning().GetUsage().DiskFreeBytes
+		err := followers[0].GetProcess().GetFileSystem().Remove("/filler")
+		s.require(err == nil, "the removal of the filler has the error %v", err)
+		followers[0].SetDiskCapacity(freeBytes)
+		s.Scheduler.RunFor(10 * time.Second)
+		s.requireDiskSpaceForOthers(followers[0])
+		s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put")
+	})
+}
+
 func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
 	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
 		s.StopLoad()
 		prefix := s.startLimitedPrefix(0)
 		s.setQuota(prefix, 2*shareValueBytes)
 		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
-		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+		s.fillDiskWithOtherData(followers[0], shareReserveBytes+shareFreeBytes)
 		s.overwriteKey(prefix, shareFreeBytes, leader)
 		s.requireDiskSpaceForOthers(followers[0])
 		followers[1].Kill()
