@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -22,6 +23,30 @@ func (c *Cell) OnlyReplacesRows(operation *cutlinev1.Operation) bool {
 	default:
 		return false
 	}
+}
+
+// HasResult reports whether operation, a DELETE or a DELETE_RANGE, has been executed, so that it would store no result.
+func (c *Cell) HasResult(operation *cutlinev1.Operation) bool {
+	return c.results.hasOutcome(new(GetRequestKey(operation)))
+}
+
+// FindDeletedKey returns the first key that operation, a DELETE or a DELETE_RANGE, would delete if applied now, or nil.
+// The result is valid until the next change of the cell.
+func (c *Cell) FindDeletedKey(operation *cutlinev1.Operation) []byte {
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_DELETE {
+		var found record.Record
+		if c.findRow(operation.Key, &found) && (operation.IfRevision == nil || *operation.IfRevision == found.Revision) {
+			return operation.Key
+		}
+		return nil
+	}
+	for row := range c.scanRows(keyspace.Range{Start: operation.Key, End: operation.End}.Intersect(c.keys), true) {
+		if keyspace.FindNamespacePrefix(row.Key) == nil {
+			return row.Key
+		}
+		break
+	}
+	return nil
 }
 
 // addsData accepts a nil request.

@@ -61,24 +61,69 @@ func TestFullCellBoundsResultsOfDeletes(t *testing.T) {
 	}
 }
 
-// The retry results of earlier deletes stay until their deadlines, and also block a delete that would free memory.
-func TestKnownBugFullCellRefusesDeleteOfExistingKey(t *testing.T) {
-	const batchSize, maxBatchCount = 500, 4000
-	f := newFixture(t)
-	calls := f.submitOperations(f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_PUT, "large", string(make([]byte, 64<<10))))
+func (f *fixture) requireWriteCode(expected cutlinev1.ErrorCode, operation *cutlinev1.Operation) {
+	f.t.Helper()
+	calls := f.submitOperations(operation)
 	f.applyEntries()
-	f.checkCodes(succeeded, calls...)
+	f.checkCodes(expected, calls...)
+}
+
+// newFullFixture returns a cell with keys that lacks space, and holds more than maxFullCellResultBytes of results.
+func newFullFixture(t *testing.T, keys ...string) *fixture {
+	f := newFixture(t)
+	for _, key := range keys {
+		f.requireWriteCode(succeeded, f.newPut(key, "value"))
+	}
 	f.growthError = cutlinev1.Errorf(noSpace, "full")
-	for range maxBatchCount {
-		if f.replica.checkWrite(f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "large", "")).GetCode() == overloaded {
-			return
-		}
-		operations := make([]*cutlinev1.Operation, batchSize)
+	for f.replica.cell.GetMemoryBytes()-f.replica.cell.GetTableBytes() <= maxFullCellResultBytes {
+		operations := make([]*cutlinev1.Operation, 500)
 		for index := range operations {
-			operations[index] = f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "key", "")
+			operations[index] = f.newDelete("key")
 		}
 		f.submitOperations(operations...)
 		f.applyEntries()
 	}
-	t.Fatal("the delete is never refused, so the bug is fixed")
+	return f
+}
+
+func TestFullCellAdmitsOneDeleteForEachRow(t *testing.T) {
+	f := newFullFixture(t, "key1", "key2", "key3/1", "key3/2")
+	deletion := f.newDelete("key1")
+	calls := f.submitOperations(deletion, f.newDelete("key1"))
+	f.applyEntries()
+	f.checkCodes(succeeded, calls[0])
+	f.checkCodes(overloaded, calls[1])
+	f.requireWriteCode(succeeded, deletion)
+	f.requireWriteCode(overloaded, f.newDelete("key"))
+
+	mismatch := f.newDelete("key2")
+	mismatch.IfRevision = new(int64(1))
+	f.requireWriteCode(overloaded, mismatch)
+	f.requireWriteCode(succeeded, f.newDelete("key2"))
+
+	for _, expected := range []cutlinev1.ErrorCode{succeeded, overloaded} {
+		rangeDeletion := f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, "key3/", "")
+		rangeDeletion.End = []byte("key30")
+		f.requireWriteCode(expected, rangeDeletion)
+	}
+}
+
+func TestFullCellAdmitsDeleteAgainIfRowHasRemained(t *testing.T) {
+	f := newFullFixture(t, "key1")
+	if err := f.replica.checkWrite(f.newDelete("key1")); err != nil {
+		t.Fatal(err)
+	}
+	f.advanceTime(proposalTimeout)
+	f.requireWriteCode(succeeded, f.newDelete("key1"))
+}
+
+// Only a plain delete is checked for a row that it frees.
+func TestKnownBugFullCellRefusesTxnThatDeletesExistingKey(t *testing.T) {
+	f := newFullFixture(t, "key1")
+	deletion := &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Delete{Delete: &cutlinev1.TxnDelete{Key: []byte("key1")}}}
+	txn, err := (&cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{deletion}}).BuildOperation()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.requireWriteCode(overloaded, f.newWrite(txn.Type, string(txn.Key), string(txn.Value)))
 }

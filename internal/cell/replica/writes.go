@@ -30,7 +30,7 @@ const (
 
 	maxRetainedWaiters = 256
 	// maxFullCellResultBytes bounds the retry results of a cell whose nodes lack space. A delete stores its result
-	// even if it frees nothing.
+	// even if it frees nothing. One that frees a row is exempt.
 	maxFullCellResultBytes = 16 << 20
 )
 
@@ -41,9 +41,10 @@ type writeQueue struct {
 	unproposed []Attempt
 	restores   restoreQueue
 	// waiters[finishedCount:] are the proposed attempts, in the order of the log.
-	waiters       []waiter
-	finishedCount int
-	overdue       overdueWrites
+	waiters         []waiter
+	finishedCount   int
+	overdue         overdueWrites
+	admittedDeletes admittedDeletes
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
 	pace      advancePace
@@ -160,7 +161,7 @@ func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	case operation.Type.HasLeaseArguments() && operation.Type != cutlinev1.OperationEndLease:
 		return nil
 	}
-	if resultBytes := r.cell.GetMemoryBytes() - r.cell.GetTableBytes(); resultBytes > maxFullCellResultBytes {
+	if resultBytes := r.cell.GetMemoryBytes() - r.cell.GetTableBytes(); resultBytes > maxFullCellResultBytes && !r.admitFreeingDelete(operation) {
 		return newOverloadedError("cell %d has no space, and holds %d bytes of retry results until their deadlines; the limit is %d",
 			r.id, resultBytes, maxFullCellResultBytes)
 	}
@@ -336,6 +337,7 @@ func (q *writeQueue) expireProposals(now time.Duration) {
 		expired.finishAsUnknown(timeoutCause)
 	}
 	q.overdue.expireRetries(now)
+	q.admittedDeletes.dropExpired(now)
 	if q.getOldestWaiter() == nil && cap(q.waiters) > maxRetainedWaiters {
 		q.waiters = nil
 		q.finishedCount = 0
