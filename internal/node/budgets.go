@@ -136,6 +136,16 @@ func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
 	return n.mayPause(follower.GetMembership())
 }
 
+// needsFullFollower is multiraft.Config.NeedsFullFollower. checkQuorumGrowth refuses puts while it is true.
+func (n *Node) needsFullFollower(leader *multiraft.Group, follower directory.ReplicaID) bool {
+	if !n.endpoint.IsPeerFull(follower.GetNode()) || n.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+		return false
+	}
+	membership := leader.GetMembership()
+	return membership.IsVoter(follower) &&
+		!membership.HasQuorum(func(voter directory.ReplicaID) bool { return voter != follower && n.hasSpace(voter) })
+}
+
 // isPausedForDiskShare reports whether a prefix of follower has no share left on this disk, and its cell goes on without it.
 func (n *Node) isPausedForDiskShare(follower *multiraft.Group) bool {
 	_, isPaused := n.Replicas.GetDiskSharePause(follower.GetID())

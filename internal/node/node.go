@@ -332,7 +332,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends, ShouldDeferCopy: n.isPausedForDiskShare,
-		ObserveMembershipProposal: config.ObserveMembershipProposal,
+		ObserveMembershipProposal: config.ObserveMembershipProposal, NeedsFullFollower: n.needsFullFollower,
 	}, records)
 	if err != nil {
 		return err

@@ -21,9 +21,9 @@ A pause at the reserve itself was rejected: a follower that is stable below its 
 ## Cost and limits
 
 A paused follower lags, and needs a [copy](lagging-follower-never-catches-up-on-half-full-disk.md) once it is behind the retained log.
-If only the leader cannot reach the other follower, the cell stalls for 3 s in every 33 s. The memory budget pauses no follower, because
+A leader that cannot reach the other follower [ends the pause](paused-follower-stalls-cell-repeatedly.md). The memory budget pauses no follower, because
 only the deletes that it applies can free its memory.
 
 ## Test
 
-`simulation.TestFollowerOutsideQuorumKeepsFreeSpace`, `TestPausedFollowerResumesWhenQuorumNeedsIt` and `TestPausedFollowerIsReplaced`. `TestKnownBugPausedFollowerStallsCellRepeatedly` shows the stalls.
+`simulation.TestFollowerOutsideQuorumKeepsFreeSpace`, `TestPausedFollowerResumesWhenQuorumNeedsIt` and `TestPausedFollowerIsReplaced`.

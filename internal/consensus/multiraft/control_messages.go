@@ -21,6 +21,8 @@ type heartbeat struct {
 	commitIndex uint64
 	// replicatedIndex is that of the leader's truncation.
 	replicatedIndex uint64
+	// isRequired is the result of Config.NeedsFullFollower for the recipient. It is encoded only if it is set.
+	isRequired bool
 }
 
 // heartbeatReply replaces the MsgHeartbeatResp of the library.
@@ -101,7 +103,11 @@ func (logRequest) getKind() messageKind          { return kindLogRequest }
 func (logSegment) getKind() messageKind          { return kindLogSegment }
 
 func (m heartbeat) appendTo(buffer []byte) []byte {
-	return appendUints(buffer, m.term, m.commitIndex, m.replicatedIndex)
+	buffer = appendUints(buffer, m.term, m.commitIndex, m.replicatedIndex)
+	if m.isRequired {
+		return codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func (m heartbeatReply) appendTo(buffer []byte) []byte {
@@ -177,7 +183,10 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 	switch kind {
 	case kindHeartbeat:
-		return heartbeat{term: readTerm(reader), commitIndex: reader.ReadUint(), replicatedIndex: reader.ReadUint()}
+		return heartbeat{
+			term: readTerm(reader), commitIndex: reader.ReadUint(), replicatedIndex: reader.ReadUint(),
+			isRequired: reader.HasMore() && reader.ReadBool(),
+		}
 	case kindHeartbeatReply:
 		return heartbeatReply{
 			term: readTerm(reader), generation: uint32(reader.ReadUint()),

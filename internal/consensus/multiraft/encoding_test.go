@@ -70,6 +70,18 @@ func TestReplyOfUnconfirmedCopyRoundTrips(t *testing.T) {
 	}
 }
 
+func TestHeartbeatEncodesRequirementOnlyIfSet(t *testing.T) {
+	if encoded := (heartbeat{term: 3, commitIndex: 9, replicatedIndex: 7}).appendTo(nil); string(encoded) != "\x03\x09\x07" {
+		t.Errorf("encoded %x, expected the three fields of release 0.4", encoded)
+	}
+	sent := heartbeat{term: 3, isRequired: true}
+	var decoded controlMessage
+	err := decodeMessages(appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, sent), func(m *message) { decoded = m.control })
+	if err != nil || decoded != sent {
+		t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, sent)
+	}
+}
+
 func TestControlMessagesRoundTrip(t *testing.T) {
 	for kind := firstControlKind; kind < messageKindCount; kind++ {
 		control := listControlMessages()[kind-firstControlKind]

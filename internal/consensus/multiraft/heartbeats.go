@@ -105,12 +105,19 @@ func (l *leadership) areFollowersReady(sentAt, now time.Duration) bool {
 }
 
 func (g *Group) sendHeartbeat(follower directory.ReplicaID, term, commitIndex uint64) {
-	g.sendControl(follower, heartbeat{term: term, commitIndex: commitIndex, replicatedIndex: g.truncation.replicatedIndex})
+	needsFollower := g.host.config.NeedsFullFollower
+	g.sendControl(follower, heartbeat{
+		term: term, commitIndex: commitIndex, replicatedIndex: g.truncation.replicatedIndex,
+		isRequired: needsFollower != nil && needsFollower(g, follower),
+	})
 }
 
 func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, now time.Duration) {
 	if received.term >= g.hardState.Term {
 		g.truncation.replicatedIndex = received.replicatedIndex
+		if received.isRequired {
+			g.appendPause.recordRequirement(now)
+		}
 	}
 	isCurrent := leader == g.leader && received.term == g.hardState.Term
 	if isCurrent && received.commitIndex <= g.hardState.Commit && g.node.IsQuiescent() {

@@ -64,6 +64,9 @@ type Config struct {
 	// ShouldPauseAppends, if set, reports whether follower has no space for entries, and its group needs none
 	// of its acknowledgements. It runs on the loop, for each append.
 	ShouldPauseAppends func(follower *Group) bool
+	// NeedsFullFollower, if set, reports whether the node of follower lacks space, and leader reaches no majority without it.
+	// It runs on the loop, for each heartbeat. Earlier releases reject a heartbeat for which it is true.
+	NeedsFullFollower func(leader *Group, follower directory.ReplicaID) bool
 	// ShouldDeferCopy, if set, reports whether follower, which is intact but behind the log of its leader, must start no
 	// copy yet. It runs on the loop.
 	ShouldDeferCopy func(follower *Group) bool

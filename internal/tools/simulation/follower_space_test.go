@@ -68,6 +68,36 @@ func TestPausedFollowerResumesWhenQuorumNeedsIt(t *testing.T) {
 	}
 }
 
+// The paused follower sees two live voters with space. Only the leader knows that it needs this one.
+func TestPausedFollowerResumesWithoutStallWhileLeaderNeedsIt(t *testing.T) {
+	options := newSmallDiskOptions()
+	options.Budgets.DiskReserveBytes, options.Tuning.RetainedLogBytes, options.seedCount = 64<<20, 64<<20, 2
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		const keyCount = 160
+		for index := range keyCount {
+			s.requireAcknowledged(s.putKey(formatKey(s.cell, index), leader))
+		}
+		followers[0].SetDiskCapacity(options.Budgets.DiskReserveBytes / 8)
+		s.Scheduler.RunFor(time.Second)
+		s.blockLinks([]*Node{leader}, followers[1:])
+		stallCount, acknowledgedAt := 0, s.Scheduler.GetTime()
+		for index := range keyCount {
+			s.Scheduler.RunFor(500 * time.Millisecond)
+			if !isAcknowledgedWrite(s.deleteKey(formatKey(s.cell, index), leader)) {
+				continue
+			}
+			if s.Scheduler.GetTime()-acknowledgedAt > 2500*time.Millisecond {
+				stallCount++
+			}
+			acknowledgedAt = s.Scheduler.GetTime()
+		}
+		s.require(stallCount == 0, "the cell has stalled %d times in over 80 s", stallCount)
+		s.require(s.Scheduler.GetTime() == acknowledgedAt, "the last delete has failed")
+	})
+}
+
 // deleteBehindBacklog pauses a follower with 2 MiB free, puts backlogCount values, and deletes all 6.25 MiB of its cell.
 // It reports whether the follower then frees space.
 func (s *scenario) deleteBehindBacklog(backlogCount int) (isFreed bool) {
