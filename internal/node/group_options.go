@@ -5,6 +5,7 @@ import (
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/cutlog"
 )
 
 // rootSilenceTimeout covers the interval of heartbeats and one retransmission. It is below the
@@ -27,5 +28,7 @@ func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
 		HoldsOutput:         true,
 		// The nodes for further voters join through the root.
 		AllowsSoleVoter: true,
+		// A damaged file of the audit log must not disqualify the last replica as a source.
+		IsOptionalFile: cutlog.IsAttachedFile,
 	}
 }

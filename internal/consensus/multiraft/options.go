@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
 
 // GroupOptions adapts the host to one group. The zero value suits a cell.
 type GroupOptions struct {
@@ -20,4 +24,6 @@ type GroupOptions struct {
 	PublishesEntries bool
 	// AllowsSoleVoter lets the source of a recovery accept proposals before the group has a second voter.
 	AllowsSoleVoter bool
+	// IsOptionalFile, if set, selects the files without which a DegradableMachine can be loaded.
+	IsOptionalFile func(checkpoint.File) bool
 }

@@ -195,7 +195,7 @@ func (r *recovery) openLocalStore(isFirstLoad bool) {
 		host.firstLoadCount.Add(1)
 	}
 	host.config.Workers.Post(func() {
-		store, err := checkpoint.Open(host.config.FS, host.getStorePath(g.id, storeNumber))
+		store, err := checkpoint.OpenWithOptionalFiles(host.config.FS, host.getStorePath(g.id, storeNumber), g.options.IsOptionalFile)
 		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber, isFirstLoad: isFirstLoad}, err)
 	})
 }

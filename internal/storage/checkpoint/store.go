@@ -74,6 +74,12 @@ func Create(fileSystem filesystem.FS, path string, manifest Manifest) (*Store, e
 // not list. A missing or damaged manifest, a missing file and a file of the wrong
 // size yield an error that wraps codec.ErrCorrupt. Open does not read the files.
 func Open(fileSystem filesystem.FS, path string) (*Store, error) {
+	return OpenWithOptionalFiles(fileSystem, path, nil)
+}
+
+// OpenWithOptionalFiles is Open, but does not check the files for which isOptional, which may be nil, returns true.
+// A read of such a file reports its corruption instead.
+func OpenWithOptionalFiles(fileSystem filesystem.FS, path string, isOptional func(File) bool) (*Store, error) {
 	encoded, err := durable.ReadFile(fileSystem, filepath.Join(path, manifestName), manifestVersion)
 	if err != nil {
 		return nil, classifyMissing(err)
@@ -84,6 +90,9 @@ func Open(fileSystem filesystem.FS, path string) (*Store, error) {
 	}
 	store := newStore(fileSystem, path, manifest)
 	for _, file := range manifest.Files {
+		if isOptional != nil && isOptional(file) {
+			continue
+		}
 		filePath := store.getFilePath(file.Number)
 		info, err := fileSystem.Stat(filePath)
 		if err != nil {

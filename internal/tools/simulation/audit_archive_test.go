@@ -97,6 +97,12 @@ func TestAuditLogKeepsGrantsOfLargeFleet(t *testing.T) {
 }
 
 func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
+	testRootRecoveryWithDamagedAuditFile(t, func(source *Node, file environment.FileEntry) error {
+		return flipBits(source.Machine.GetDisk(), file)
+	})
+}
+
+func testRootRecoveryWithDamagedAuditFile(t *testing.T, damageFile func(source *Node, file environment.FileEntry) error) {
 	const serviceCount = 24_000
 	options := newSingleRegionRecoveryOptions()
 	options.NodesPerRegion = 6
@@ -110,7 +116,7 @@ func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
 		files := listAuditFiles(source)
 		leader.Destroy()
 		followers[1].Destroy()
-		s.requireSuccess(flipBits(source.Machine.GetDisk(), files[1]))
+		s.requireSuccess(damageFile(source, files[1]))
 		s.Scheduler.RunFor(10 * time.Second)
 		request := newRootRecovery()
 		request.AcceptDataLoss = true
@@ -150,27 +156,17 @@ func TestRecoveredRootWithDamagedAuditFileGetsVoters(t *testing.T) {
 	})
 }
 
-func TestKnownBugTruncatedAuditFileLeavesRootWithoutSource(t *testing.T) {
-	options := newSingleRegionRecoveryOptions()
-	options.seedCount = 1
-	runSeeds(t, options, func(s *scenario) {
-		s.StopLoad()
-		s.grantServices(24_000)
-		s.Scheduler.RunFor(2 * time.Second)
-		leader, followers := s.getRoles(rootID)
-		source := followers[0]
-		files := listAuditFiles(source)
-		leader.Destroy()
-		followers[1].Destroy()
-		source.Kill()
-		s.requireSuccess(truncateFile(source.Machine.GetDisk(), files[1]))
-		source.Start()
-		s.Scheduler.RunFor(10 * time.Second)
-		response, err := awaitRequest(s, source, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
-			running.RecoverAs(directory.AdminPrincipalID, newRootRecovery(), recoverTimeout, respond)
-		})
-		s.requireSuccess(err)
-		s.require(response.Groups[0].State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE, "the plan is {%v}, so the bug is fixed", response)
+func TestRootIsRecoveredAfterRestartWithTruncatedAuditFile(t *testing.T) {
+	testRootRecoveryWithDamagedAuditFile(t, func(source *Node, file environment.FileEntry) error {
+		defer cutPower([]*Node{source})()
+		return truncateFile(source.Machine.GetDisk(), file)
+	})
+}
+
+func TestRootIsRecoveredAfterRestartWithMissingAuditFile(t *testing.T) {
+	testRootRecoveryWithDamagedAuditFile(t, func(source *Node, file environment.FileEntry) error {
+		defer cutPower([]*Node{source})()
+		return source.Machine.GetDisk().Mount().Remove(file.Path)
 	})
 }
 
