@@ -107,6 +107,8 @@ type ReplicaStatus struct {
 	IsCopiedWithinEpoch bool `json:"is_copied_within_epoch,omitempty"`
 	// NewestEpoch is the highest that the replica has seen. It takes no part in an earlier one.
 	NewestEpoch directory.Epoch `json:"newest_epoch,omitempty"`
+	// IsFenced is set if the replica is no member of NewestEpoch. Releases up to 0.4 omit it.
+	IsFenced bool `json:"is_fenced,omitempty"`
 	// HasUnappliedSplit is set for a loaded replica whose apply is paused before a committed split.
 	HasUnappliedSplit bool `json:"has_unapplied_split,omitempty"`
 }
@@ -126,7 +128,7 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
 			NeedsAllVoters: g.admission.needsFloors(), IsCopiedWithinEpoch: g.admission.appliesCopyRule(),
-			NewestEpoch: g.fence.newestEpoch, HasUnappliedSplit: g.machine != nil && g.hasUnappliedSplit(),
+			NewestEpoch: g.fence.newestEpoch, IsFenced: g.fence.isFenced(), HasUnappliedSplit: g.machine != nil && g.hasUnappliedSplit(),
 		})
 		if status := statuses[len(statuses)-1]; status.HasUnappliedSplit && !status.HasLeader {
 			// A recovery waits for the keys that the replica has after that split.

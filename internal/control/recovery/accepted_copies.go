@@ -136,7 +136,8 @@ func (s *survey) hasAcceptedCopies(group directory.GroupID, membership directory
 	}
 	isCopy := func(voter directory.ReplicaID) bool {
 		found := s.findReplica(group, voter.GetNode())
-		return s.reports[voter.GetNode()].Copy.IsUnconfirmed && (found == nil || found.NeedsAllVoters || found.IsCopiedWithinEpoch)
+		return s.reports[voter.GetNode()].Copy.IsUnconfirmed &&
+			(found == nil || found.NeedsAllVoters || found.IsCopiedWithinEpoch || s.isFencedByUnstartedEpoch(found, membership))
 	}
 	lacksConsent := func(voter directory.ReplicaID) bool {
 		return isCopy(voter) && !s.reports[voter.GetNode()].Copy.IsLossAccepted
@@ -153,6 +154,17 @@ func (s *survey) hasAcceptedCopies(group directory.GroupID, membership directory
 		}
 	}
 	return membership.HasQuorum(isCopy) && !membership.HasQuorum(lacksConsent)
+}
+
+// isFencedByUnstartedEpoch reports whether survivor is fenced by an epoch of the root above membership, which no replica
+// has started or can still start. A source that restarts before that start forgets its epoch.
+func (s *survey) isFencedByUnstartedEpoch(survivor *replicaReport, membership directory.Membership) bool {
+	mayLeadLaterEpoch := func(other *replicaReport) bool {
+		return !other.IsFenced && !other.IsCopiedWithinEpoch &&
+			max(other.NewestEpoch, directory.GetTermEpoch(other.LastTerm)) > membership.GetEpoch()
+	}
+	return survivor.Group == directory.RootGroupID && survivor.IsFenced && survivor.NewestEpoch > membership.GetEpoch() &&
+		!slices.ContainsFunc(s.replicas[survivor.Group], mayLeadLaterEpoch)
 }
 
 // provenEntry is an entry that a majority of the voters of Group has received from the leader of its own term, and that

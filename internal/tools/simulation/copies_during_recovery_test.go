@@ -87,7 +87,7 @@ func TestInterruptedRootRecoveryOfCopiesIsRepeated(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartOfCopiedRootSourceStallsRecovery(t *testing.T) {
+func TestCopiesAreRecoveredAfterRootSourceRestartsBeforeItsEpoch(t *testing.T) {
 	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
 		s.StopLoad()
 		s.restartOnAcceptedCopies()
@@ -103,9 +103,6 @@ func TestKnownBugRestartOfCopiedRootSourceStallsRecovery(t *testing.T) {
 			return !strings.Contains(s.log.String(), `recovered without it" node=`+member.Identity.Name)
 		})
 		cutPower(s.Nodes[index : index+1])()
-		s.Scheduler.RunFor(2 * RecoveryTimeout)
-		s.require(s.FindLeader(directory.RootGroupID) == nil, "the root has a leader")
-		cutPower(s.Nodes)()
 		s.waitForPut(2*RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
 	})
 }
