@@ -45,6 +45,9 @@ func (n *Node) mustKeepKeys(group *multiraft.Group, removedBy *directory.Members
 		// the donor has then absorbed it.
 		return n.Replicas.GetOutline(group.GetID()).OpenMerge == nil
 	}
+	if current.IsUnusableLostChild(group.GetID(), group.GetStartedEpoch(), keys) {
+		return false
+	}
 	inside := current.ListCellsInside(keys)
 	for index := range inside {
 		cell := &inside[index]

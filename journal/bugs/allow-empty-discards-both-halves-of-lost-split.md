@@ -8,11 +8,4 @@
 
 **Fix.** A cell does not start empty while such a running replica holds any of its keys. It stays `no_source`, and the next command recovers it.
 
-**Cost.** In the open case below, `--allow-empty` needs those nodes to be stopped.
-
 **Test.** `TestAllowEmptyKeepsHalvesOfLostSplitBelowNewSplit`.
-
-## Open: a lost child that overlaps two cells
-
-After two lost splits and a new split between them, the middle child overlaps both cells and includes neither. It is no donor, and is kept from becoming a checkpoint, so both cells stay `no_source`.
-Release 0.4 fails there too, but serves the lowest keys. No fix was attempted. `TestKnownBugLostSplitAcrossNewCellsLeavesNoSource` shows it.

@@ -90,9 +90,7 @@ func (s *survey) checkLostSplitsAreKept(cell *directory.Cell) error {
 			if group == directory.RootGroupID || survivor.Data != multiraft.DataLoaded || survivor.Position == 0 || !survivor.Keys.Overlaps(cell.Range) {
 				continue
 			}
-			// A child with keys of a further cell stays as its donor.
-			isLostChild := group != cell.ID && cell.Range.Includes(survivor.Keys) && survivor.Membership.GetEpoch() < cell.Membership.GetEpoch()
-			if isLostChild || s.isIncompleteSource(survivor) {
+			if s.cluster.IsUnusableLostChild(group, survivor.Membership.GetEpoch(), survivor.Keys) || s.isIncompleteSource(survivor) {
 				return newUnavailableError("node %s has only a part of the keys of cell %d in its replica of group %d, and has yet to save that as a checkpoint",
 					s.cluster.GetNode(survivor.ID.GetNode()).Name, cell.ID, group)
 			}

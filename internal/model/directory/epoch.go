@@ -127,6 +127,14 @@ func (d *Directory) ListCellsInside(keys keyspace.Range) []Cell {
 	return following[:sort.Search(len(following), isOutside)]
 }
 
+// IsUnusableLostChild reports whether a replica of group, with keys and in epoch, is the child of a split that a
+// recovery has lost, and can be no donor because it has all keys of no later cell. It becomes a kept checkpoint.
+func (d *Directory) IsUnusableLostChild(group GroupID, epoch Epoch, keys keyspace.Range) bool {
+	owner := &d.Cells[d.FindCellIndex(keys.Start)]
+	return owner.ID != group && epoch < owner.Membership.GetEpoch() &&
+		!slices.ContainsFunc(d.ListCellsInside(keys), func(cell Cell) bool { return keys.Includes(cell.Range) })
+}
+
 // LostInterval holds the revisions of a cell, or the numbers of cuts, that are above After and at
 // most Through. An earlier epoch may have used them, and the source of a recovery did not know how.
 type LostInterval struct {

@@ -161,11 +161,18 @@ func TestAllowEmptyKeepsHalvesOfLostSplitBelowNewSplit(t *testing.T) {
 	})
 }
 
-func TestKnownBugLostSplitAcrossNewCellsLeavesNoSource(t *testing.T) {
+func TestRecoveryUsesLostChildThatOverlapsTwoCells(t *testing.T) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
-		s.loseSplitsAndSplitAgain("p", "m", "t")
+		writes := []*checker.Operation{
+			s.waitForPut(failoverTimeout, formatKey(s.cell, "n"), s.Nodes...),
+			s.waitForPut(failoverTimeout, formatKey(s.cell, "q"), s.Nodes...),
+		}
+		outerWrites, startSource := s.loseSplitsAndSplitAgain("p", "m", "t")
+		writes = append(writes, outerWrites...)
 		request := newPrefixRecovery("r02")
-		request.ReplaceSource, request.AllowEmpty = true, true
-		requireFailure(s.reporter.(*testing.T), s.Cluster, "RECOVERY_STATE_NO_SOURCE", func() { s.RecoverGroups(request, s.Nodes[0]) })
+		request.ReplaceSource = true
+		s.RecoverGroups(request, s.Nodes[0])
+		startSource()
+		s.requireValues(writes)
 	})
 }
