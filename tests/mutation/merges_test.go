@@ -107,6 +107,12 @@ var mergeMutations = []mutation{
 		replacement: "left.getPhase(); phase != cell.MergeCommitted {",
 	},
 	{
+		name: "resume_after_requested_commit", path: "internal/control/merge/attempt.go",
+		scenario:    "TestKnownBugFrozenCellWaitsForLeftCellOnceCommitIsRequested",
+		original:    "a.canExcludeCommit = false",
+		replacement: "",
+	},
+	{
 		name: "recover_without_recorded_merge", path: "internal/cell/replica/merge.go", scenario: "TestRecoveryDuringMerge",
 		original:    "case state.Open != nil && !state.IsFrozen() &&",
 		replacement: "case false &&",

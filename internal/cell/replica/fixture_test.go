@@ -84,6 +84,7 @@ func (f *fixture) GetMembership() directory.Membership          { return directo
 func (f *fixture) GetReplicaID() directory.ReplicaID            { return 0 }
 func (f *fixture) GetLaggingVoters() []directory.ReplicaID      { return nil }
 func (f *fixture) CanSplit() bool                               { return false }
+func (f *fixture) IsApplyingOwnEntry() bool                     { return false }
 func (f *fixture) NewChildID() directory.GroupID                { return directory.FirstChildID }
 func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }
 

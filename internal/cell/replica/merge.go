@@ -32,6 +32,8 @@ type mergeState struct {
 	proposedID     uint64
 	proposedStep   cell.MergeStep
 	nextProposalAt time.Duration
+	// ownFreezeID is the last merge for which an entry that this replica has proposed has frozen the cell.
+	ownFreezeID uint64
 }
 
 // MergeRequest asks a replica of Cell for its MergeStatus, and its leader for a step.
@@ -52,6 +54,8 @@ type MergeStatus struct {
 	Membership directory.Membership `json:"membership"`
 	// IsSaved is set in cell.MergeOpen once a checkpoint has that phase.
 	IsSaved bool `json:"is_saved"`
+	// HasProposedFreeze is set on at most one replica of the right cell: the one whose entry has frozen it.
+	HasProposedFreeze bool `json:"has_proposed_freeze,omitempty"`
 	// Obstacle completes a sentence about the cell that tells why it should not open the merge now.
 	Obstacle      string                   `json:"obstacle,omitempty"`
 	LostIntervals []directory.LostInterval `json:"lost_intervals,omitempty"`
@@ -96,6 +100,7 @@ func (r *replica) getMergeStatus(merge *directory.Merge) MergeStatus {
 		LostIntervals: r.cell.ListLostIntervals(),
 	}
 	status.IsSaved = status.Phase == cell.MergeOpen && !r.hasUnsavedMerge()
+	status.HasProposedFreeze = status.Phase == cell.MergeOpen && r.merge.ownFreezeID == merge.ID
 	return status
 }
 
@@ -220,6 +225,7 @@ func (r *replica) applyMergeEntry(data []byte) error {
 	for entry.Step == cell.CommitStep && len(r.split.children) > 0 {
 		r.copyForChild()
 	}
+	wasFrozen := r.cell.IsFrozen()
 	r.cellMutex.Lock()
 	absorbed, err := r.cell.ApplyMerge(entry)
 	if absorbed != nil {
@@ -227,6 +233,9 @@ func (r *replica) applyMergeEntry(data []byte) error {
 	}
 	r.cellMutex.Unlock()
 	r.publishDescriptor()
+	if !wasFrozen && r.cell.IsFrozen() && r.group.IsApplyingOwnEntry() {
+		r.merge.ownFreezeID = entry.Merge.ID
+	}
 	if absorbed == nil {
 		return err
 	}

@@ -37,6 +37,7 @@ type raftGroup interface {
 	GetReplicaID() directory.ReplicaID
 	GetLaggingVoters() []directory.ReplicaID
 	CanSplit() bool
+	IsApplyingOwnEntry() bool
 	NewChildID() directory.GroupID
 	CreateChild(split directory.Split) *multiraft.Child
 	RequestFlush()

@@ -133,7 +133,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	}
 	return &Child{
 		host: host, split: split, storeNumber: firstBranchNumber + host.branchCount.Add(1),
-		isFirstLeader: g.IsLeader() && term == g.hardState.Term,
+		isFirstLeader: g.IsApplyingOwnEntry(),
 	}
 }
 

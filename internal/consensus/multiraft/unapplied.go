@@ -37,3 +37,9 @@ func (g *Group) HasQuorumRestartedWithin(interval time.Duration) bool {
 	hasRestartedVoter := slices.ContainsFunc(membership.Voters, hasRestarted) || slices.ContainsFunc(membership.Outgoing, hasRestarted)
 	return hasRestartedVoter && !membership.HasQuorum(hasKeptRunning)
 }
+
+// IsApplyingOwnEntry reports whether this replica leads, and has appended the entry of the running Machine.Apply in
+// this term. That holds for at most one replica and one application of each entry.
+func (g *Group) IsApplyingOwnEntry() bool {
+	return g.IsLeader() && g.listEntries(g.applied.index+1, g.applied.index+2)[0].Term == g.hardState.Term
+}

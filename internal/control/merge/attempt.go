@@ -14,7 +14,7 @@ import (
 )
 
 // attempt coordinates one merge from its right cell, or settles one from either cell. It runs on Config.Loop, and
-// stores nothing that safety depends on.
+// may be lost at any step.
 type attempt struct {
 	*Service
 	// ledID is the cell that this node leads.
@@ -24,6 +24,8 @@ type attempt struct {
 	// leftLeader led the left cell before the merge began, and checkDuration is the time that asking all replicas took.
 	leftLeader    directory.NodeID
 	checkDuration time.Duration
+	// canExcludeCommit is set while only this attempt may request the commit of the merge, and it has not done so.
+	canExcludeCommit bool
 	// failure is why the merge is aborted, or nil.
 	failure *cutlinev1.Error
 }
@@ -211,6 +213,8 @@ func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byt
 
 // beginMerge is step 1. If its result is lost, checkCells cancels the merge.
 func (a *attempt) beginMerge() {
+	// A coordinator of an earlier release also commits a merge whose freeze it has not proposed.
+	hasUniqueCoordinator := a.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply
 	change := state.PlacementChange{BeginMerge: new(a.merge)}
 	a.config.ChangePlacement(change, rootTimeout, func(cluster *directory.Directory, err error) {
 		a.config.Loop.Post(func() {
@@ -220,18 +224,24 @@ func (a *attempt) beginMerge() {
 				a.finishAttempt(newUnavailableError("the merge of cell %d was cancelled", a.ledID))
 			} else {
 				a.merge = *open
-				a.freezeCell()
+				a.freezeCell(hasUniqueCoordinator)
 			}
 		})
 	})
 }
 
-// freezeCell is step 2.
-func (a *attempt) freezeCell() {
+// freezeCell is step 2. The directory of a delayed step 1 may have given this attempt the merge of a later leader, so
+// only the attempt whose entry has frozen the cell continues.
+func (a *attempt) freezeCell(hasUniqueCoordinator bool) {
 	a.config.Logger.Info("starting a merge",
 		"cell", a.merge.Right, "into", a.merge.Left, "is_automatic", a.merge.IsAutomatic)
 	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout + timeoutPerCheck*a.checkDuration
-	a.runStep(a.newRequest(a.merge.Right, cell.FreezeStep), "freeze", isOpen, func(replicaStatuses) {
+	a.runStep(a.newRequest(a.merge.Right, cell.FreezeStep), "freeze", isOpen, func(own replicaStatuses) {
+		if !own[a.config.Endpoint.GetNodeID()].HasProposedFreeze {
+			a.finishAttempt(newUnavailableError("another leader of cell %d coordinates its merge", a.merge.Right))
+			return
+		}
+		a.canExcludeCommit = hasUniqueCoordinator
 		a.exportCell(a.settleMerge, a.stageExport)
 	})
 }
@@ -254,6 +264,7 @@ func (a *attempt) commitMerge(left, right replicaStatuses) {
 		a.settleMerge(err)
 		return
 	}
+	a.canExcludeCommit = false
 	commit := a.newRequest(a.merge.Left, cell.CommitStep)
 	commit.MembershipGeneration = left[left.findLeader()].Membership.Generation
 	isCommitted := func(statuses replicaStatuses) bool { return statuses.getPhase() == cell.MergeCommitted }
@@ -274,6 +285,9 @@ func (a *attempt) settleMerge(failure *cutlinev1.Error) {
 			a.finishMerge(cell.MergeCommitted)
 		case cluster.HasCancelledMerge(&a.merge):
 			a.resumeCell()
+		case a.canExcludeCommit:
+			// If this abort is lost, the left cell drops the staged merge after abandonedTimeout.
+			a.callCell(a.newRequest(a.merge.Left, cell.AbortStep), func(replicaStatuses) { a.resumeCell() })
 		default:
 			a.pollCell(a.newRequest(a.merge.Left, cell.AbortStep), isDecided, a.followLeftCell)
 		}

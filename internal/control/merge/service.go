@@ -14,8 +14,9 @@
 // no common node, and a replay, a lagging replica or a mirror needs nothing from the right cell. Steps 2 to 5 need no
 // root. Each rule prevents one interleaving:
 //
-//   - The right cell resumes only with proof of an abort: from a replica of the left cell in the same epoch, or from
-//     the directory. After a mere timeout, both cells could own the keys.
+//   - The right cell resumes only with proof that step 5 never happens: an abort on a replica of the left cell in the
+//     same epoch or in the directory, or a coordinator that has not requested that step. A merge has one coordinator,
+//     whose entry has frozen the cell. After a mere timeout, both cells could own the keys.
 //   - A frozen cell takes no revision. Its position would otherwise pass writes that the left cell has accepted.
 //   - Step 4 precedes step 5. A recovery from any replica of the left cell can then repeat step 5, although the right
 //     cell is gone, and a recovery from any replica of the right cell knows that the left one may have its keys.

@@ -26,14 +26,15 @@ func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, te
 	}
 	isRecovery := term == log.startTerm
 	if left := i.groups[merge.Left]; wasFrozen && !log.cell.IsFrozen() && !isRecovery {
-		if phase := left.findEpoch(merge.Epoch).cell.GetMergePhase(merge); phase != cell.MergeAborted {
+		if phase := left.findEpoch(merge.Epoch).cell.GetMergePhase(merge); phase == cell.MergeCommitted {
 			i.cluster.Failf("cell %d resumes, although its merge has phase %d in cell %d", merge.Right, phase, merge.Left)
 		}
 	}
 	if isCommitted {
 		log.splitIndexes = append(log.splitIndexes, index)
 		right := i.groups[merge.Right].findEpoch(merge.Epoch)
-		if !right.cell.IsFrozen() || right.cell.GetRevision() >= log.cell.GetRevision() {
+		// This also detects a commit that follows the resumption of the right cell.
+		if !right.cell.IsFrozen() || right.cell.GetMergePhase(merge) != cell.MergeOpen || right.cell.GetRevision() >= log.cell.GetRevision() {
 			i.cluster.Failf("cell %d absorbs cell %d, which is not frozen below that revision", merge.Left, merge.Right)
 		}
 		if !isRecovery {

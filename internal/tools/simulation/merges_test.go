@@ -10,6 +10,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
@@ -192,6 +193,47 @@ func TestRecoveryDuringMerge(t *testing.T) {
 			"the plan is %v", response)
 		s.waitForValues(writes, mirror)
 		s.requireLostInterval(mirror, Target{AsOf: lostWrite.Revision}, keyspace.NewKeyRange([]byte(lostWrite.Key)))
+	})
+}
+
+func (s *scenario) moveReplicasOffNodes(id directory.GroupID, nodes []*Node) {
+	for _, moved := range nodes {
+		s.require(s.RequestMove(id, moved, s.findSubstitute(moved)), "cell %d cannot move", id)
+		s.WaitUntil(RecoveryTimeout, "the cell has moved", func() bool { return !s.GetMembership(id).HasNode(moved.GetID()) })
+		s.waitForHealth()
+	}
+}
+
+// The coordinator survives, but cannot tell whether the left cell has committed the merge.
+func TestKnownBugFrozenCellWaitsForLeftCellOnceCommitIsRequested(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 6}, meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		right, lostNodes := s.FindCell([]byte(boundary)).ID, s.ListReplicaNodes(s.cell.ID)
+		s.moveReplicasOffNodes(right, lostNodes)
+		s.runUntilMergeStep(boundary, cell.CommitStep)
+		startNodes := cutPower(lostNodes)
+		s.requireNoPut(2*failoverTimeout, fmt.Sprint("cell ", right), formatKey(s.cell, "y"), s.ListReplicaNodes(right)...)
+		s.require(s.FindLeader(right) != nil && s.invariants.groups[right].cell.IsFrozen(), "cell %d has no leader, or is not frozen", right)
+		startNodes()
+		s.waitForValues(writes, s.Nodes...)
+	})
+}
+
+// The left cell loses its majority before the commit is requested, and the right one keeps its leader and its majority.
+func TestFrozenCellResumesWithoutMajorityOfLeftCell(t *testing.T) {
+	options := scenarioOptions{Config: Config{NodesPerRegion: 6}, meanDelay: 200 * time.Millisecond, seedCount: 4}
+	runScenario(t, options, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		right, lostNodes := s.FindCell([]byte(boundary)).ID, s.ListReplicaNodes(s.cell.ID)[:2]
+		s.moveReplicasOffNodes(right, lostNodes)
+		step := []cell.MergeStep{cell.FreezeStep, cell.StageStep}[s.config.Seed%2]
+		s.runUntilMergeStep(boundary, step)
+		startNodes := cutPower(lostNodes)
+		writes[1] = s.waitForPut(2*failoverTimeout, string(writes[1].Key), s.ListReplicaNodes(right)...)
+		startNodes()
+		s.waitForValues(writes, s.Nodes...)
+		s.mergeAt(boundary, s.Nodes...)
+		s.waitForValues(writes, s.Nodes...)
 	})
 }
 
