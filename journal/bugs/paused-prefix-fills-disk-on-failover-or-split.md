@@ -8,6 +8,7 @@
 
 **Fix.** A voter or a mirror beyond the share makes its cells refuse puts, so it misses nothing. Only a node that other data has nearly filled pauses instead. It
 tells that from two signs: the others leave the prefix under a tenth of the disk, or the free space is far below the level at which the prefix stops.
+A node that has stopped a prefix keeps doing so until the excess ends or it reaches its reserve: on real processes, the WAL and the pending flushes of 16 writers otherwise gave the second sign.
 A paused node that loses that exemption stays paused, and stops the puts until the history fits.
 
 | Rejected option | Reason |
@@ -18,7 +19,7 @@ A paused node that loses that exemption stays paused, and stops the puts until t
 
 **Cost.** The replica with the least space bounds the history of a prefix with a quota, although not below a twentieth of its disk. The request of `MethodRefuseHistory`, which no release has, gains a flag.
 
-**Test.** `TestPrefixKeepsDiskShareAfterFailoverOrSplit` and `TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix`.
+**Test.** `TestPrefixKeepsDiskShareAfterFailoverOrSplit`, `TestStoppedPrefixResumesOnlyOnceFollowerReachesReserve` and `TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix`.
 `TestFollowerThatPausedForDiskShareResumes` required the bug: on a disk without other data, it demanded more history than fits and then a failover, which left 0.9 of 16 MiB.
 Its follower now has the same free space on a nearly full disk.
 

@@ -24,7 +24,7 @@ const (
 	fileAllowanceFactor = 4
 	// A disk is nearly full if other data leaves a prefix less than 1/minSpaceDivisor of its capacity.
 	minSpaceDivisor = 10
-	// The files of a prefix stop growing when they equal the free space. Only other data raises that ratio to maxFileToFreeRatio.
+	// A prefix reaches its share when its files equal the free space. If it starts at maxFileToFreeRatio, other data has grown.
 	maxFileToFreeRatio = 3
 	// diskRefusalDuration exceeds a round in which one accountant does not answer.
 	diskRefusalDuration = 2 * callTimeout
@@ -48,8 +48,15 @@ func (s *Service) exceedsDiskShare(prefix string, usage diskUsage) bool {
 func (s *Service) isFilledByOtherData(prefix string, usage diskUsage) bool {
 	availableBytes := s.config.GetAvailableBytes()
 	return availableBytes < s.config.GetCapacityBytes()/minSpaceDivisor-usage.fileBytes ||
-		availableBytes < (usage.fileBytes-fileAllowanceFactor*s.limits.bytesByPrefix[prefix])/maxFileToFreeRatio ||
-		availableBytes == 0
+		availableBytes < (usage.fileBytes-fileAllowanceFactor*s.limits.bytesByPrefix[prefix])/maxFileToFreeRatio
+}
+
+// updateStoppedPrefix reports whether prefix, which exceeds its share, must refuse puts even if its cells do not need this
+// node. That holds until the excess ends or the disk reaches its reserve, because the WAL and the pending flushes of a
+// burst of that prefix would pass for other data.
+func (s *Service) updateStoppedPrefix(prefix string, usage diskUsage) bool {
+	s.isStopped[prefix] = s.config.GetAvailableBytes() > 0 && (s.isStopped[prefix] || !s.isFilledByOtherData(prefix, usage))
+	return s.isStopped[prefix]
 }
 
 // checkDiskShares measures the prefixes whose files may exceed their share. sizes holds all local replicas.
@@ -66,6 +73,7 @@ func (s *Service) checkDiskShares(sizes []replica.CellSize) {
 			cells[prefix] = append(cells[prefix], cell.ID)
 		}
 	}
+	maps.DeleteFunc(s.isStopped, func(prefix string, _ bool) bool { return !s.exceedsDiskShare(prefix, maxUsages[prefix]) })
 	for _, prefix := range slices.Sorted(maps.Keys(cells)) {
 		if s.exceedsDiskShare(prefix, maxUsages[prefix]) {
 			s.enforceDiskShare(prefix, cells[prefix])
@@ -108,7 +116,9 @@ func (s *Service) enforceDiskShare(prefix string, cells []directory.GroupID) {
 	}, func() {
 		s.pendingMeasurementCount--
 		if s.exceedsDiskShare(prefix, usage) {
-			s.sendDiskRefusals(prefix, !s.isFilledByOtherData(prefix, usage), requests)
+			s.sendDiskRefusals(prefix, s.updateStoppedPrefix(prefix, usage), requests)
+		} else {
+			delete(s.isStopped, prefix)
 		}
 	})
 }

@@ -50,11 +50,13 @@ type Service struct {
 	usedBytes map[string]int64
 	// pendingMeasurementCount is the number of running calls of enforceDiskShare.
 	pendingMeasurementCount int
+	// isStopped holds the last result of updateStoppedPrefix for each prefix that exceeds its share.
+	isStopped map[string]bool
 }
 
 // Start precedes the start of the endpoint.
 func Start(config Config) *Service {
-	s := &Service{config: config, ledger: ledger{accounts: make(map[string]*account)}}
+	s := &Service{config: config, ledger: ledger{accounts: make(map[string]*account)}, isStopped: make(map[string]bool)}
 	config.Endpoint.Serve(peer.MethodReportSizes, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 		config.Loop.Post(func() { respond(s.ledger.addReports(request, config.GetDirectory(), config.GetElapsed())) })
 	})

@@ -229,6 +229,24 @@ func TestPrefixKeepsDiskShareAfterFailoverOrSplit(t *testing.T) {
 	}
 }
 
+// The lower capacity stands for the WAL and the flushes of a burst, which take space after the refusal has begun.
+func TestStoppedPrefixResumesOnlyOnceFollowerReachesReserve(t *testing.T) {
+	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+		s.overwriteKey(prefix, shareFreeBytes, leader)
+		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes/16)
+		s.Scheduler.RunFor(3 * time.Second)
+		s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put")
+		followers[0].SetDiskCapacity(shareReserveBytes / 2)
+		s.Scheduler.RunFor(time.Second)
+		s.requireAcknowledged(s.putRandomValue(prefix+"key", shareValueBytes, leader))
+	})
+}
+
 // The follower has paused on a nearly full disk, and gets less space than the history that it has missed.
 func TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix(t *testing.T) {
 	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
