@@ -28,3 +28,35 @@ func TestRestartedRootRefusesChangesUntilSilentZoneIsConfirmed(t *testing.T) {
 	c.runCommand(setRule...).requireExitCode(t, 0)
 	c.runCommand("recover", "--root").requireMessage(t, 4, "nothing to recover")
 }
+
+func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	names := c.listNames()
+	recoverFrom := func(name, value string) {
+		c.recoverGroups("--root")
+		c.recoverGroups("--prefix", "")
+		added := c.addNode("z-" + name)
+		c.runWrite("put", "key", value, "--timeout", "1m")
+		names = append(names, added)
+	}
+	c.runWrite("put", "key", "initial")
+	c.waitUntilReplicated()
+	c.killNodes(names[1:]...)
+	recoverFrom(names[0], "earlier")
+	c.killNodes(names[0], names[3])
+	c.restartNodes(names[1])
+	recoverFrom(names[1], "later")
+
+	c.restartNodes(names[0], names[3])
+	for _, returned := range []string{names[0], names[3]} {
+		c.waitForLogRecord(returned, "the root was recovered again")
+		waitUntil(t, "the node has joined again", func() error {
+			row, err := c.newClient(returned).Get(t.Context(), "key")
+			if err == nil {
+				requireEqual(t, "value", string(row.Value), "later")
+			}
+			return err
+		})
+	}
+}

@@ -49,6 +49,12 @@ func (n *Node) acceptDirectory(current *directory.Directory) {
 
 // setDirectory runs on controlLoop.
 func (n *Node) setDirectory(current *directory.Directory) {
+	if own := n.GetDirectory(); own.HasDivergedFrom(current) {
+		if own.GetRootRecoveryID().Precedes(current.GetRootRecoveryID()) {
+			n.reportDataLoss(errSupersededRecovery)
+		}
+		return
+	}
 	self := current.GetNode(n.endpoint.GetNodeID())
 	if current.Version <= n.GetDirectory().Version || self == nil {
 		return

@@ -15,10 +15,13 @@ import (
 // divergedLogName is the WAL of diverged data, beside its checkpoints.
 const divergedLogName = "log"
 
+// errSupersededRecovery is the cause of ErrDataLost if the directory has diverged from that of a later recovery.
+var errSupersededRecovery = errors.New("the root was recovered again by nodes that had missed the recovery that this node follows")
+
 // AbandonAfter is Abandon for cause, which wraps ErrDataLost. An intact disk whose older copy has run since looks like a
 // rolled-back one. It may have the only copy of acknowledged writes, so its data is kept even once it is replaced.
 func (d *Disk) AbandonAfter(cause error) error {
-	if errors.Is(cause, peer.ErrUnknownStart) {
+	if errors.Is(cause, peer.ErrUnknownStart) || errors.Is(cause, errSupersededRecovery) {
 		d.identity.DivergedDiskIDs = append(d.identity.DivergedDiskIDs, d.GetID())
 	}
 	return d.Abandon()

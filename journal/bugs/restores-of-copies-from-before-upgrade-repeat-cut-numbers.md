@@ -20,7 +20,7 @@
 | Enable the level despite silent nodes | The handshake admits them when they return. They stop at a directory of that level without saving it, so each restart could serve their superseded groups again. |
 | Refuse the command | A lost node can be neither upgraded nor decommissioned without a root. |
 
-## Open: IDs
+## IDs
 
 Both restores have the same epoch, so the nodes and principals that they add get the same IDs. An ID has 12 bits for the epoch and 20 for a position in the directory, and so none for a time.
-The second restore has no state of the first, so this matters only if [the two meet](returning-cell-replaces-second-recovery-of-same-epoch.md#open-two-recoveries-of-the-root-that-miss-each-other).
+The second restore has no state of the first, and the nodes of the first [join again](recoveries-of-root-that-miss-each-other-share-epoch.md) if the two meet.

@@ -10,15 +10,6 @@
 
 **Cost.** The epochs of cells in logs and audit records are no longer consecutive. After 120 epochs of the root, the last 255 of a cell are again used one by one.
 
+The root has no group above it, and needs [another fix](recoveries-of-root-that-miss-each-other-share-epoch.md).
+
 **Test.** `TestRecoveryOfCellSupersedesOneThatTheRootHasLost`.
-
-## Open: two recoveries of the root that miss each other
-
-The root has no group above it, so two such recoveries still share an epoch, and so do the recoveries of cells under them. It needs two disasters, and nodes that were
-named in `--stopped` and return in each. The simulation shows the shared epoch (`TestKnownBugRecoveriesOfRootThatMissEachOtherShareEpoch`). Three real runs lost nothing, because the later lineage won or had the same data.
-
-| Option, on paper | Result |
-| --- | --- |
-| An epoch that depends on the source | One lineage fences the other, but it may be the earlier one. Each source has the same state whichever recovery came first, so only clocks can order them. |
-| An epoch from the time | It has 12 bits in generations, replica IDs, node IDs and reports. |
-| Compare the times of the recoveries when the lineages meet | Complete, if their Raft messages are kept apart until then and the later one recovers all shared groups again. Not built. |

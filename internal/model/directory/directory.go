@@ -125,6 +125,9 @@ type Directory struct {
 	RetryBarrier int64 `json:"retry_barrier,omitempty"`
 	// LostCuts holds the cut numbers that recoveries of the root have skipped, in order.
 	LostCuts []LostInterval `json:"lost_cuts,omitempty"`
+	// RootRecoveryIDs holds the last recovery of the root, after those that its survivors knew. It omits the recoveries
+	// below FeatureLevelCorrectedApply.
+	RootRecoveryIDs []RecoveryID `json:"root_recovery_ids,omitempty"`
 }
 
 // PendingRetryBarrier is Directory.RetryBarrier until the root has recorded its time.

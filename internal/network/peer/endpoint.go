@@ -111,6 +111,7 @@ type peerState struct {
 	channelState
 	directoryState
 	recoveryQueryState
+	recoveryIDState
 	speed    peerSpeed
 	shortage atomic.Uint64
 }
@@ -191,20 +192,23 @@ func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kin
 		e.config.Loop.Post(func() { e.deliverMessage(to, kind, copied) })
 		return true
 	}
-	header := e.appendHeader(make([]byte, 0, headerBytes), to, byte(kind))
+	header := e.appendHeader(make([]byte, 0, headerBytes+recoveryIDBytes), to, byte(kind))
 	return e.config.Network.Send(to, transport.Route{Lane: lane}, header, payload)
 }
 
-// appendHeader appends the kind of a message to node to, with its flags, and the current Stamp.
+// appendHeader appends to the empty buffer the kind of a message to node to, with its flags, the current Stamp, and any
+// directory.RecoveryID.
 func (e *Endpoint) appendHeader(buffer []byte, to directory.NodeID, kindAndFlags byte) []byte {
 	if e.isStalled.Load() || e.getPeer(to).isDown.Load() {
 		kindAndFlags |= impairedFlag
 	}
-	return e.getStamp().appendTo(append(buffer, kindAndFlags))
+	return e.appendRecoveryID(e.getStamp().appendTo(append(buffer, kindAndFlags)))
 }
 
 // GetKind returns the kind in the header of a message, without the flags that share its byte.
-func GetKind(header []byte) Kind { return Kind(header[0] &^ (impairedFlag | portFlag)) }
+func GetKind(header []byte) Kind {
+	return Kind(header[0] &^ (impairedFlag | portFlag | recoveryIDFlag))
+}
 
 // HandleMessage implements transport.Handler.
 func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller executor.Loop) {
@@ -212,7 +216,12 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 		return
 	}
 	kind, stamp, payload := GetKind(message), readStamp(codec.NewReader(message[1:])), message[headerBytes:]
-	switch sender := e.getPeer(from); {
+	sender, isAccepted := e.getPeer(from), true
+	if message[0]&recoveryIDFlag != 0 {
+		payload, isAccepted = e.checkRecoveryID(sender, kind, payload)
+	}
+	switch {
+	case !isAccepted:
 	case kind == kindChallenge:
 		e.handleChallenge(sender, payload)
 	case kind == kindProof:

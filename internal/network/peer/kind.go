@@ -30,6 +30,8 @@ const (
 	kindChannelFailure
 	// kindChannelProbe has no subscriber. Sending it dials its channel.
 	kindChannelProbe
+	// kindDirectoryQuery has no subscriber, and always has recoveryIDFlag.
+	kindDirectoryQuery
 	kindCount
 )
 

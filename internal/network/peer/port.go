@@ -39,7 +39,7 @@ type Port struct {
 	subscribers [kindCount]func(Address, []byte)
 	inbox       portInbox
 	// header is reused, so that a message does not allocate.
-	header [headerBytes + portAddressBytes]byte
+	header [headerBytes + recoveryIDBytes + portAddressBytes]byte
 }
 
 func (e *Endpoint) addPorts(role Role, loops []executor.Loop) {

@@ -143,7 +143,10 @@ func (m *Mesh) Send(to directory.NodeID, route Route, header, body []byte) bool 
 	}
 	described := destination.description.Load()
 	if described == nil {
-		return false
+		if !route.AllowsUnlistedNode {
+			return false
+		}
+		described = new(description)
 	}
 	return m.getLink(destination, described.selectChannel(route)).enqueueMessage(route, header, body)
 }

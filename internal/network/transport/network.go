@@ -55,6 +55,8 @@ type Route struct {
 	// Caller is the loop on which Send is called, or nil. A message whose connection belongs to Caller
 	// is written at the end of the turn, and wakes no other loop. Any other one wakes its owner then.
 	Caller executor.Loop
+	// AllowsUnlistedNode permits a destination that SetNodes has not listed, on a connection that it dials.
+	AllowsUnlistedNode bool
 }
 
 // Network delivers messages on a best-effort basis: a message may be lost,

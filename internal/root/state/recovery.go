@@ -201,6 +201,9 @@ func (s *State) BuildEpochEntries(
 	if accessLevel < directory.FeatureLevelBoundIdentities {
 		resetAdvertisedLevels(newest)
 	}
+	if cutOffset != 0 {
+		newest.RootRecoveryIDs = append(slices.Clip(surveyed.RootRecoveryIDs), first.GetEpoch().NewRecoveryID(cutOffset))
+	}
 	entries = append(entries, s.buildExpiryRemovals(entries, heldPins)...)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
 	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode(), CutOffset: cutOffset}

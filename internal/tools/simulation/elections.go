@@ -18,7 +18,7 @@ type groupTerm struct {
 }
 
 func (i *invariants) checkLeadership(leader *Node, led groupTerm) {
-	if earlier := i.termLeaders[led]; earlier != "" {
+	if earlier := i.termLeaders[led]; earlier != "" && !i.hasRepeatedEpochs {
 		i.cluster.Failf("%s leads term %d of group %d, which %s has led before",
 			leader.Identity.Name, led.term, led.group, earlier)
 	}

@@ -64,6 +64,8 @@ type invariants struct {
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
+	// hasRepeatedEpochs is set by a test in which two recoveries start the same epoch, for which there is one reference log.
+	hasRepeatedEpochs bool
 	// hasCompressedEntry is set once a cell has applied such an entry.
 	hasCompressedEntry bool
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
@@ -105,6 +107,9 @@ func newInvariants(cluster *Cluster) invariants {
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
+	if i.hasRepeatedEpochs {
+		return
+	}
 	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
 	isOutsideLog := i.isOutsideLog(applier, group, index, term, data)
 	if i.hasUnsupportedEntry || isOutsideLog {
@@ -230,7 +235,7 @@ func (n *observedNetwork) Send(to directory.NodeID, route transport.Route, heade
 	if n.invariants.onMessage != nil {
 		n.invariants.onMessage(n.process, to)
 	}
-	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
+	if kind := peer.GetKind(header); !n.invariants.hasRepeatedEpochs && (kind == peer.KindNodeReport || kind == peer.KindRegionSummary) {
 		n.invariants.checkReports(n.process, body)
 	}
 	return isSent

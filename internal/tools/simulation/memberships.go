@@ -13,6 +13,9 @@ import (
 // checkMembership records a membership that applier has applied. All replicas must agree on
 // each generation, voters must change by joint consensus, and those of a cell must pass checkVoterLayout.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
+	if i.hasRepeatedEpochs {
+		return
+	}
 	c, log := i.cluster, i.groups[group]
 	if !c.config.HasRecoveries && (log == nil || membership.GetEpoch() != 0) {
 		c.Failf("%s applies membership %v of group %d without a recovery", applier.Identity.Name, membership, group)

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // recoverUnawareOfEarlierRecovery recovers the cell of region r02, which has a mirror in r01, from that mirror. It runs
@@ -54,14 +56,101 @@ func TestRecoveryOfCellSupersedesOneThatTheRootHasLost(t *testing.T) {
 	})
 }
 
-// Nothing orders the two lineages, so neither fences the other.
-func TestKnownBugRecoveriesOfRootThatMissEachOtherShareEpoch(t *testing.T) {
-	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
-		requireFailure(s.reporter.(*testing.T), s.Cluster, fmt.Sprintf("group %d starts", rootID), func() {
-			s.recoverUnawareOfEarlierRecovery(func([]*Node) {
-				cutPower(s.ListRegionNodes(0))
-				s.RecoverGroups(newRootRecovery(), s.ListRegionNodes(2)...)
+// recoverRootTwice recovers the root and the cell of region r02 from that region and runs continueEarlier. It then recovers
+// them from r01 and its mirror, which have missed all that. The nodes of r00 have missed both recoveries.
+func (s *scenario) recoverRootTwice(continueEarlier func()) (startOthers func(), others []*Node, later *checker.Operation) {
+	s.MirrorPrefix("r02", "r01")
+	s.StopLoad()
+	s.Scheduler.RunFor(2 * time.Second)
+	unaware, first := s.ListRegionNodes(1), s.ListRegionNodes(2)
+	startUnaware := cutPower(unaware)
+	cutPower(s.ListRegionNodes(0))
+	lostNodes := excludeNodes(first, s.ListReplicaNodes(rootID)...)
+	startLostNodes := cutPower(lostNodes)
+	s.RecoverGroups(newRootRecovery(), excludeNodes(first, lostNodes...)...)
+	s.RecoverGroups(newPrefixRecovery("r02"), excludeNodes(first, lostNodes...)...)
+	startLostNodes()
+	s.Scheduler.RunFor(2 * failoverTimeout)
+	continueEarlier()
+	s.Scheduler.RunFor(4 * failoverTimeout)
+
+	others = excludeNodes(s.Nodes, unaware...)
+	for _, other := range others {
+		other.MayLoseData = true
+	}
+	startOthers = cutPower(others)
+	s.invariants.hasRepeatedEpochs = true
+	startUnaware()
+	s.Scheduler.RunFor(failoverTimeout)
+	s.RecoverGroups(newRootRecovery(), unaware...)
+	s.RecoverGroups(newPrefixRecovery("r02"), unaware...)
+	return startOthers, others, s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), unaware...)
+}
+
+// recoverRootAgain restarts region r02 after a recovery of the root from one of its nodes.
+func (s *scenario) recoverRootAgain() {
+	region := s.ListRegionNodes(2)
+	startLostNodes := cutPower(region[1:])
+	s.RecoverGroups(newRootRecovery(), region[0])
+	startLostNodes()
+}
+
+func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
+	for name, continueEarlier := range map[string]func(*scenario){
+		"same epoch":   func(*scenario) {},
+		"higher epoch": (*scenario).recoverRootAgain,
+		"joined node":  func(s *scenario) { s.AddNode(2, "z0") },
+	} {
+		for _, isReturnIsolated := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isolated %v", name, isReturnIsolated), func(t *testing.T) {
+				runSeeds(t, recoveryOptions, func(s *scenario) {
+					startOthers, others, later := s.recoverRootTwice(func() { continueEarlier(s) })
+					if isReturnIsolated {
+						s.partitionNodes(others...)
+					}
+					startOthers()
+					s.Scheduler.RunFor(4 * failoverTimeout)
+					s.Heal()
+					s.Scheduler.RunFor(8 * failoverTimeout)
+					for _, gateway := range s.Nodes {
+						s.requireValue(later, gateway)
+					}
+					for _, unaware := range s.ListRegionNodes(1) {
+						s.require(unaware.AbandonCount == 0, "%s has abandoned its data", unaware.Identity.Name)
+					}
+				})
 			})
+		}
+	}
+}
+
+func TestCellOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		earlier := s.waitForPut(failoverTimeout, "r00/earlier", s.Nodes...)
+		startOthers, others, _ := s.recoverRootTwice(func() {})
+		s.partitionNodes(others...)
+		startOthers()
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.Heal()
+		s.WaitUntil(RecoveryTimeout, "the nodes of the earlier recovery have joined again", func() bool {
+			return !slices.ContainsFunc(others, func(other *Node) bool { return other.AbandonCount == 0 || other.GetRunning() == nil })
 		})
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		request := newPrefixRecovery("r00")
+		request.ReplaceSource = true
+		s.RecoverGroups(request, s.Nodes...)
+		s.waitForPut(RecoveryTimeout, "r00/later", s.Nodes...)
+		s.requireValue(earlier, s.Nodes...)
+	})
+}
+
+func TestNodeThatOnlySupersededRootKnowsJoinsAgain(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		var joined *Node
+		_, _, later := s.recoverRootTwice(func() { joined = s.AddNode(2, "z0") })
+		joined.Start()
+		s.WaitUntil(RecoveryTimeout, "the node has joined again", func() bool { return joined.AbandonCount > 0 && joined.GetRunning() != nil })
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireValue(later, joined)
 	})
 }

@@ -154,7 +154,7 @@ func TestNodesFindRootThatWasRecoveredFromFencedReplica(t *testing.T) {
 		absent.Start()
 		for _, running := range excludeNodes(s.Nodes, source) {
 			s.WaitUntil(2*RecoveryTimeout, running.Identity.Name+" has the directory", func() bool {
-				return running.GetRunning().GetDirectory().Root.GetEpoch() == 2
+				return running.GetRunning() != nil && running.GetRunning().GetDirectory().Root.GetEpoch() == 2
 			})
 		}
 		source.Start()

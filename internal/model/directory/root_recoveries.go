@@ -1,0 +1,50 @@
+package directory
+
+import "slices"
+
+// The survivors of a recovery of the root may know nothing of an earlier one. Its epoch, and those of the cells that it
+// then recovers, need not exceed the earlier ones, so neither fences the other. Only their times order such recoveries.
+
+// RecoveryID identifies a recovery of the root by its epoch and its cut offset, which grows with the time.
+type RecoveryID uint64
+
+// recoveryEpochShift leaves room for each cut offset, which is below NumbersPerEpoch.
+const recoveryEpochShift = 40
+
+// NewRecoveryID returns the ID of a recovery into e.
+func (e Epoch) NewRecoveryID(cutOffset uint64) RecoveryID {
+	return RecoveryID(uint64(e)<<recoveryEpochShift | cutOffset)
+}
+
+func (id RecoveryID) getEpoch() Epoch { return Epoch(id >> recoveryEpochShift) }
+
+// Precedes reports whether id has an earlier time than other.
+func (id RecoveryID) Precedes(other RecoveryID) bool {
+	const offsetMask = 1<<recoveryEpochShift - 1
+	return id&offsetMask < other&offsetMask
+}
+
+// conflictsWith reports whether the later of two different recoveries lacks the higher epoch.
+func (id RecoveryID) conflictsWith(other RecoveryID) bool {
+	return id.getEpoch() == other.getEpoch() || id.getEpoch() < other.getEpoch() != id.Precedes(other)
+}
+
+// GetRootRecoveryID returns the last of d.RootRecoveryIDs, or 0.
+func (d *Directory) GetRootRecoveryID() RecoveryID {
+	if count := len(d.RootRecoveryIDs); count > 0 {
+		return d.RootRecoveryIDs[count-1]
+	}
+	return 0
+}
+
+// HasDivergedFrom reports whether d and other each have a recovery that the other lacks, and epochs do not order them.
+func (d *Directory) HasDivergedFrom(other *Directory) bool {
+	for _, own := range d.RootRecoveryIDs {
+		for _, foreign := range other.RootRecoveryIDs {
+			if own.conflictsWith(foreign) && !slices.Contains(other.RootRecoveryIDs, own) && !slices.Contains(d.RootRecoveryIDs, foreign) {
+				return true
+			}
+		}
+	}
+	return false
+}

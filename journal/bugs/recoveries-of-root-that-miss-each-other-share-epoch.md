@@ -1,0 +1,24 @@
+# The nodes of an earlier recovery of the root undid a later one
+
+**Found by** a review of the [same bug in cells](returning-cell-replaces-second-recovery-of-same-epoch.md). Release 0.4 has it too.
+
+**Symptom.** The root and a cell were recovered while a region was down. After a second disaster, that region recovered both again. When the nodes of the first recovery returned,
+a put that the second had acknowledged was gone, in each of 12 simulated runs. Two restores of the same copies have the same relation.
+
+**Cause.** Both recoveries chose the same epochs, so neither fenced the other, and the replicas with more changes of membership won.
+
+**Fix.** A recovery of the root has an ID from its epoch and its time, and each peer message names the last one of its sender. A node drops the messages of a recovery that it does not know, and fetches that directory.
+If the epochs do not order the two, the node of the earlier one abandons its disk as diverged, as after a start on an older copy. `recover` can continue cells from its checkpoints.
+
+| Option, not built | Result |
+| --- | --- |
+| An epoch that depends on the source | One recovery fences the other, but it may be the earlier one. Each source has the same state whichever came first, so only clocks can order them. |
+| An epoch from the time | It has 12 bits in generations, replica IDs, node IDs and reports. |
+| The ID only in the handshake | A node that has missed both recoveries adopts one while it has connections to the other. |
+| The later root recovers all shared groups again | The returning nodes would keep their disks, but their IDs may belong to other nodes by then. |
+
+**Cost.** After a recovery of the root, each peer message has 8 more bytes. A further recovery drops messages for one round trip. The returning nodes lose all their replicas, even those of cells that nobody has recovered.
+The order depends on the clocks of both recoveries, as their cut numbers do. Recoveries below `FeatureLevelCorrectedApply` have no ID.
+
+**Tests.** `TestLaterRecoveryOfRootSupersedesOneThatItHasMissed`, in the simulation and on real processes; `TestCellOfSupersededRootContinuesFromKeptCheckpoints`; `TestNodeThatOnlySupersededRootKnowsJoinsAgain`.
+The simulation has one reference log for an epoch, so these tests run without the invariants that need it.
