@@ -12,4 +12,7 @@ a target in time, a smaller or fuller node thus runs out of memory, with all its
 then loads the checkpoint of the leader, with the whole table. It cannot ignore that offer: it has no size, and the follower cannot tell from it whether the leader still commits, so a broken
 link to the third voter would stop the cell for good. A fix needs both in the offer, which changes the peer protocol.
 
+**Not built.** Heartbeats now [tell a full follower that it is needed](paused-follower-stalls-cell-repeatedly.md), so it could defer that copy. That would not bound its memory: the
+child of a missed split copies at once, and so does every paused cell after one failure, when the majority depends on this node. Meanwhile all its followers would lag.
+
 **Test.** `simulation.TestKnownBugFollowerGrowsBeyondMemoryBudget`.

@@ -21,6 +21,9 @@ because restarts and backups read lease records from it.
 During the suspension nothing expires in that cell, and sessions of the Go client end, as in an outage. Only the leader's disk
 counts. Attachments remain exempt. No format changes.
 
+The leader could end the leases for which it has seen no renewal during the suspension. That was not built: its steps hide real outages from the log, so it would need a second
+account of them, and an error there deletes the keys of a live holder. `TestKnownBugRefusedRenewalsDelayOtherExpiries` shows the delay.
+
 ## Test
 
 `TestRenewalsLeaveDiskSpaceAndRefusalEndsNoLease`.
