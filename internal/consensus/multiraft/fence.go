@@ -87,7 +87,6 @@ func (f *fence) observeMembership(membership directory.Membership) {
 	case f.state == fenceIntact && membership.Contains(g.replicaID):
 		// The source of the previous epoch was lost too, and this replica is the next one.
 		f.state, f.isIncomplete = fenceAbsent, false
-		g.removal.removedBy = nil
 	}
 }
 

@@ -330,6 +330,7 @@ func (c *membershipChanges) observeMembership(membership directory.Membership) {
 	}
 	c.recordCommitted(membership)
 	g.fence.observeMembership(membership)
+	g.removal.cancelIfSuperseded()
 	isRemoved := membership.HasRemoved(g.replicaID)
 	g.drainUntilApplyPauses()
 	if g.IsAdmitted() && !g.IsLeader() && (g.getRole() == roleLeaderless || isRemoved) {

@@ -95,15 +95,25 @@ func (r *removal) recordRemoval(membership *directory.Membership) {
 	if r.removedBy == nil || membership.Generation > r.removedBy.Generation {
 		r.removedBy = membership
 	}
+	r.cancelIfSuperseded()
 	g.wakeAt = 0
 }
 
-// deleteReplica requires removedBy. It does nothing until the replica has applied its log, and the children of
+// cancelIfSuperseded forgets a removal if a later epoch has the replica as its source.
+func (r *removal) cancelIfSuperseded() {
+	g := r.group
+	newest := g.changes.getNewestMembership()
+	if r.removedBy != nil && newest.GetEpoch() > r.removedBy.GetEpoch() && newest.Contains(g.replicaID) && !g.fence.isFenced() {
+		r.removedBy = nil
+	}
+}
+
+// deleteReplica does nothing unless removedBy is set, the replica has applied its log, and the children of
 // its splits have saved their keys. The files do not wait for the tombstone, whose write may need their space. After
 // a crash in between, the replica has its log and its vote but no checkpoint, and learns of its removal again.
 func (r *removal) deleteReplica() {
 	g := r.group
-	if g.isDeleted() || !g.drainBacklog() && !r.mayDropBacklog() {
+	if g.isDeleted() || !g.drainBacklog() && !r.mayDropBacklog() || r.removedBy == nil {
 		return
 	}
 	isLoading := g.getStorageState() == storageUnloaded
