@@ -50,20 +50,47 @@ func (l *Lock) GetContext() context.Context {
 	return cmp.Or(l.ctx, l.Session.GetContext())
 }
 
-// newLock returns the lock of token, whose put was acknowledged at acquiredAt.
-func (s *Session) newLock(token FencingToken, ttl time.Duration, acquiredAt freshness.Instant) *Lock {
+// newLock returns the lock of token. confirmedAt is the start of the last call that has shown its key to be held.
+func (s *Session) newLock(token FencingToken, ttl time.Duration, confirmedAt freshness.Instant) *Lock {
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	checkKeyAge := s.client.startConfirming(ctx, cancel, ttl, acquiredAt, func(ctx context.Context) error {
-		row, err := s.client.readLockRow(ctx, token.Key)
-		if err != nil {
-			return fmt.Errorf("read the lock %q: %w", token.Key, err)
-		}
-		if row.Lease != token.Lease || row.CreateRevision > token.Revision {
-			return fmt.Errorf("the lock %q was taken over at revision %d", token.Key, row.Revision)
-		}
-		return nil
+	checkKeyAge := s.client.startConfirming(ctx, cancel, ttl, confirmedAt, func(ctx context.Context) error {
+		return s.client.checkLockKey(ctx, token)
 	})
 	return &Lock{Session: s, Token: token, ctx: ctx, checkKeyAge: checkKeyAge}
+}
+
+// checkLockKey returns an error unless a read shows that token holds its key.
+func (c *Client) checkLockKey(ctx context.Context, token FencingToken) error {
+	row, err := c.readLockRow(ctx, token.Key)
+	if err != nil {
+		return fmt.Errorf("read the lock %q: %w", token.Key, err)
+	}
+	if row.Lease != token.Lease || row.CreateRevision > token.Revision {
+		return fmt.Errorf("the lock %q was taken over at revision %d", token.Key, row.Revision)
+	}
+	return nil
+}
+
+// putLockKey creates key under the lease of s. The response can be that of a retry, long after the commit, so the age of
+// the lock counts from the request.
+func (s *Session) putLockKey(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+	c := s.client
+	requestedAt := c.getInstant()
+	revision, err := c.Put(ctx, key, value, IfAbsent(), WithLease(s.Lease))
+	if err != nil {
+		return nil, err
+	}
+	token := FencingToken{Lease: s.Lease, Revision: revision, Key: key}
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout(ctx))
+	defer cancel()
+	confirmedAt, err := c.refreshConfirmation(ttl, requestedAt, func() error { return c.checkLockKey(ctx, token) })
+	if err != nil {
+		// This is no refusal, because others may have seen the key.
+		detail := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"acquiring the lock %q took over half of its TTL of %v, and no faster read has shown it to be held: %v", key, ttl, err)
+		return nil, &Error{Detail: detail, cause: ctx.Err()}
+	}
+	return s.newLock(token, ttl, confirmedAt), nil
 }
 
 // readLockRow is Get, but may omit the value. Like a renewal, it waits neither for the other operations of c nor for the
@@ -80,7 +107,8 @@ func (c *Client) readLockRow(ctx context.Context, key string) (Row, error) {
 
 // AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters queue,
 // so their number does not slow a handover, but they are served in no particular order. ctx limits only this call,
-// which also fails with ErrRefused or ErrOutcomeUnknown if the cluster is unavailable for long. It is then safe to repeat.
+// which also fails with ErrRefused or ErrOutcomeUnknown if the cluster is unavailable for long, or if a slow acquisition has
+// already lost the lock. It is then safe to repeat.
 func (c *Client) AcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	// Each attempt renews a lease of its own, so those of a burst would displace the renewals of holders under a rate limit.
 	queue, waiterCount := c.lockQueues.addWaiterCount(key, 1)
@@ -118,10 +146,9 @@ func (c *Client) waitForRelease(ctx context.Context, key string) error {
 func (c *Client) TryAcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	session, err := c.OpenSession(ctx, ttl)
 	if err == nil {
-		var revision int64
-		revision, err = c.Put(ctx, key, value, IfAbsent(), WithLease(session.Lease))
-		if err == nil {
-			return session.newLock(FencingToken{Lease: session.Lease, Revision: revision, Key: key}, ttl, c.getInstant()), nil
+		var lock *Lock
+		if lock, err = session.putLockKey(ctx, key, value, ttl); err == nil {
+			return lock, nil
 		}
 		// This also deletes the key if the put has taken effect after all.
 		session.cancel(ErrSessionEnded)

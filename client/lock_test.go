@@ -229,3 +229,49 @@ func TestGetContextEndsLockWithoutItsTimer(t *testing.T) {
 	checkError(t, context.Cause(lock.GetContext()), ErrSessionEnded)
 	checkError(t, session.GetContext().Err(), nil)
 }
+
+func TestAcquisitionReadsKeyAfterLateResponse(t *testing.T) {
+	const ttl = time.Hour
+	ownRow := &cutlinev1.Row{Lease: 1, CreateRevision: 10, Revision: 10}
+	for name, test := range map[string]struct {
+		putDuration       time.Duration
+		row               *cutlinev1.Row
+		expectedError     error
+		expectedReadCount int64
+	}{
+		"prompt":     {0, ownRow, nil, 0},
+		"held":       {ttl * 3 / 4, ownRow, nil, 1},
+		"deleted":    {ttl * 3 / 4, nil, ErrOutcomeUnknown, 1},
+		"taken over": {ttl * 3 / 4, &cutlinev1.Row{Lease: 2, CreateRevision: 20, Revision: 20}, ErrOutcomeUnknown, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var step atomic.Pointer[func(time.Duration)]
+			var readCount atomic.Int64
+			var isRevoked atomic.Bool
+			sessions := newFakeSessions()
+			sessions.onRevoke = func() { isRevoked.Store(true) }
+			c := connectClient(t, startNode(t, &fakeNode{
+				leases: sessions,
+				handleTxn: func(context.Context) (*cutlinev1.TxnResponse, error) {
+					(*step.Load())(test.putDuration)
+					return &cutlinev1.TxnResponse{Succeeded: true, Revision: 10, Results: []*cutlinev1.TxnResult{{}}}, nil
+				},
+				handleGet: func(context.Context) (*cutlinev1.GetResponse, error) {
+					readCount.Add(1)
+					return &cutlinev1.GetResponse{Revision: 30, Row: test.row}, nil
+				},
+			}))
+			step.Store(new(advanceWallClock(c)))
+			lock, err := c.TryAcquireLock(t.Context(), "lock", nil, ttl)
+			checkError(t, err, test.expectedError)
+			if readCount.Load() != test.expectedReadCount || isRevoked.Load() != (err != nil) {
+				t.Errorf("the acquisition has read the key %d times, expected %d; isRevoked is %t",
+					readCount.Load(), test.expectedReadCount, isRevoked.Load())
+			}
+			if err == nil {
+				checkError(t, lock.GetContext().Err(), nil)
+				checkError(t, lock.Close(t.Context()), nil)
+			}
+		})
+	}
+}

@@ -50,11 +50,10 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 	if err != nil {
 		return nil, err
 	}
-	// A slow call, as through a failover, leaves too little of the TTL that is certain.
-	for err == nil && c.measureAge(requestedAt) > ttl/2 {
-		requestedAt = c.getInstant()
-		_, err = c.RenewLease(ctx, granted.ID)
-	}
+	requestedAt, err = c.refreshConfirmation(ttl, requestedAt, func() error {
+		_, err := c.RenewLease(ctx, granted.ID)
+		return err
+	})
 	if err != nil {
 		c.abandonLease(ctx, granted.ID)
 		if isTransient(err) {
@@ -72,6 +71,16 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 		return nil
 	})
 	return session, nil
+}
+
+// refreshConfirmation calls confirm while the last success, which started at confirmedAt, is older than half of ttl, and
+// returns the start of the last call. A slow call, as through a failover, leaves too little of the TTL that is certain.
+func (c *Client) refreshConfirmation(ttl time.Duration, confirmedAt freshness.Instant, confirm func() error) (_ freshness.Instant, err error) {
+	for err == nil && c.measureAge(confirmedAt) > ttl/2 {
+		confirmedAt = c.getInstant()
+		err = confirm()
+	}
+	return confirmedAt, err
 }
 
 // startConfirming passes the result of confirmUntilEnd to cancel, which ends ctx. checkAge does so at once if the
