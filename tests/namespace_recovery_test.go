@@ -206,3 +206,41 @@ func TestBackupOmitsLaterNamespaceAndKeepsLeaseWithoutKeys(t *testing.T) {
 	target.runCommand("lease", "keep-alive", keylessLease, "--once").requireExitCode(t, 0)
 	target.runCommand("lease", "keep-alive", revokedLease, "--once").requireExitCode(t, 3)
 }
+
+func TestListAndImportKeepRestoredLeasesSuspended(t *testing.T) {
+	t.Parallel()
+	const ttlSeconds = 3600
+	source := startCluster(t, devcluster.Config{})
+	store := source.openAsAdministrator("default")
+	granted, err := store.LeaseGrant(t.Context(), &etcdpb.LeaseGrantRequest{TTL: ttlSeconds})
+	requireNoError(t, err)
+	_, err = store.Put(t.Context(), &etcdpb.PutRequest{Key: []byte("leased"), Lease: granted.ID})
+	requireNoError(t, err)
+	expected, err := source.client.ListNamespaces(t.Context())
+	requireNoError(t, err)
+	backup := filepath.Join(t.TempDir(), "backup")
+	source.runCommand("backup", backup, "--as-of", fmt.Sprint(source.runWrite("put", "native", "value"))).requireExitCode(t, 0)
+	target := startRestoreTarget(t, devcluster.Config{})
+	target.runCommand("restore", backup).requireExitCode(t, 0)
+	prefix := expected[0].Prefix
+	isLeaseRunning := func() bool {
+		leases := namespace.ListBackupSections(prefix).Leases
+		for row, err := range target.client.List(t.Context(), client.Between(string(leases.Start), string(leases.End)), 0) {
+			requireNoError(t, err)
+			return row.ExpiresAt != 0
+		}
+		t.Fatal("the restored namespace has no lease")
+		return false
+	}
+
+	listed, err := target.client.ListNamespaces(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "whether the lease runs after a list", isLeaseRunning(), false)
+	requireEqual(t, "the listed size", listed[0].Usage.GetSizeBytes(), expected[0].Usage.GetSizeBytes())
+	refill, err := target.client.RefillNamespace(t.Context(), &cutlinev1.LoadNamespaceRequest{Prefix: prefix})
+	requireNoError(t, err)
+	requireEqual(t, "whether a refill starts", refill.IsRefilled, false)
+	requireEqual(t, "whether the lease runs after a refused refill", isLeaseRunning(), false)
+	target.openAsAdministrator("default").requireContent("leased=")
+	requireEqual(t, "whether the lease runs after an etcd call", isLeaseRunning(), true)
+}

@@ -106,7 +106,7 @@ func (n *Node) measureHistories(done func([]namespaceHistory)) {
 			case response == nil:
 			case response.Status == namespace.StatusOK:
 				histories = append(histories, namespaceHistory{target, response.LiveBytes, response.HistoryBytes})
-			case response.Status == namespace.StatusDiscontinued:
+			case response.Status == namespace.StatusDiscontinued && !response.HasSuspendedLeases():
 				// This reopens the namespace, and frees the history that its recovery has compacted.
 				n.purgeHistories([]namespace.Target{target}, finishRead)
 				return

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -85,11 +86,24 @@ func (l SuspendedLease) EncodeValue() []byte {
 	return codec.AppendInt(codec.AppendInt(nil, l.TTLSeconds), l.RemainingMicroseconds)
 }
 
+func isSuspendedLease(row *record.Record) bool {
+	return row.Expiry.ExpiresAt == 0 && IsLeaseKey(row.Key)
+}
+
+func (v *view) hasSuspendedLease() bool {
+	for row := range v.rows.ScanRows(v.buildRange(leaseSection, keyspace.Range{})) {
+		if v.visitedCount++; isSuspendedLease(row) {
+			return true
+		}
+	}
+	return false
+}
+
 // resumeLeases gives each suspended lease its deadline.
 func (e *editor) resumeLeases() {
 	var suspended []SuspendedLease
 	for row := range e.rows.ScanRows(e.buildRange(leaseSection, keyspace.Range{})) {
-		if row.Expiry.ExpiresAt == 0 && IsLeaseKey(row.Key) {
+		if isSuspendedLease(row) {
 			suspended = append(suspended, SuspendLease(row.Key, row.Value, 0, 0))
 		}
 	}

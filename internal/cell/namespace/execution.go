@@ -17,6 +17,10 @@ func Read(rows Rows, prefix, encoded []byte) (encodedResponse []byte, visitedCou
 		response.Status = v.executeRead(&request, &response)
 	}
 	switch {
+	case response.Status == StatusDiscontinued && request.Kind == KindDescribe && v.hasSuspendedLease():
+		response.Revision, response.Floor, response.IsPending = v.state.revision, v.state.floor, v.isPending()
+		response.LiveBytes, response.HasMore = v.state.getLiveBytes(), true
+		return response.encode(0), v.visitedCount
 	case v.lacksValue && v.isPending() && request.Kind == KindTxn:
 		response.Status = StatusPending
 	case v.lacksValue:

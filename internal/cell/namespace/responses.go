@@ -62,6 +62,10 @@ type Response struct {
 	encodedEvents []byte
 }
 
+// HasSuspendedLeases reports whether r, the response to a KindDescribe, is that of a restored namespace whose leases any
+// write would start. Only a call of an etcd client may send that write. Such a response has LiveBytes.
+func (r *Response) HasSuspendedLeases() bool { return r.Status == StatusDiscontinued && r.HasMore }
+
 func (r *Response) listIntegers() [4]*int64 {
 	return [...]*int64{&r.Revision, &r.Floor, &r.LiveBytes, &r.HistoryBytes}
 }

@@ -59,7 +59,7 @@ func (r *namespaceRows) sendRequest(ctx context.Context, request *namespace.Requ
 func (r *namespaceRows) addUsage(ctx context.Context, message *cutlinev1.Namespace) error {
 	describe := &namespace.Request{Kind: namespace.KindDescribe}
 	response, _, err := r.sendRequest(ctx, describe)
-	if err == nil && response.Status == namespace.StatusDiscontinued {
+	if err == nil && response.Status == namespace.StatusDiscontinued && !response.HasSuspendedLeases() {
 		response, _, err = r.sendRequest(ctx, &namespace.Request{Kind: namespace.KindPurge})
 		if err == nil && response.Status == namespace.StatusOK {
 			response, _, err = r.sendRequest(ctx, describe)
@@ -67,7 +67,7 @@ func (r *namespaceRows) addUsage(ctx context.Context, message *cutlinev1.Namespa
 	}
 	switch {
 	case err != nil:
-	case response.Status == namespace.StatusOK:
+	case response.Status == namespace.StatusOK, response.HasSuspendedLeases():
 		message.Usage = &cutlinev1.NamespaceUsage{SizeBytes: response.LiveBytes, Revision: response.Revision}
 	case message.State != cutlinev1.NamespaceState_NAMESPACE_STATE_OPEN:
 	case response.Status == namespace.StatusEmptied, response.Status == namespace.StatusLoading:

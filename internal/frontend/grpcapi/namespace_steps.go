@@ -95,7 +95,7 @@ func refillNamespace(
 	// The backup replaces the rows of a conversion too.
 	rows.target.IsConverted = false
 	described, _, err := rows.sendRequest(ctx, &namespace.Request{Kind: namespace.KindDescribe})
-	if err != nil || described.Status == namespace.StatusOK {
+	if err != nil || described.Status == namespace.StatusOK || described.HasSuspendedLeases() {
 		return response, err
 	}
 	if rows.refillID = request.RefillId; rows.refillID == 0 {
