@@ -44,6 +44,8 @@ const (
 	defaultLogTargetBytes = 1 << 30
 	// Background work always gets backgroundFloorPerCore bytes per second for each core.
 	backgroundFloorPerCore = 512 << 10
+	// Replica moves get moveFloorBytesPerSecond on any node. They only transfer files, whereas a scan decodes each row.
+	moveFloorBytesPerSecond = 2 << 20
 	// From minApplyWorkerCoreCount cores, a worker shares the backlog of each consensus loop.
 	minApplyWorkerCoreCount = 3
 	// stallTimeout is how long a WAL write may take before the node gives up its
@@ -252,9 +254,10 @@ func (n *Node) recoverState() error {
 	n.clock = clock.NewCluster(config.Clock, max(n.record.LastTime, current.CreatedAt))
 	n.clock.AcceptTime(config.AcceptedTime)
 	n.Background = flow.NewThrottle(flow.ThrottleConfig{
-		FloorBytesPerSecond: max(config.CoreCount, 1) * backgroundFloorPerCore,
-		GetElapsed:          n.clock.GetElapsed,
-		PostAfter:           config.Executors.NewExecutor("throttle", 1).PostAfter,
+		FloorBytesPerSecond:     max(config.CoreCount, 1) * backgroundFloorPerCore,
+		MoveFloorBytesPerSecond: moveFloorBytesPerSecond,
+		GetElapsed:              n.clock.GetElapsed,
+		PostAfter:               config.Executors.NewExecutor("throttle", 1).PostAfter,
 	})
 	n.controlLoop = config.Executors.NewExecutor("control", 1)
 	n.endpoint = peer.NewEndpoint(peer.Config{

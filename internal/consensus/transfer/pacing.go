@@ -56,7 +56,7 @@ func (f *fetch) paceResponses(byteCount int, handle func()) {
 	resumeBatch := sync.OnceFunc(func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
 	if class == ClassMove {
 		f.resumeBatch.Store(&resumeBatch)
-		config.Background.AdmitWork(byteCount, resumeBatch)
+		config.Background.Moves.AdmitWork(byteCount, resumeBatch)
 	} else {
 		resumeBatch()
 	}

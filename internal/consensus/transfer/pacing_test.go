@@ -47,7 +47,7 @@ func newCopyTest(t *testing.T) *copyTest {
 	return c
 }
 
-// saturateThrottle holds the throttle of service at its floor, with other work that takes backlog.
+// saturateThrottle holds the throttle of service at its floor, with other moves that take backlog.
 func (c *copyTest) saturateThrottle(service *Service, backlog time.Duration) {
 	throttle := service.config.Background
 	var recordOverflow func()
@@ -59,7 +59,7 @@ func (c *copyTest) saturateThrottle(service *Service, backlog time.Duration) {
 	c.waitUntil(time.Minute, "the throttle is at its floor", func() bool {
 		return throttle.GetStatus().BytesPerSecond == floorBytesPerSecond
 	})
-	throttle.ReturnBytes(-int(backlog.Seconds() * floorBytesPerSecond))
+	throttle.Moves.ReturnBytes(-int(backlog.Seconds() * floorBytesPerSecond))
 }
 
 func (c *copyTest) waitUntil(timeout time.Duration, description string, condition func() bool) {
@@ -126,14 +126,14 @@ func TestThrottledMoveFinishesAndIsChargedOnce(t *testing.T) {
 			c.scheduler.RunFor(backlog)
 			var maxDelay time.Duration
 			c.waitUntil((2*fileBytes/floorBytesPerSecond+2)*time.Second, "both copies have finished", func() bool {
-				maxDelay = max(maxDelay, throttle.GetDelay())
+				maxDelay = max(maxDelay, throttle.Moves.GetDelay())
 				return isFirstFinished() && isSecondFinished()
 			})
 			if chargedBytes := throttle.GetStatus().TotalBytes - initialBytes; chargedBytes > 2*fileBytes+1<<10 {
 				t.Errorf("the throttle has charged %d bytes for files of %d", chargedBytes, 2*fileBytes)
 			}
 			if maxDelay > time.Second {
-				t.Errorf("other background work would have waited %v", maxDelay)
+				t.Errorf("another move would have waited %v", maxDelay)
 			}
 		})
 	}
@@ -186,5 +186,35 @@ func TestMoveThatBecomesRepairLeavesThrottle(t *testing.T) {
 		c.scheduler.RunFor(time.Minute)
 		started.SetClass(ClassRepair)
 		c.waitUntil(fetchAttemptCount*fetchCallTimeout+time.Second, "the copy has left the throttle of the "+side, isFinished)
+	}
+}
+
+// Each stream has one page in the queue, like a scan. Together they keep it just below the delay at which scans are refused.
+func TestMoveAndScansEachGetFloorRate(t *testing.T) {
+	const fileBytes, streamCount, pageBytes = 4 << 20, 11, 16 << 10
+	c := newCopyTest(t)
+	var scannedBytes [2]int
+	for index, service := range []*Service{c.source, c.receiver} {
+		c.saturateThrottle(service, 0)
+		var readPage func()
+		readPage = func() {
+			service.config.Background.AdmitWork(pageBytes, func() {
+				scannedBytes[index] += pageBytes
+				c.scheduler.Schedule(time.Millisecond, readPage)
+			})
+		}
+		for range streamCount {
+			readPage()
+		}
+	}
+	startedAt := c.scheduler.GetTime()
+	_, isFinished := c.startCopy(ClassMove, fileBytes)
+	c.waitUntil(time.Hour, "the copy has finished", isFinished)
+	seconds := (c.scheduler.GetTime() - startedAt).Seconds()
+	rates := map[string]int{"the copy": fileBytes, "the scans of the source": scannedBytes[0], "the scans of the receiver": scannedBytes[1]}
+	for name, byteCount := range rates {
+		if rate := float64(byteCount) / seconds; rate < 0.9*floorBytesPerSecond || rate > 1.1*floorBytesPerSecond {
+			t.Errorf("the rate of %s is %.0f B/s; expected %d within 10%%", name, rate, floorBytesPerSecond)
+		}
 	}
 }

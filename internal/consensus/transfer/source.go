@@ -94,14 +94,14 @@ func (s *source) queueRead(call checkpointCall, respond func([]byte, error)) {
 	}
 	serveRead := func() {
 		chunk, err := s.useLease(call)
-		s.config.Background.ReturnBytes(int(call.size) - len(chunk))
+		s.config.Background.Moves.ReturnBytes(int(call.size) - len(chunk))
 		s.mutex.Lock()
 		respondToLast := queuedReads[call]
 		delete(queuedReads, call)
 		s.mutex.Unlock()
 		respondToLast(chunk, err)
 	}
-	s.config.Background.AdmitWork(int(call.size), func() { s.config.Workers.Post(serveRead) })
+	s.config.Background.Moves.AdmitWork(int(call.size), func() { s.config.Workers.Post(serveRead) })
 }
 
 func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respond func([]byte, error)) {

@@ -40,16 +40,9 @@ func TestRepairDoesNotWaitForBackgroundWork(t *testing.T) {
 		s.outrunLog(follower)
 		follower.Start()
 		s.stepUntil(RecoveryTimeout, "the follower runs", func() bool { return follower.GetRunning() != nil })
-		// No rate repays this deficit within the test.
-		const deficitBytes = 1 << 50
-		for _, throttled := range s.Nodes {
-			throttled.GetRunning().Background.ReturnBytes(-deficitBytes)
-		}
+		defer s.stallMoves()()
 		s.WaitUntil(3*time.Second, "the follower has installed a copy", func() bool {
 			return s.countInstalledCheckpoints(follower, s.cell.ID) > 0
 		})
-		for _, throttled := range s.Nodes {
-			throttled.GetRunning().Background.ReturnBytes(deficitBytes)
-		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -64,8 +65,11 @@ func (s *scenario) stallMoves() (resumeMoves func()) {
 	const deficitBytes = 1 << 50
 	var returnFunctions []func(int)
 	for _, throttled := range s.Nodes {
-		throttled.GetRunning().Background.ReturnBytes(-deficitBytes)
-		returnFunctions = append(returnFunctions, throttled.GetRunning().Background.ReturnBytes)
+		throttle := throttled.GetRunning().Background
+		for _, queue := range []*flow.WorkQueue{throttle.WorkQueue, throttle.Moves} {
+			queue.ReturnBytes(-deficitBytes)
+			returnFunctions = append(returnFunctions, queue.ReturnBytes)
+		}
 	}
 	return func() {
 		for _, returnBytes := range returnFunctions {
