@@ -68,6 +68,7 @@ func (w *PageWindow) FinishPage(byteCount int, duration time.Duration) {
 
 // FinishScanPage is FinishPage for a scan, which fails if one page takes longer than timeout. The first
 // response of a burst has had the link to itself, so its rate must not be multiplied by the number of pending pages.
+// The target delay is at least targetPageDelay, which a timeout of 0 selects.
 func (w *PageWindow) FinishScanPage(byteCount int, duration, timeout time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -44,6 +44,9 @@ type PageRequest struct {
 	// RefusesLag makes a following voter refuse a page whose deadlines its own lag would move. It needs
 	// directory.FeatureLevelCorrectedApply.
 	RefusesLag bool
+	// WindowBytes is the size up to which a throttled page may grow with the round trip to another region, or 0. It needs
+	// directory.FeatureLevelCorrectedApply.
+	WindowBytes int
 	// WorkBytes, unless it is 0, replaces MaxBytes as the bound of Page.CostBytes for rows that are read but
 	// not returned. It is not sent to a peer.
 	WorkBytes int

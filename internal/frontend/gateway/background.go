@@ -54,34 +54,77 @@ func (g *Gateway) getRemoteRoundTrip(node directory.NodeID) time.Duration {
 // pageSource reads a page from a local replica or from a peer.
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
-// readThrottledPage reads a page as background work, unless it is a single key.
-// Its size does not grow with the round trip, because it would queue on a link that is slower than the rate.
-func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
+// getThrottledPageBytes returns the size of the next page of a scan or a feed, which is at most maxBytes. It grows with
+// roundTrip only up to windowBytes, because it would queue on a link that is slower than the rate.
+func (g *Gateway) getThrottledPageBytes(maxBytes int, roundTrip time.Duration, windowBytes int) int {
+	throttle := g.config.Background
+	return max(throttle.GetPageBytes(maxBytes, 0), min(throttle.GetPageBytes(maxBytes, roundTrip), windowBytes))
+}
+
+// readThrottledPage reads a page as background work, unless it is a single key. partner is the source of the page if
+// isReader is set, and otherwise its recipient.
+func (g *Gateway) readThrottledPage(
+	request replica.PageRequest, partner directory.NodeID, isReader bool, readPage pageSource, done func(*replica.Page, error),
+) {
 	if request.IsSingleKey() {
 		readPage(request, done)
 		return
 	}
-	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request), 0)
+	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func(int, time.Duration) {}
+	if isReader && roundTrip > 0 && g.routes.Load().directory.FeatureLevel >= directory.FeatureLevelCorrectedApply {
+		request.WindowBytes, finishPage = g.startRemoteScanPage(partner, roundTrip, &request)
+	}
+	request.MaxBytes = g.getThrottledPageBytes(g.config.Replicas.GetPageBytes(&request), roundTrip, request.WindowBytes)
 	if request.Diff != nil || request.KeysOnly {
 		// The limit of a slow link must not also bound the rows that are read and not sent.
-		request.WorkBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&replica.PageRequest{}), 0)
+		request.WorkBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&replica.PageRequest{}), roundTrip)
 	}
 	estimatedBytes := request.MaxBytes
 	if !request.IsContinuation {
 		estimatedBytes /= firstPageDivisor
 	}
 	refusal := g.admitRead(estimatedBytes, func(reportSize func(int)) {
+		startedAt := g.config.Clock.GetElapsed()
 		readPage(request, func(page *replica.Page, err error) {
-			if err != nil {
-				reportSize(0)
-			} else {
-				reportSize(page.CostBytes)
+			costBytes := 0
+			if err == nil {
+				costBytes = page.CostBytes
 			}
+			// CostBytes includes rows that were read and not sent.
+			finishPage(min(costBytes, request.MaxBytes), g.config.Clock.GetElapsed()-startedAt)
+			reportSize(costBytes)
 			done(page, err)
 		})
 	})
 	if refusal != nil {
+		finishPage(0, 0)
 		done(nil, refusal)
+	}
+}
+
+// scanWindows measures the link from one node of another region.
+type scanWindows struct {
+	// limit bounds every page, so that it arrives within its timeout.
+	limit flow.PageWindow
+	// growth bounds a page that grows with the round trip, so that it delays the foreground requests on the link only briefly.
+	growth flow.PageWindow
+}
+
+func (g *Gateway) getScanWindows(source directory.NodeID) *scanWindows {
+	stored, _ := g.scanWindows.LoadOrStore(source, new(scanWindows))
+	return stored.(*scanWindows)
+}
+
+// startRemoteScanPage is startRemotePage for a scan.
+func (g *Gateway) startRemoteScanPage(
+	source directory.NodeID, roundTrip time.Duration, request *replica.PageRequest,
+) (windowBytes int, finishPage func(int, time.Duration)) {
+	if request.OmitsRows() {
+		return cutlinev1.PageBytes, func(int, time.Duration) {}
+	}
+	window := &g.getScanWindows(source).growth
+	return window.StartScanPage(roundTrip, g.config.Clock.GetElapsed()), func(byteCount int, duration time.Duration) {
+		window.FinishScanPage(byteCount, duration, 0)
 	}
 }
 
@@ -95,8 +138,7 @@ func (g *Gateway) limitRemoteScanPage(
 	if roundTrip == 0 || request.OmitsRows() || request.IsSingleKey() {
 		return func(int) {}
 	}
-	stored, _ := g.scanWindows.LoadOrStore(source, new(flow.PageWindow))
-	window := stored.(*flow.PageWindow)
+	window := &g.getScanWindows(source).limit
 	startedAt := g.config.Clock.GetElapsed()
 	request.MaxBytes = min(request.MaxBytes, window.StartScanPage(roundTrip, startedAt))
 	return func(byteCount int) { window.FinishScanPage(byteCount, g.config.Clock.GetElapsed()-startedAt, timeout) }
@@ -128,8 +170,7 @@ func (g *Gateway) readThrottledChanges(
 	if isReader && roundTrip > 0 {
 		request.WindowBytes, finishPage = g.startRemotePage(partner, roundTrip)
 	}
-	throttle := g.config.Background
-	request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
+	request.MaxBytes = g.getThrottledPageBytes(request.MaxBytes, roundTrip, request.WindowBytes)
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {

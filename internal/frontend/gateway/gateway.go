@@ -98,7 +98,7 @@ type Gateway struct {
 	remotePageCount atomic.Int64
 	// pageWindows maps the directory.NodeID of each source of those pages to its *flow.PageWindow.
 	pageWindows sync.Map
-	// scanWindows is pageWindows for the pages of scans.
+	// scanWindows maps each source of the pages of scans to its *scanWindows.
 	scanWindows sync.Map
 
 	admission nodeAdmission

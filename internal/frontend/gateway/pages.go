@@ -57,9 +57,9 @@ func (r *pageRead) startAttempt() {
 	case 0:
 		r.finishAttempt(nil, peer.ErrNoResponse)
 	case g.self:
-		g.readThrottledPage(r.request, readLocalPage, r.finishAttempt)
+		g.readThrottledPage(r.request, target, true, readLocalPage, r.finishAttempt)
 	default:
-		g.readThrottledPage(r.request, func(request replica.PageRequest, done func(*replica.Page, error)) {
+		g.readThrottledPage(r.request, target, true, func(request replica.PageRequest, done func(*replica.Page, error)) {
 			r.readFromPeer(target, request, done)
 		}, r.finishAttempt)
 	}
@@ -119,14 +119,14 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 	g.config.Loop.PostAfter(delay, r.startAttempt)
 }
 
-func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
+func (g *Gateway) servePage(from directory.NodeID, payload []byte, respond func([]byte, error)) {
 	request, err := decodePageRequest(payload)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.GetFirstKey()).cell.ID
-	g.readThrottledPage(request, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
+	g.readThrottledPage(request, from, false, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
 		switch {
 		case errors.Is(err, replica.ErrNotApplied):
 			respond(nil, nil)
@@ -144,7 +144,7 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
-	hasOptions := request.RangeOptions != replica.RangeOptions{}
+	hasOptions := request.RangeOptions != replica.RangeOptions{} || request.WindowBytes != 0
 	if request.IncludesLeases || request.UsesCurrentDeadlines || hasOptions {
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
@@ -153,6 +153,9 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	}
 	if hasOptions {
 		payload = appendRangeOptions(payload, request.RangeOptions)
+	}
+	if request.WindowBytes != 0 {
+		payload = codec.AppendUint(payload, uint64(request.WindowBytes))
 	}
 	return payload
 }
@@ -200,6 +203,9 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	if reader.HasMore() {
 		request.RangeOptions = readRangeOptions(reader)
+	}
+	if reader.HasMore() {
+		request.WindowBytes = int(reader.ReadUint())
 	}
 	return request, reader.Finish()
 }
