@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,6 +53,35 @@ func TestConfirmedCopiesRecoverChainOfSplits(t *testing.T) {
 		})
 		s.stepUntil(failoverTimeout, "the replicas apply the splits", func() bool { return s.countLogLines("split a cell") >= logLineCount })
 		s.Scheduler.RunFor(chooseDuration(s.random, 0, 2*time.Millisecond))
+		restartOnCopies(s.Nodes...)
+		createConfirmationFiles(node.ConfirmationFileName, s.Nodes...)
+		s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
+		s.waitForValues(writes, s.Nodes...)
+	})
+}
+
+// The power fails as the first replica applies the second split, so no disk has its child.
+func TestConfirmedCopiesRecoverUnsavedChildOfChild(t *testing.T) {
+	options := scenarioOptions{Config: Config{HasRecoveries: true}, seedCount: 3}
+	options.Tuning.FlushBytes, options.Tuning.FlushInterval = 1<<24, time.Hour
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		var writes []*checker.Operation
+		for _, name := range []string{"a", "p", "x"} {
+			writes = append(writes, s.waitForPut(failoverTimeout, formatKey(s.cell, name), s.Nodes...))
+		}
+		s.Scheduler.RunFor(2 * time.Second)
+		gateway := s.Nodes[0].GetRunning()
+		gateway.SplitCell([]byte(formatKey(s.cell, "m")), func(*cutlinev1.Error) {
+			gateway.SplitCell([]byte(formatKey(s.cell, "t")), func(*cutlinev1.Error) {})
+		})
+		s.stepUntil(failoverTimeout, "a replica applies the second split", func() bool {
+			return slices.ContainsFunc(s.Nodes, func(member *Node) bool {
+				replicas := member.GetRunning().Replicas
+				splits := replicas.ListSplits(s.cell.ID)
+				return len(splits) > 0 && len(replicas.ListSplits(splits[0].Child)) > 0
+			})
+		})
 		restartOnCopies(s.Nodes...)
 		createConfirmationFiles(node.ConfirmationFileName, s.Nodes...)
 		s.WaitUntil(RecoveryTimeout, "the cluster is healthy", s.IsHealthy)
