@@ -61,7 +61,7 @@ An audit of the documents of release 0.4 found 74 such statements, and that the 
 | Bounded reads are not linearizable | Stated. [Open](bugs/bounded-read-exceeds-bound-after-freeze.md), and newly listed, after a freeze of both clocks. |
 | Reads and deletes on a full cell | Open for disks without a free block. [Newly listed](bugs/full-cell-refuses-deletes.md) for deletes behind 16 MiB of retry results. |
 | The memory budget does not bound a follower | [Open](bugs/follower-grows-beyond-memory-budget.md), and newly listed. |
-| Huge revisions on slow nodes, relayed scans, later revisions of the source of a restore, watches of clients of 0.3 | Open. |
+| Huge revisions on slow nodes, later revisions of the source of a restore, watches of clients of 0.3 | Open. |
 | The age of a cache under contention; an unknown outcome under overload | Open, without a test, because no run reproduces them now. |
 | A grace period and clock steps extend deadlines | Stated: they prevent early expiry. |
 | A revoked grant on a node that is cut off | Stated: cells must serve in a partition. |

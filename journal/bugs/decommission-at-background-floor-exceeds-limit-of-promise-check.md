@@ -1,12 +1,27 @@
-# A decommission took 70 s, and failed the promise check (open)
+# Scans starved the copies of a decommission
 
-**Found by** `make test-promises-plain` at b066a1de, beside the simulations on a machine with a load of 80 to 150. Eight of nine earlier runs of that seed had passed, and the ninth had another cause.
+**Found by** `make test-promises-plain` at b066a1de, beside the simulations on a machine with a load of 80 to 150.
 
-**Symptom.** The check allows 60 s. Its other two violations followed from the node that was still leaving. No answer was wrong.
+**Symptom.** A decommission took 70 s, where the check allows 60 s. One copy of 8.6 MB took 54 s. No answer was wrong.
 
-**Cause, from the logs.** One copy of 8.6 MB took 54 s, and copies of 1.5 and 4 MB took about 10 s. A move is [background work](../../docs/flow-control.md#background-work), whose least rate on a node of one core is 512 KiB/s.
-Written bytes count twice, and the scans of the check share that rate. The throttle's metrics were not recorded, so this is inferred.
+**Cause.** A copy has one batch in flight, which waited behind the pages of all scans in the [throttle](../../docs/flow-control.md#background-work) of its source, and again in that of its receiver.
+The batch shrinks while it waits for over 200 ms, so it fell to 16 KiB per two such waits. On four cores with four busy loops, this command showed it in its second decommission:
 
-**Open.** Either the copies of a decommission rank above scans, or the check requires progress at that rate instead of a fixed time. Until then `.ci/run` does not run the promise check, whose limit is unchanged.
+```sh
+bin/promisecheck -binary bin/cutline -seed 1 -restore -bench-rate 20000 -procs 1 -faults decommission,interrupted-move -duration 90s
+```
 
-**Test.** None; it showed once.
+The metrics had every node near its least rate of 512 KiB/s, and the receiver got about 150 KiB/s for all its copies. A model with 11 scans at each end gives a copy 4% of the least rate.
+
+**Fix.** Moves wait in a queue of their own, which has the same rate as the other background work and at least 2 MiB/s. That command then passed, and its decommissions took at most 20 s, including the return to health.
+Repairs and mirrors were already exempt from the throttle.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Moves pass scans in one queue | A long move would stop all scans, backups and imports of its nodes. |
+| Half of the rate each | At 256 KiB/s, that copy alone takes 33 s. |
+| No throttle for a decommission | 32 MiB/s would delay the requests of a saturated node. |
+
+**Cost.** While a congested node both moves and scans, its background work is twice the earlier least rate, and five times on one core. The effect on its requests was not measured.
+
+**Tests.** `transfer.TestMoveAndScansEachGetFloorRate` and `TestScansDoNotStarveDecommission`. Both fail with one queue.

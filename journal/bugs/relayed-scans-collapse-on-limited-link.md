@@ -22,6 +22,6 @@ Two attempts with that share followed, each measured once for each link, on real
 The second failed no scan, also at 20 Mbit/s with 8 scans and at 100 Mbit/s with 40. A bound of 40 ms, or a growth of 1.25, delayed the gets about as much.
 It was not kept: it doubles the p99 of foreground requests on narrow links, and its field needs a feature level, which would end the return to c5dc526.
 
-**Cost.** Beside foreground requests, a relayed scan or an etcd `Range` of another region again gets about 16 KiB per round trip, as in a30d092.
+**Cost.** Beside foreground requests, a relayed scan again got about 16 KiB per round trip. [A later fix](relayed-scan-stays-below-floor-rate.md) removed that cost.
 
-**Tests.** `TestRelayedScansCompleteOnNarrowLink` and `TestKnownBugRelayedScanStaysBelowFloorRate`.
+**Test.** `TestRelayedScansCompleteOnNarrowLink`.
