@@ -115,3 +115,14 @@ Each known issue without † has an expected failure, and each `TestKnownBug` te
 two restores of the same copies, and `revert` among the commands that are not atomic.
 
 The reasons in [the audit of 0.4](audit-of-checks-0.4.md) hold, with one correction there: three entries with † did occur on one machine.
+
+## A third review
+
+The reviewer wrote none of these four checks.
+
+| Check | Finding | Verdict |
+| --- | --- | --- |
+| `promisecheck.requireConfirmedRevocation`, and the confirmation of every name (2b76a039) | Each name has one process, so the confirmations are true. A false one could only add violations. The last revocation was confirmed but never tried, and a run needed no other. | Stricter than before, and tightened: every node must then deny the tenant, and the workload must have had a revocation. |
+| `cell.namespaceHarness` | It allowed a replaced version under the earlier rules too, and asked the cell only at the second version. A cell that resolved a revision and then reopened it would have passed. | Tightened in both points. Keys cannot be excluded: the steps of one transaction may write a key twice. |
+| `TestRootAcceptsChangesAfterRestartsWithoutOneNode` | The refusal before the confirmation is the documented contract, and both states are checked. Any error passed as the refusal of a false confirmation, even a timeout. | Tightened: it requires `CONDITION_FAILED`. |
+| `TestConfirmedCopiesRecoverChainOfSplits` | It passes 60 seeds without its fix, f197bcc1. | No regression test. It remains, and `TestConfirmedCopiesRecoverUnsavedChildOfChild` fails without that fix in all three seeds. |

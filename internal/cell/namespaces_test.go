@@ -31,6 +31,8 @@ type namespaceHarness struct {
 	result       *cutlinev1.Result
 	// lastRevisions holds the revision of the last version of each row.
 	lastRevisions map[string]int64
+	// maxResolvedRevision is the highest revision at which the namespace was readable after any entry.
+	maxResolvedRevision int64
 	// principal is that of the next write, and lastPrincipal that of the last version of a key.
 	principal, lastPrincipal uint32
 	// hasCorrectedRules sets that flag in each command.
@@ -47,7 +49,8 @@ func newNamespaceHarness(t testing.TB, quotaBytes int64) *namespaceHarness {
 func (h *namespaceHarness) HandleVersion(version *record.Record) {
 	// Only a late version, which no read can see yet, may replace another.
 	lastRevision, isResolved := h.lastRevisions[string(version.Key)], version.Revision <= h.cell.GetResolvedRevision(keyspace.NewKeyRange(version.Key))
-	if version.Revision < lastRevision || version.Revision == lastRevision && isResolved {
+	isReplaceable := h.hasCorrectedRules && !isResolved && version.Revision > h.maxResolvedRevision
+	if version.Revision < lastRevision || version.Revision == lastRevision && !isReplaceable {
 		h.t.Fatalf("row %q has a second version at revision %d", version.Key, version.Revision)
 	}
 	h.lastRevisions[string(version.Key)] = version.Revision
@@ -70,6 +73,7 @@ func (h *namespaceHarness) applyEntry(entry []byte) {
 	if err := h.cell.Apply(entry, h); err != nil {
 		h.t.Fatal(err)
 	}
+	h.maxResolvedRevision = max(h.maxResolvedRevision, h.cell.GetResolvedRevision(keyspace.NewPrefixRange(h.target.Prefix)))
 }
 
 func (h *namespaceHarness) requireStatus(expected namespace.Status, request *namespace.Request) *namespace.Response {

@@ -17,4 +17,5 @@ The source then loaded, applied the split, and no longer matched the plan. The r
 
 **Cost.** Such an inspection reads the whole cell, and needs its memory for that time. The replica is not loaded then.
 
-**Tests.** `TestConfirmedCopiesRecoverBothHalvesOfSplittingCell`, `TestConfirmedCopiesRecoverChainOfSplits`.
+**Tests.** `TestConfirmedCopiesRecoverBothHalvesOfSplittingCell` and `TestConfirmedCopiesRecoverUnsavedChildOfChild` fail without the fix.
+`TestConfirmedCopiesRecoverChainOfSplits` stops at other points of two splits, and passes without it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -74,12 +75,26 @@ func (c *Cluster) requireConfirmedRevocation() {
 	ctx, prefix := context.Background(), openLoopSpace.getShardPrefix(shards[0])
 	err := retryUntilSuccess(recoveryTimeout, func() error {
 		if _, err := c.store.SetGrant(ctx, tenantName, prefix, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE); err != nil {
+			time.Sleep(c.store.GetTimeout()) // The grant could still take effect until then.
 			return err
 		}
 		return c.revokeGrant(ctx, prefix)
 	})
 	if err != nil {
 		c.recorder.addViolation("revocation", "no revocation was confirmed within %v after the faults: %v", recoveryTimeout, err)
+		return
+	}
+	for _, node := range c.nodes {
+		tenant := c.createTenantClient([]string{node.endpoint})
+		if _, err := tenant.Get(ctx, formatKey(prefix, 0)); !errors.Is(err, client.ErrPermissionDenied) {
+			c.recorder.addViolation("revocation", "after the last revocation, a get through %s returned the error %v", node.name, err)
+		}
+		_ = tenant.Close()
+	}
+	var revocationCount int
+	c.recorder.updateHistory(func(history *History) { revocationCount = len(history.Revocations) })
+	if revocationCount == 0 {
+		c.recorder.addViolation("revocation", "no revocation was confirmed during the workload")
 	}
 }
 

@@ -96,7 +96,9 @@ func TestRootAcceptsChangesAfterRestartsWithoutOneNode(t *testing.T) {
 		s.Nodes[2].PowerLoss()
 		restartNodes(s.Nodes[:2]...)
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), s.Nodes[:2]...)
-		s.require(s.confirmRoot(s.Nodes[0], s.Nodes[1:]...) != nil, "a confirmation that names a running node has succeeded")
+		err := s.confirmRoot(s.Nodes[0], s.Nodes[1:]...)
+		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"a confirmation that names a running node has returned %v; expected CONDITION_FAILED", err)
 		s.requireRootRefusesChanges("refused", s.Nodes[0])
 		s.requireSuccess(s.confirmRoot(s.Nodes[0], s.Nodes[2]))
 		s.requireRootAcceptsChanges("accepted", s.Nodes[0])
