@@ -78,11 +78,15 @@ func ConvertGuardError(method string, err error) error {
 	return err
 }
 
-// convertStreamError returns the error that ends the watch or keep-alive stream of ctx after err. clientv3 reopens a
+// runStream calls serve, and returns the error that ends the watch or keep-alive stream of ctx. clientv3 reopens a
 // stream after UNAVAILABLE, and resumes its watches and leases. It gives them up after ErrNoLeader, which only a client
-// that requires a leader expects, and after any other code.
-func convertStreamError(ctx context.Context, err error) error {
-	isTransient := errors.Is(err, rpctypes.ErrGRPCNoLeader) && !requiresLeader(ctx) ||
+// that requires a leader expects, and after any other code. The refusal of a node that starts, leaves or stops says nothing
+// about the leader.
+func (s *Service) runStream(ctx context.Context, serve func() error) error {
+	wasServing := s.backend.IsServing()
+	err := serve()
+	expectsNoLeader := requiresLeader(ctx) && wasServing && s.backend.IsServing() && s.stopping.Err() == nil
+	isTransient := errors.Is(err, rpctypes.ErrGRPCNoLeader) && !expectsNoLeader ||
 		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
 	if isTransient {
 		return newResumableError(err)

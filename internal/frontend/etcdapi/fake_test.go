@@ -112,6 +112,8 @@ func newFakeService(t *testing.T) (*Service, *fakeBackend) {
 	return &Service{backend: backend, stopping: t.Context(), tails: map[uint64]*tail{}}, backend
 }
 
+func (*fakeBackend) IsServing() bool { return true }
+
 func (b *fakeBackend) DescribeMember() (Member, error) {
 	return Member{ID: 1, Directory: b.cluster}, nil
 }

@@ -9,7 +9,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -84,4 +86,44 @@ func TestIsolatedNodeEndsIdleStreams(t *testing.T) {
 	requireEndOfCall(t, 2*time.Second, rpctypes.ErrGRPCNoLeader, func(ctx context.Context, service *Service) error {
 		return service.Watch(&fakeWatchServer{ctx: requireLeader(ctx)})
 	})
+}
+
+// transitionBackend refuses each caller, as a node without grants does.
+type transitionBackend struct {
+	*fakeBackend
+	isServing bool
+	// onRefusal precedes the refusal.
+	onRefusal func()
+}
+
+func (b *transitionBackend) IsServing() bool { return b.isServing }
+
+func (b *transitionBackend) CheckAccess(context.Context, []byte, cutlinev1.AccessLevel) error {
+	b.onRefusal()
+	return errUnavailable
+}
+
+func TestNodeThatStartsLeavesOrStopsEndsStreamsResumably(t *testing.T) {
+	ctx := requireLeader(t.Context())
+	for streamName, runStream := range map[string]func(*Service) error{
+		"watch":      func(service *Service) error { return service.Watch(&fakeWatchServer{ctx: ctx}) },
+		"keep-alive": func(service *Service) error { return service.LeaseKeepAlive(&fakeKeepAliveStream{ctx: ctx}) },
+	} {
+		for _, transition := range []string{"start", "leave", "stop", "none"} {
+			service, fake := newFakeService(t)
+			stopping, stop := context.WithCancel(t.Context())
+			backend := &transitionBackend{fakeBackend: fake, isServing: transition != "start"}
+			backend.onRefusal = func() {
+				if backend.isServing = transition != "leave"; transition == "stop" {
+					stop()
+				}
+			}
+			service.backend, service.stopping = backend, stopping
+			err := runStream(service)
+			stop()
+			if status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) != (transition == "none") {
+				t.Errorf("with the transition %q, the %s stream ended with %v", transition, streamName, err)
+			}
+		}
+	}
 }

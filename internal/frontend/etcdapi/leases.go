@@ -167,7 +167,7 @@ func (s *Service) readLeasePages(
 // LeaseKeepAlive answers each request once its lease is renewed or has ended. A response cannot carry a failure, so a
 // failure ends the stream, and the client repeats its renewals on another node.
 func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	return convertStreamError(stream.Context(), s.serveKeepAliveStream(stream))
+	return s.runStream(stream.Context(), func() error { return s.serveKeepAliveStream(stream) })
 }
 
 func (s *Service) serveKeepAliveStream(stream pb.Lease_LeaseKeepAliveServer) (err error) {

@@ -31,6 +31,8 @@ type Member struct {
 // Backend is the request handler of a node. The caller of a method with a ctx is that of the gRPC call.
 type Backend interface {
 	DescribeMember() (Member, error)
+	// IsServing returns false while the node starts, or refuses its clients because it leaves the cluster.
+	IsServing() bool
 	// ListFullNodes returns the nodes that lack memory or disk space.
 	ListFullNodes() []directory.NodeID
 	// MayReachLeader returns false if the node is known to be disconnected from the cell that owns key.

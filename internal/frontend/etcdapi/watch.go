@@ -74,6 +74,10 @@ func countWatchUnits(keys keyspace.Range) int {
 
 // Watch delivers the events of each watch in the order of their revisions.
 func (s *Service) Watch(stream pb.Watch_WatchServer) error {
+	return s.runStream(stream.Context(), func() error { return s.serveWatchStream(stream) })
+}
+
+func (s *Service) serveWatchStream(stream pb.Watch_WatchServer) error {
 	started, err := s.startStream(stream.Context(), readLevel)
 	if err == nil {
 		w := &watchStream{call: started, stream: stream, byID: map[int64]*watch{}}
@@ -85,7 +89,7 @@ func (s *Service) Watch(stream pb.Watch_WatchServer) error {
 			w.releaseWatch(remaining)
 		}
 	}
-	return convertStreamError(stream.Context(), err)
+	return err
 }
 
 func (w *watchStream) serveStream() (err error) {

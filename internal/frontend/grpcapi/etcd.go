@@ -35,6 +35,8 @@ func (b etcdBackend) DescribeMember() (etcdapi.Member, error) {
 	return member, nil
 }
 
+func (b etcdBackend) IsServing() bool { return b.server.isServingEtcd() }
+
 func (b etcdBackend) ListFullNodes() []directory.NodeID {
 	if backend, err := b.server.getBackend(); err == nil {
 		return backend.cells.ListFullNodes()
