@@ -52,7 +52,10 @@ func (n *Node) mustKeepKeys(group *multiraft.Group, removedBy *directory.Members
 	for index := range inside {
 		cell := &inside[index]
 		if n.isDerivedHere(cell) && cell.GetDonorID() == group.GetID() {
-			return true
+			// The child of a lost split has the only keys of a part of owner, which can use it only as a kept checkpoint.
+			if owner.ID == group.GetID() || !n.hasStartedEpoch(cell) {
+				return true
+			}
 		}
 		// A copy does not wait for an unreachable cell, because the majority of group may depend on that copy.
 		if removedBy != nil && !n.hasLoadedReplica(cell.ID) && !n.hasResponsiveMajority(cell.Membership) {
@@ -65,6 +68,12 @@ func (n *Node) mustKeepKeys(group *multiraft.Group, removedBy *directory.Members
 // isDerivedHere reports whether cell gets its keys from a donor on this node, and has no second replica yet.
 func (n *Node) isDerivedHere(cell *directory.Cell) bool {
 	return cell.GetDonorID() != 0 && cell.Recovery.SourceNode == n.endpoint.GetNodeID()
+}
+
+// hasStartedEpoch reports whether the local replica of cell has applied the start of its last epoch.
+func (n *Node) hasStartedEpoch(cell *directory.Cell) bool {
+	group := n.Host.GetGroup(cell.ID)
+	return group != nil && group.IsLoaded() && group.GetMembership().GetEpoch() >= cell.Membership.GetEpoch()
 }
 
 func (n *Node) hasLoadedReplica(id directory.GroupID) bool {

@@ -161,6 +161,20 @@ func TestAllowEmptyKeepsHalvesOfLostSplitBelowNewSplit(t *testing.T) {
 	})
 }
 
+func TestOneNodeRecoversBothCellsAroundLostSplit(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		writes, _ := s.loseSplitsAndSplitAgain("t", "m")
+		cutPower(s.ListRegionNodes(2)[2:])
+		request := newPrefixRecovery("r02")
+		request.ReplaceSource = true
+		s.RecoverGroups(request, s.Nodes[0])
+		s.Scheduler.RunFor(failoverTimeout)
+		for _, write := range writes {
+			s.requireValue(write, s.Nodes[0])
+		}
+	})
+}
+
 func TestRecoveryUsesLostChildThatOverlapsTwoCells(t *testing.T) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
 		writes := []*checker.Operation{
