@@ -207,7 +207,7 @@ func TestBackupOmitsLaterNamespaceAndKeepsLeaseWithoutKeys(t *testing.T) {
 	target.runCommand("lease", "keep-alive", revokedLease, "--once").requireExitCode(t, 3)
 }
 
-func TestListAndImportKeepRestoredLeasesSuspended(t *testing.T) {
+func TestListImportAndRecoveryKeepRestoredLeasesSuspended(t *testing.T) {
 	t.Parallel()
 	const ttlSeconds = 3600
 	source := startCluster(t, devcluster.Config{})
@@ -241,6 +241,15 @@ func TestListAndImportKeepRestoredLeasesSuspended(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "whether a refill starts", refill.IsRefilled, false)
 	requireEqual(t, "whether the lease runs after a refused refill", isLeaseRunning(), false)
+	target.waitUntilReplicated()
+	lostNames := target.listNames()[1:]
+	target.killNodes(lostNames...)
+	target.recoverGroups("--root")
+	target.recoverGroups("--prefix", "")
+	requireEqual(t, "whether the lease runs after a recovery", isLeaseRunning(), false)
+	target.restartNodes(lostNames...)
+	target.runWrite("put", "native", "recovered", "--timeout", "1m")
+	target.waitUntilReplicated()
 	target.openAsAdministrator("default").requireContent("leased=")
 	requireEqual(t, "whether the lease runs after an etcd call", isLeaseRunning(), true)
 }

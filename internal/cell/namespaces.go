@@ -191,6 +191,11 @@ func (c *Cell) OnlyReplacesNamespaceValues(operation *cutlinev1.Operation) bool 
 	return operation.Type == cutlinev1.OperationGrowNamespace && namespace.OnlyReplacesValues(namespaceRows{c}, operation.Key, operation.Value)
 }
 
+// HasSuspendedLeases is namespace.HasSuspendedLeases on the rows of c.
+func (c *Cell) HasSuspendedLeases(target *namespace.Target) bool {
+	return namespace.HasSuspendedLeases(namespaceRows{c}, target)
+}
+
 // IsNamespaceStepDue is namespace.IsStepDue on the rows of c.
 func (c *Cell) IsNamespaceStepDue(target *namespace.Target) bool {
 	return namespace.IsStepDue(namespaceRows{c}, target, c.revision)

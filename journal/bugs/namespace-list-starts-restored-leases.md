@@ -8,8 +8,8 @@
 
 **Fix.** The description of a discontinued namespace reports whether it has suspended leases, and its size. Those three callers then send no write. The apply is unchanged.
 
-**Remaining.** A recovery of the cell still starts the leases. It reopens every namespace in its first entries, because a sole voter could not do so for a later read.
+A recovery of the cell, whose first entries reopen every namespace for the reads of its sole voter, omits such a namespace.
 
-**Cost.** Until its first etcd call, such a namespace keeps its restored history even on a node that lacks memory, and is listed with the revision of the backup.
+**Cost.** Until its first etcd call, such a namespace keeps its restored history even on a node that lacks memory, and is listed with the revision of the backup. A sole voter cannot serve it.
 
-**Test.** `TestListAndImportKeepRestoredLeasesSuspended`. No test covers the trim.
+**Test.** `TestListImportAndRecoveryKeepRestoredLeasesSuspended`. No test covers the trim.

@@ -90,6 +90,13 @@ func isSuspendedLease(row *record.Record) bool {
 	return row.Expiry.ExpiresAt == 0 && IsLeaseKey(row.Key)
 }
 
+// HasSuspendedLeases reports whether a write to the namespace of target would start restored leases.
+func HasSuspendedLeases(rows Rows, target *Target) bool {
+	e := takeEditor(rows, target.Prefix)
+	defer e.releaseEditor()
+	return e.hasSuspendedLease()
+}
+
 func (v *view) hasSuspendedLease() bool {
 	for row := range v.rows.ScanRows(v.buildRange(leaseSection, keyspace.Range{})) {
 		if v.visitedCount++; isSuspendedLease(row) {

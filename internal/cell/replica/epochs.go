@@ -63,7 +63,7 @@ func (r *replica) BuildEpochEntries(
 			uncommitted = cell.ExpireRequests(uncommitted, child.Recovery.FailedRequests)
 		}
 	}
-	reopenings := buildReopeningEntries(cluster, firstRevision, func(owner *directory.Cell) bool {
+	reopenings := r.buildReopeningEntries(cluster, firstRevision, func(owner *directory.Cell) bool {
 		return owner.ID == r.id || isContinued(owner) && keys.Includes(owner.Range)
 	})
 	entries := slices.Concat([][]byte{loss}, uncommitted, [][]byte{advance}, reopenings)

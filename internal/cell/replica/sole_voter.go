@@ -37,13 +37,20 @@ func (r *replica) findSoleVoterStep(entryTime int64) (_ clock.Step, isFound bool
 }
 
 // buildReopeningEntries returns an entry at firstRevision for each open namespace of the cells that isContinued selects.
-func buildReopeningEntries(cluster *directory.Directory, firstRevision int64, isContinued func(*directory.Cell) bool) (entries [][]byte) {
+// It omits a restored namespace whose leases await the first etcd call.
+func (r *replica) buildReopeningEntries(
+	cluster *directory.Directory, firstRevision int64, isContinued func(*directory.Cell) bool,
+) (entries [][]byte) {
 	for index := range cluster.Namespaces {
 		record := &cluster.Namespaces[index]
 		if record.State != directory.NamespaceOpen || !isContinued(&cluster.Cells[cluster.FindCellIndex(record.GetPrefix())]) {
 			continue
 		}
-		operation := (&namespace.Request{Kind: namespace.KindPurge}).BuildOperation(new(namespace.NewTarget(record)))
+		target := new(namespace.NewTarget(record))
+		if r.cell.HasSuspendedLeases(target) {
+			continue
+		}
+		operation := (&namespace.Request{Kind: namespace.KindPurge}).BuildOperation(target)
 		operation.RequestId = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, record.ID), uint64(firstRevision))
 		operation.Deadline = firstRevision + cutlinev1.MaxTimeout.Microseconds()
 		entry := cell.AppendEntryHeader(nil, firstRevision)
