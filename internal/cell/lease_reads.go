@@ -68,6 +68,9 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 			keys := c.ScanLeaseKeys(arguments.ID, requested)
 			if arguments.Legacy.TracksLocks {
 				keys = slices.Values(c.expiry.leases.ListLegacyLocks(c, arguments.ID))
+			} else if arguments.EndRevision != 0 {
+				selected, _ := c.selectLeaseKeys(&arguments, requested)
+				keys = slices.Values(selected[:min(len(selected), 1)])
 			}
 			for key := range keys {
 				if !yield(&record.Record{Key: key}) {

@@ -38,9 +38,10 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 			c.deleteKey(key, write.principal, arguments.IsExpired, observer)
 		}
 		if len(keys) > 0 && c.hasCorrectedRules {
-			c.expiry.leases.RecordRelease(leasing.ReleasedLease{
+			evicted := c.expiry.leases.RecordRelease(leasing.ReleasedLease{
 				ID: arguments.ID, EndRevision: arguments.EndRevision, IsExpired: arguments.IsExpired,
 			})
+			c.expiry.leases.SummarizeEvictions(c, evicted)
 		}
 		c.expiry.leases.RemoveFences(arguments.ID, arguments.EndRevision)
 		if remainingKey != nil {

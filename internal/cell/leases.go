@@ -95,6 +95,8 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 		stored, isFound := c.findLease(write.key)
 		if isFound && arguments.Action == lease.ActionRepeatEnd {
 			c.repeatLostEnd(&stored, &arguments, observer)
+		} else if isFound && arguments.Action == lease.ActionMarkMissingKeys {
+			c.markMissingKeys(&stored, observer)
 		} else if stored.EndRevision != 0 && stored.EndRevision == arguments.EndRevision {
 			c.deleteKey(write.key, 0, stored.IsExpired, observer)
 		}
@@ -147,7 +149,13 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	}
 	switch write.operationType {
 	case cutlinev1.OperationRenewLease:
+		if arguments.Action == lease.ActionConfirmRenewal {
+			stored.ConfirmedRevision = c.revision
+		}
 		c.restartTTL(stored.row.Expiry.Lease, &stored, arguments.RemainingTTL, observer)
+		if stored.MayHaveLostKeys {
+			return Outcome{revision: c.revision, code: codeUnconfirmedRenewal, detail: arguments.ID}
+		}
 	case cutlinev1.OperationAttachToLease:
 		if change.ApplyAttachment(&stored.Lease) {
 			c.storeLease(&stored, stored.row.Expiry, observer)

@@ -43,6 +43,8 @@ const (
 	codeUnstoredResponse
 	codeUnstoredFailure
 	codeMalformedStep
+	// codeUnconfirmedRenewal has renewed the lease whose ID is the detail.
+	codeUnconfirmedRenewal
 )
 
 // Outcome is the pointer-free result of a write.
@@ -118,6 +120,10 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:
 		return cutlinev1.NewForeignLeaseError(o.detail)
+	case codeUnconfirmedRenewal:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"lease %s may have lost keys in a recovery, so none of its renewals is confirmed; put its keys with a new lease",
+			cutlinev1.FormatLeaseID(o.detail))
 	case codeExpired:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)

@@ -2,6 +2,7 @@ package cell
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -36,30 +37,47 @@ func (c *Cell) MayHaveLostRanges(id int64) bool {
 	return !isFound || c.mayHaveLostEnd(&stored)
 }
 
-// ListRangesOfRecoveredLease returns the ranges of the lease at key, if its grant precedes a recovery of the cell. They
-// alias the cell.
-func (c *Cell) ListRangesOfRecoveredLease(key []byte) []keyspace.Range {
-	if len(c.lostIntervals) == 0 {
-		return nil
-	}
-	if stored, isFound := c.findLease(key); isFound && c.mayHaveLostEnd(&stored) {
-		return stored.ListRanges()
-	}
-	return nil
+// RecoveredLease describes a lease whose grant precedes a recovery of its cell.
+type RecoveredLease struct {
+	// Ranges alias the cell. They are nil once every cell knows of the recovery.
+	Ranges []keyspace.Range
+	// IsConfirmed is set if a renewal was confirmed since the last recovery.
+	IsConfirmed bool
 }
 
-// FindUnannouncedStart returns the revision after which the cell may lack the ends of leases, while FindUnannouncedLoss
-// is not 0.
-func (c *Cell) FindUnannouncedStart() (lostAfter int64) {
-	lost, _ := directory.FindNextLostInterval(c.lostIntervals, c.expiry.leases.Barrier.SettledThrough)
-	return lost.After
+// FindRecoveredLease reports whether key has such a lease.
+func (c *Cell) FindRecoveredLease(key []byte) (_ RecoveredLease, isFound bool) {
+	if len(c.lostIntervals) == 0 {
+		return RecoveredLease{}, false
+	}
+	stored, isFound := c.findLease(key)
+	if !isFound || !c.mayHaveLostEnd(&stored) {
+		return RecoveredLease{}, false
+	}
+	recovered := RecoveredLease{IsConfirmed: !c.precedesLoss(stored.ConfirmedRevision)}
+	if c.FindUnannouncedLoss() != 0 {
+		recovered.Ranges = stored.ListRanges()
+	}
+	return recovered, true
+}
+
+// DescribeRecovery returns the recovery with version, while FindUnannouncedLoss is not 0.
+func (c *Cell) DescribeRecovery(version uint64) lease.Recovery {
+	intervals, settledThrough := c.lostIntervals, c.expiry.leases.Barrier.SettledThrough
+	recovery := lease.Recovery{Version: version, Keys: c.keys.Intersect(lease.Keys)}
+	recovery.FindLostInterval = func(liveRevision int64) (after, through int64) {
+		lost, _ := directory.FindNextLostInterval(intervals, max(liveRevision, settledThrough))
+		return lost.After, lost.Through
+	}
+	recovery.LostAfter, _ = recovery.FindLostInterval(0)
+	return recovery
 }
 
 // listReleases evaluates a lease.ActionListReleases.
 func (c *Cell) listReleases(requested keyspace.Range, arguments *lease.Arguments, buffer *ResultBuffer) *cutlinev1.Result {
 	result := buffer.startResult(c.revision)
 	releases := c.expiry.leases.ListReleases(arguments.CellKeys, arguments.EndRevision)
-	result.Row = &cutlinev1.Row{Value: releases.AppendEncoding(nil)}
+	result.Row = &cutlinev1.Row{Value: leasing.AppendReleases(nil, releases, c.expiry.leases.GetDroppedEnds())}
 	result.NextKey = c.findNextCellKey(requested)
 	return result
 }
@@ -69,5 +87,14 @@ func (c *Cell) listReleases(requested keyspace.Range, arguments *lease.Arguments
 func (c *Cell) repeatLostEnd(stored *storedLease, arguments *lease.Arguments, observer Observer) {
 	if stored.EndRevision == 0 && stored.row.CreateRevision < arguments.EndRevision && c.mayHaveLostEnd(stored) {
 		c.endLease(stored, observer)
+	}
+}
+
+// markMissingKeys executes a lease.ActionMarkMissingKeys. After a confirmed renewal, the holder may have replaced or
+// deleted the keys from before the recovery, so a repeated or delayed search proves nothing.
+func (c *Cell) markMissingKeys(stored *storedLease, observer Observer) {
+	if stored.EndRevision == 0 && !stored.MayHaveLostKeys && c.precedesLoss(max(stored.row.CreateRevision, stored.ConfirmedRevision)) {
+		stored.MayHaveLostKeys = true
+		c.storeLease(stored, stored.row.Expiry, observer)
 	}
 }

@@ -27,6 +27,7 @@ func (s *State) AbsorbState(other *State, rows iter.Seq[*record.Record], revisio
 		minLiveRevision: max(s.Barrier.minLiveRevision, other.Barrier.minLiveRevision),
 		SettledThrough:  min(s.Barrier.SettledThrough, other.Barrier.SettledThrough),
 	}
+	s.absorbDroppedEnds(other.dropped)
 	s.absorbReleases(other.released)
 	if !s.IsKeyed() && !other.IsKeyed() {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 // A recovery can lose the end of a lease after another cell has deleted its keys. That cell therefore records the end,
-// and the recovered cell repeats it before it confirms a renewal.
+// and the recovered cell repeats it before it confirms a renewal. DroppedEnds covers the ends that no longer fit.
 
 // Applying a command depends on these limits, so changing one needs a feature level.
 const (
@@ -42,19 +42,20 @@ func (r ReleasedLease) getClass() releaseClass {
 // ReleasedLeases is in the order of the deletions. Its elements are immutable, so copies share them.
 type ReleasedLeases []ReleasedLease
 
-// RecordRelease follows the deletion of keys of the lease of released.
-func (s *State) RecordRelease(released ReleasedLease) {
+// RecordRelease follows the deletion of keys of the lease of released. The caller passes the result to SummarizeEvictions.
+func (s *State) RecordRelease(released ReleasedLease) (evicted ReleasedLeases) {
 	if count := len(s.released); count > 0 && s.released[count-1] == released {
-		return
+		return nil
 	}
 	if len(s.released) >= MaxReleasedLeaseCount {
-		s.released = s.released.evictOldest()
+		s.released, evicted = s.released.evictOldest()
 	}
 	s.released = append(s.released, released)
+	return evicted
 }
 
-// evictOldest returns a copy of l without the older half of its largest class, or of l if all classes are small.
-func (l ReleasedLeases) evictOldest() ReleasedLeases {
+// evictOldest selects the older half of the largest class of l, or of l if all classes are small.
+func (l ReleasedLeases) evictOldest() (kept, evicted ReleasedLeases) {
 	counts := make(map[releaseClass]int)
 	var largest releaseClass
 	for _, released := range l {
@@ -64,17 +65,17 @@ func (l ReleasedLeases) evictOldest() ReleasedLeases {
 		}
 	}
 	if counts[largest] < minEvictedClassCount {
-		return slices.Clone(l[len(l)/2:])
+		return slices.Clone(l[len(l)/2:]), l[:len(l)/2]
 	}
-	kept, remainingCount := make(ReleasedLeases, 0, len(l)), counts[largest]/2
+	kept = make(ReleasedLeases, 0, len(l))
 	for _, released := range l {
-		if remainingCount > 0 && released.getClass() == largest {
-			remainingCount--
+		if len(evicted) < counts[largest]/2 && released.getClass() == largest {
+			evicted = append(evicted, released)
 		} else {
 			kept = append(kept, released)
 		}
 	}
-	return kept
+	return kept, evicted
 }
 
 // absorbReleases adds the ends of other. Both may have those from before a split.
@@ -85,7 +86,7 @@ func (s *State) absorbReleases(other ReleasedLeases) {
 	})
 	s.released = nil
 	for _, released := range merged {
-		s.RecordRelease(released)
+		s.summarizeEnds(s.RecordRelease(released), func(int64) bool { return true })
 	}
 }
 

@@ -43,12 +43,3 @@ func TestReleasesSurviveSplitMergeAndCheckpoint(t *testing.T) {
 		t.Fatalf("the ends are %v; expected those of region 1 and %v", restored.released, expected)
 	}
 }
-
-// A recovered lease whose end the cell of its key has dropped takes renewals without that key.
-func TestKnownBugCellForgetsOldestReleasedLeases(t *testing.T) {
-	var state State
-	recordReleases(&state, 1, MaxReleasedLeaseCount+1, true)
-	if countReleases(&state, 1) > MaxReleasedLeaseCount {
-		t.Fatal("the cell has kept all ends")
-	}
-}

@@ -33,6 +33,7 @@ type State struct {
 	legacy legacyLocks
 	// released is empty below directory.FeatureLevelCorrectedApply.
 	released ReleasedLeases
+	dropped  DroppedEnds
 }
 
 // IsKeyed reports whether the cell has applied a command of directory.FeatureLevelKeyedFences.
@@ -73,6 +74,7 @@ func (s *State) Clone() State {
 		fences:       s.fences.cloneTable(),
 		legacy:       s.legacy.cloneLocks(),
 		released:     slices.Clip(s.released),
+		dropped:      s.dropped,
 	}
 }
 
@@ -122,7 +124,7 @@ func (s *State) AppendSection(buffer []byte, formatVersion byte) []byte {
 	case 6:
 		buffer = s.fences.appendEncoding(buffer)
 	case 7:
-		buffer = s.released.AppendEncoding(buffer)
+		buffer = AppendReleases(buffer, s.released, s.dropped)
 	}
 	return buffer
 }
@@ -148,6 +150,6 @@ func (s *State) ReadSection(reader *codec.Reader, formatVersion byte) {
 	case 6:
 		s.fences = readFenceTable(reader)
 	case 7:
-		s.released = ReadReleasedLeases(reader)
+		s.released, s.dropped = ReadReleases(reader)
 	}
 }

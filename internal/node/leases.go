@@ -20,7 +20,7 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
 		AdvanceBarrier: func(recoveryVersion uint64) (bool, bool) { return n.Leases.AdvanceBarrier(recoveryVersion) },
-		AnnounceRecovery: func(recovery lease.Recovery, ranges []keyspace.Range) bool {
+		AnnounceRecovery: func(recovery lease.Recovery, ranges []keyspace.Range) lease.AnnouncementState {
 			return n.Leases.AnnounceRecovery(recovery, ranges)
 		},
 		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome)) {

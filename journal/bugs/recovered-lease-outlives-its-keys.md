@@ -8,14 +8,22 @@
 
 **Fix.** A cell records the ID and the end of each lease whose keys it deletes (`leasing.ReleasedLeases`). After announcing a recovery to a cell, the recovered leader reads the ends in its lost interval and repeats them. Only then does it confirm renewals of the leases with keys there. It needs `FeatureLevelCorrectedApply`.
 
-**Still open.** A cell cannot know when an end has reached every mirror, so the record is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region and one kind of end, so the turnover of other regions does not displace the expiries of a lost one. An evicted end is not repeated.
+**Beyond the record.** It is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region and one kind of end, and keeps the highest evicted end of each region (`leasing.DroppedEnds`).
+If that is above the start of the lost interval, the recovered leader checks each earlier lease with a range in that cell. A key from the earlier epoch proves that the lease was not released there. Any other lease gets
+`MayHaveLostKeys`: its renewals take effect and are never confirmed. The search therefore ends no lease and deletes no key.
 
-**Failed attempts.** Two designs were rejected before they were written. The hashed `endRevisions` cannot name a lease, and ending every lease without a key after an eviction would delete the other keys of live leases.
+A split, a merge, a failover or another recovery repeats the search, when the holders may have replaced their keys. The first confirmed renewal therefore stores `ConfirmedRevision` in its lease, and the apply of a mark ignores such a lease.
 
-**Cost.** Up to 768 KiB of memory and about 400 KiB of checkpoint state in a cell with a high turnover of leases, in cell state format 7. After a recovery, the first confirmed renewal takes two more round trips to the cells of its keys.
+**Failed attempts.**
 
-**Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs, and `TestKnownBugCellForgetsOldestReleasedLeases` the open part.
+| Design | Result |
+| --- | --- |
+| Use the hashed `endRevisions` | It cannot name a lease. |
+| End each lease without a key (b8b01497) | Independent testing showed that a repeated search ended live leases whose keys were rewritten and whose renewals were confirmed since. Removed. |
+| Keep each end until all replicas of its lease have it | Not built. One dead voter or mirror would make the record, and each checkpoint of the cell of the keys, grow without a bound. A removed replica or a kept checkpoint can also be a source. |
 
-**Failed attempt beyond the limit (b8b01497).** A cell kept the highest evicted end of each region, and the recovered leader then ended each lease that had no key of the earlier epoch left there. Independent testing showed
-that a split, a failover or a second recovery repeated that search later, and ended live leases whose keys were rewritten and whose renewals were confirmed since. Deleting those keys is worse than the bug, so the search was removed.
-A correct one needs a durable record that it has run for each lease and range.
+**Cost.** Up to 768 KiB of memory and about 400 KiB of checkpoint state in a cell with a high turnover of leases, in cell state format 7, and 9 bytes in each lease from before a recovery. After a recovery, the first confirmed renewal takes two more round trips to the cells of its keys.
+After an eviction of a lost end, a live lease is marked too if it had deleted its keys in that cell, or had only fenced writes there. After a merge of that cell, or the eviction of a partial release, all earlier leases with a range there are.
+
+**Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs.
+`TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd` covers the eviction and each repetition of the search, and its lease `ambiguous` shows the cost.

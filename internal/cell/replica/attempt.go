@@ -26,7 +26,7 @@ type Attempt struct {
 	channel *writeChannel
 	// requestBytes is set while a queueUsage counts the attempt.
 	requestBytes int
-	// isUnconfirmedRenewal replaces a successful result by OUTCOME_UNKNOWN; see mayConfirmRenewal.
+	// isUnconfirmedRenewal replaces a successful result by OUTCOME_UNKNOWN; see classifyRenewal.
 	isUnconfirmedRenewal bool
 	// lockWaitCount is how often the attempt has waited for a lock.
 	lockWaitCount uint8

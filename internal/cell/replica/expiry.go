@@ -40,9 +40,9 @@ type ExpiryConfig struct {
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
 	// is complete, and whether that is because every cell has applied it. It must not block.
 	AdvanceBarrier func(recoveryVersion uint64) (isComplete, hasReachedAllCells bool)
-	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recovery, and each lease
-	// of recovery whose keys they have deleted has ended. Otherwise it starts that. It must not block or retain ranges.
-	AnnounceRecovery func(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool)
+	// AnnounceRecovery continues the announcement of recovery to the cells of ranges, and returns its state. It must
+	// not block or retain ranges.
+	AnnounceRecovery func(recovery lease.Recovery, ranges []keyspace.Range) lease.AnnouncementState
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
 	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome))
@@ -70,9 +70,11 @@ type expiryState struct {
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
 	nextLeaseID int64
-	repair      attachmentRepair
-	timing      expiryTiming
-	stalls      stallDetector
+	// reportedLoss is cell.Cell.FindUnannouncedLoss if all available cells had reported their ends at the last tick.
+	reportedLoss int64
+	repair       attachmentRepair
+	timing       expiryTiming
+	stalls       stallDetector
 }
 
 func (r *replica) leadsExpiries() bool { return r.cell.HasExpiries() && r.mayProposeLeaseCommands() }

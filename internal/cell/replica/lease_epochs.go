@@ -18,7 +18,8 @@ import (
 //     lease or the invalidation of its tokens.
 //  3. A recovered cell confirms no renewal of an earlier lease until the cells of its keys apply rule 1. The earlier
 //     epoch may still run in a partition with them, where it ends that lease one TTL after the last renewal that it has.
-//     If one of those cells has already deleted keys of the lease, the recovered cell ends the lease instead.
+//     If one of those cells has already deleted keys of the lease, the recovered cell ends the lease instead. If it cannot
+//     tell, the lease gets no confirmed renewal any more.
 
 // findCurrentDirectory returns the directory of the node, or nil if that has another epoch of the cell than
 // this replica.
@@ -98,24 +99,37 @@ func (r *replica) newEarlierCheckError(id int64, version, latest uint64) *cutlin
 		cutlinev1.FormatLeaseID(id), version, r.id, latest)
 }
 
-// mayConfirmRenewal applies rule 3. The renewal takes effect in either case, so the lease keeps its other keys.
-func (r *replica) mayConfirmRenewal(leaseKey []byte) bool {
-	if !r.awaitsAnnouncement() {
-		return true
+// classifyRenewal applies rule 3 to attempt. The renewal takes effect in either case, so the lease keeps its other keys.
+func (r *replica) classifyRenewal(attempt *Attempt) {
+	recovered, isRecovered := r.cell.FindRecoveredLease(attempt.Operation.Key)
+	attempt.isUnconfirmedRenewal = false
+	if !isRecovered || !r.mayProposeLeaseCommands() {
+		return
 	}
-	ranges := r.cell.ListRangesOfRecoveredLease(leaseKey)
-	if len(ranges) == 0 || !r.mayProposeLeaseCommands() {
-		return true
+	isFirst := !recovered.IsConfirmed && r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
+	attempt.isUnconfirmedRenewal = r.awaitsAnnouncement() && !r.mayConfirmRenewal(recovered.Ranges, isFirst)
+	if !isFirst || attempt.isUnconfirmedRenewal {
+		return
 	}
-	cluster := r.findCurrentDirectory()
-	return cluster != nil && r.announceRecovery(cluster, ranges)
+	if arguments, err := lease.DecodeArguments(attempt.Operation.Value); err == nil {
+		arguments.Action = lease.ActionConfirmRenewal
+		attempt.Operation = attempt.Operation.CloneVT()
+		attempt.Operation.Value = arguments.Encode()
+	}
 }
 
-func (r *replica) announceRecovery(cluster *directory.Directory, ranges []keyspace.Range) (isComplete bool) {
-	recovery := lease.Recovery{
-		Version: cluster.RecoveryVersion, Keys: r.cell.GetRange().Intersect(lease.Keys), LostAfter: r.cell.FindUnannouncedStart(),
+// mayConfirmRenewal takes the ranges of an earlier lease. The recovery may have lost further ones, so the first renewal
+// also waits for all other available cells.
+func (r *replica) mayConfirmRenewal(ranges []keyspace.Range, isFirst bool) bool {
+	cluster := r.findCurrentDirectory()
+	if len(ranges) > 0 && (cluster == nil || r.announceRecovery(cluster, ranges) != lease.AnnouncementComplete) {
+		return false
 	}
-	return r.config.Expiry.AnnounceRecovery(recovery, ranges)
+	return !isFirst || r.expiry.reportedLoss == r.cell.FindUnannouncedLoss()
+}
+
+func (r *replica) announceRecovery(cluster *directory.Directory, ranges []keyspace.Range) lease.AnnouncementState {
+	return r.config.Expiry.AnnounceRecovery(r.cell.DescribeRecovery(cluster.RecoveryVersion), ranges)
 }
 
 func (r *replica) newUnsettledError() *cutlinev1.Error {
@@ -147,7 +161,15 @@ func (r *replica) settleRecovery(cluster *directory.Directory) {
 	}
 	isComplete, hasReachedAllCells := r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion)
 	endRevision := r.cell.FindUnsettledLoss()
-	if hasReachedAllCells && (r.cell.CountLeases() == 0 || r.announceRecovery(cluster, []keyspace.Range{{}})) {
+	announcement := lease.AnnouncementComplete
+	if r.cell.CountLeases() > 0 {
+		announcement = r.announceRecovery(cluster, []keyspace.Range{{}})
+	}
+	r.expiry.reportedLoss = 0
+	if announcement != lease.AnnouncementPending {
+		r.expiry.reportedLoss = r.cell.FindUnannouncedLoss()
+	}
+	if hasReachedAllCells && announcement == lease.AnnouncementComplete {
 		endRevision = r.cell.FindUnannouncedLoss()
 	}
 	if !isComplete || endRevision == 0 || r.expiry.isBusy {

@@ -64,7 +64,7 @@ type waiter struct {
 
 func (r *replica) acceptWrite(attempt *Attempt) {
 	if attempt.Operation.Type == cutlinev1.OperationRenewLease {
-		attempt.isUnconfirmedRenewal = !r.mayConfirmRenewal(attempt.Operation.Key)
+		r.classifyRenewal(attempt)
 	}
 	if r.attachRetry(attempt) {
 		return

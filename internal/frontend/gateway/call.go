@@ -153,7 +153,9 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		return true
 	case code == codeUnknown:
 		c.isOutcomeUnknown = true
-		return c.scheduleRetry()
+		// A cell that has applied a renewal answers each further attempt alike, and the other leases of its request would wait.
+		isFinal := result.Revision != 0 && c.operation.Type == cutlinev1.OperationRenewLease
+		return !isFinal && c.scheduleRetry()
 	case code == codeUnavailable:
 		return c.repeatThroughLog(result.Error) || c.scheduleRetry()
 	case result.Error == errLinkBacklogged && c.isOutcomeUnknown:

@@ -19,25 +19,30 @@ const endBatchSize = 256
 // deleted. Unlike a round of the barrier, it waits for no other cell.
 type recoveryAnnouncement struct {
 	// retryAt is an elapsed time.
-	retryAt            time.Duration
-	isBusy, isComplete bool
+	retryAt time.Duration
+	// state is the result of the last attempt that has ended.
+	state  lease.AnnouncementState
+	isBusy bool
 }
 
 // announcementKey has the bounds of the recovered leases, and of the cell that learns of their recovery.
 type announcementKey struct{ leaseStart, leaseEnd, cellStart, cellEnd string }
 
 // AnnounceRecovery implements replica.ExpiryConfig.AnnounceRecovery.
-func (s *Service) AnnounceRecovery(recovery lease.Recovery, ranges []keyspace.Range) (isComplete bool) {
-	isComplete = true
+func (s *Service) AnnounceRecovery(recovery lease.Recovery, ranges []keyspace.Range) lease.AnnouncementState {
+	state := lease.AnnouncementComplete
 	for _, part := range s.listParts(ranges) {
 		cellKeys := s.config.Gateway.FindCellRange(part.Start)
+		state = min(state, s.announceToCell(recovery, cellKeys))
 		// The routes may have changed since listParts.
-		isComplete = s.announceToCell(recovery, cellKeys) && cellKeys.Intersect(part).Equal(part) && isComplete
+		if !cellKeys.Intersect(part).Equal(part) {
+			state = lease.AnnouncementPending
+		}
 	}
-	return isComplete
+	return state
 }
 
-func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) (isComplete bool) {
+func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Range) lease.AnnouncementState {
 	now := s.config.GetElapsed()
 	key := announcementKey{
 		leaseStart: string(recovery.Keys.Start), leaseEnd: string(recovery.Keys.End),
@@ -46,64 +51,73 @@ func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Rang
 	s.mutex.Lock()
 	barrier := s.getBarrier(recovery.Version)
 	announcement := barrier.announcements[key]
-	isDue := !announcement.isComplete && !announcement.isBusy && now >= announcement.retryAt
+	isDue := announcement.state != lease.AnnouncementComplete && !announcement.isBusy && now >= announcement.retryAt
 	if isDue {
-		barrier.announcements[key] = recoveryAnnouncement{isBusy: true}
+		barrier.announcements[key] = recoveryAnnouncement{state: announcement.state, isBusy: true}
 	}
 	s.mutex.Unlock()
 	if !isDue {
-		return announcement.isComplete
-	}
-	finishAnnouncement := func(hasSucceeded bool) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, isComplete: hasSucceeded}
+		return announcement.state
 	}
 	round := &release{service: s, recoveryVersion: barrier.recoveryVersion, deadline: now + releaseTimeout}
 	round.done = func(_ int64, err error) {
-		if err != nil || s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
-			finishAnnouncement(err == nil)
+		finishAnnouncement := func(state lease.AnnouncementState) {
+			if err != nil {
+				state = min(state, lease.AnnouncementRefused)
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, state: state}
+		}
+		if s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+			finishAnnouncement(lease.AnnouncementComplete)
 		} else {
+			// A cell that refuses writes, as one with a sole voter does, still has its ends.
 			s.endReleasedLeases(recovery, cellKeys, finishAnnouncement)
 		}
 	}
 	round.sendRound([]keyspace.Range{cellKeys}, lease.Arguments{Action: lease.ActionAnnounceRecovery}, round.finishRelease)
-	return false
+	return announcement.state
 }
 
 // endReleasedLeases ends the leases of recovery that have lost keys in cellKeys to an end that recovery lacks.
-func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.Range, done func(hasSucceeded bool)) {
+func (s *Service) endReleasedLeases(recovery lease.Recovery, cellKeys keyspace.Range, done func(lease.AnnouncementState)) {
 	arguments := lease.Arguments{
 		Action: lease.ActionListReleases, End: cellKeys.End, CellKeys: recovery.Keys, EndRevision: recovery.LostAfter,
 	}
 	read := s.newOperation(cutlinev1.OperationReadLeaseKeys, cellKeys.Start, &arguments, s.config.GetElapsed()+releaseTimeout)
 	s.executeOperation(read, func(result *cutlinev1.Result) {
 		reader := codec.NewReader(result.Row.GetValue())
-		releases := leasing.ReadReleasedLeases(reader)
+		releases, dropped := leasing.ReadReleases(reader)
 		if result.Error != nil || reader.Finish() != nil {
-			done(false)
+			done(lease.AnnouncementRefused)
 			return
 		}
-		s.repeatEnds(releases, func(hasSucceeded bool) {
-			if hasSucceeded && len(result.NextKey) > 0 {
-				s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done)
-			} else {
-				done(hasSucceeded)
-			}
-		})
+		search := &droppedEndSearch{service: s, recovery: recovery, cellKeys: cellKeys, dropped: dropped}
+		search.fail = func() { done(lease.AnnouncementPending) }
+		continueCells := func() { done(lease.AnnouncementComplete) }
+		if len(result.NextKey) > 0 {
+			search.cellKeys.End = result.NextKey
+			continueCells = func() { s.endReleasedLeases(recovery, keyspace.Range{Start: result.NextKey, End: cellKeys.End}, done) }
+		}
+		ends := make([]lease.Arguments, len(releases))
+		for index, released := range releases {
+			ends[index] = lease.Arguments{ID: released.ID, Action: lease.ActionRepeatEnd, EndRevision: released.EndRevision}
+		}
+		s.sendRemovals(ends, func() { search.searchLeases(recovery.Keys, continueCells) }, search.fail)
 	})
 }
 
-func (s *Service) repeatEnds(releases leasing.ReleasedLeases, done func(hasSucceeded bool)) {
-	if len(releases) == 0 {
-		done(true)
+// sendRemovals executes an OperationRemoveLease with each of removals. It then calls next, or fail if one has failed.
+func (s *Service) sendRemovals(removals []lease.Arguments, next, fail func()) {
+	if len(removals) == 0 {
+		next()
 		return
 	}
 	deadline := s.config.GetElapsed() + releaseTimeout
-	operations := make([]*cutlinev1.Operation, min(len(releases), endBatchSize))
-	for index, released := range releases[:len(operations)] {
-		arguments := lease.Arguments{ID: released.ID, Action: lease.ActionRepeatEnd, EndRevision: released.EndRevision}
-		operations[index] = s.newOperation(cutlinev1.OperationRemoveLease, lease.BuildKey(released.ID), &arguments, deadline)
+	operations := make([]*cutlinev1.Operation, min(len(removals), endBatchSize))
+	for index := range operations {
+		operations[index] = s.newOperation(cutlinev1.OperationRemoveLease, lease.BuildKey(removals[index].ID), &removals[index], deadline)
 	}
 	var hasFailed atomic.Bool
 	recordResult := func(_ int, result *cutlinev1.Result) {
@@ -113,9 +127,9 @@ func (s *Service) repeatEnds(releases leasing.ReleasedLeases, done func(hasSucce
 	}
 	s.executeOperations(operations, recordResult, func() {
 		if hasFailed.Load() {
-			done(false)
+			fail()
 		} else {
-			s.repeatEnds(releases[len(operations):], done)
+			s.sendRemovals(removals[len(operations):], next, fail)
 		}
 	})
 }

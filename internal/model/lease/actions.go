@@ -35,7 +35,7 @@ const (
 // These need directory.FeatureLevelCorrectedApply.
 const (
 	// ActionListReleases is a read of lease keys. Its row has the ends above Arguments.EndRevision of those leases in
-	// Arguments.CellKeys of which the cell has deleted keys.
+	// Arguments.CellKeys of which the cell has deleted keys, and the bounds of those that it has dropped.
 	ActionListReleases Action = 18 + iota
 	// ActionRepeatEnd is a removal that ends a live lease instead, if a recovery has lost its end at
 	// Arguments.EndRevision.
@@ -43,6 +43,11 @@ const (
 	// ActionExcludeStall is an expiry that ends no record. It raises the total time that the cell excludes from its
 	// TTLs to Arguments.Time.
 	ActionExcludeStall
+	// ActionConfirmRenewal is a renewal that also sets Lease.ConfirmedRevision.
+	ActionConfirmRenewal
+	// ActionMarkMissingKeys is a removal that sets Lease.MayHaveLostKeys instead, unless a renewal has been confirmed
+	// since the last recovery.
+	ActionMarkMissingKeys
 )
 
 // IsKeyed reports whether a needs directory.FeatureLevelKeyedFences.

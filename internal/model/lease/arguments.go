@@ -20,7 +20,8 @@ type Arguments struct {
 	// End bounds the range that starts at the key of the operation (release, both reads).
 	End []byte
 	// EndRevision (release, remove) and IsExpired (release) are those of the Lease. In a read of leases, IsExpired
-	// adds the ended ones that are not yet released.
+	// adds the ended ones that are not yet released. In a read of lease keys, EndRevision selects the first key that a
+	// release with it would delete, and needs directory.FeatureLevelCorrectedApply.
 	EndRevision int64
 	IsExpired   bool
 	// Time is the cluster time of the leader (expire).

@@ -127,7 +127,23 @@ type Recovery struct {
 	// Keys has the records of the leases. The cell may lack their ends above the revision LostAfter.
 	Keys      keyspace.Range
 	LostAfter int64
+	// FindLostInterval returns the bounds of the first lost interval that may hold an end of a lease which was live at
+	// liveRevision, or zeros. It is safe for concurrent use.
+	FindLostInterval func(liveRevision int64) (after, through int64)
 }
+
+// AnnouncementState is how far a cell has answered the announcement of a Recovery. Several cells have the lowest of theirs.
+type AnnouncementState uint8
+
+const (
+	// AnnouncementPending means that an available cell may have deleted keys of a lease that still takes renewals.
+	AnnouncementPending AnnouncementState = iota
+	// AnnouncementRefused means that the last attempt has failed in that cell. If it serves reads, its ends are repeated.
+	AnnouncementRefused
+	// AnnouncementComplete means that the cell refuses the releases from before the recovery, and that each lease whose
+	// keys it may have deleted has ended or has Lease.MayHaveLostKeys.
+	AnnouncementComplete
+)
 
 // Lease is the value of a lease record.
 type Lease struct {
@@ -151,6 +167,11 @@ type Lease struct {
 	FirstKeyRevision int64
 	// InvalidationRevision is that of the last ActionInvalidateTokens, or 0. A token must be verified again once it changes.
 	InvalidationRevision int64
+	// ConfirmedRevision is that of the first confirmed renewal after the last recovery that has had one, or 0.
+	ConfirmedRevision int64
+	// MayHaveLostKeys is set if a cell may have deleted keys for a lost end, and has dropped its record of that end. No
+	// renewal is confirmed from then on.
+	MayHaveLostKeys bool
 	// Legacy is zero from the first attachment with a keyed Action on.
 	Legacy LegacyTracking
 
@@ -179,6 +200,9 @@ const (
 	trackingFlag
 	// invalidationFlag announces InvalidationRevision.
 	invalidationFlag
+	// confirmationFlag announces ConfirmedRevision.
+	confirmationFlag
+	lostKeysFlag
 )
 
 func selectFlag(isSet bool, flag uint64) uint64 {
@@ -194,6 +218,8 @@ func (l *Lease) encodeFlags() uint64 {
 		selectFlag(l.HasChosenID, chosenIDFlag) |
 		selectFlag(l.FirstKeyRevision != 0, firstKeyFlag) |
 		selectFlag(l.InvalidationRevision != 0, invalidationFlag) |
+		selectFlag(l.ConfirmedRevision != 0, confirmationFlag) |
+		selectFlag(l.MayHaveLostKeys, lostKeysFlag) |
 		l.Legacy.encodeFlags()
 }
 
@@ -212,6 +238,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	if l.InvalidationRevision != 0 {
 		buffer = codec.AppendInt(buffer, l.InvalidationRevision)
 	}
+	if l.ConfirmedRevision != 0 {
+		buffer = codec.AppendInt(buffer, l.ConfirmedRevision)
+	}
 	return append(buffer, l.encodedRanges...)
 }
 
@@ -228,13 +257,16 @@ func Decode(value []byte) Lease {
 	}
 	flags := reader.ReadUint()
 	decoded.IsFence, decoded.IsRestored = flags&fenceFlag != 0, flags&restoredFlag != 0
-	decoded.HasChosenID = flags&chosenIDFlag != 0
+	decoded.HasChosenID, decoded.MayHaveLostKeys = flags&chosenIDFlag != 0, flags&lostKeysFlag != 0
 	if flags&firstKeyFlag != 0 {
 		decoded.FirstKeyRevision = reader.ReadInt()
 	}
 	decoded.Legacy.readFields(reader, flags)
 	if flags&invalidationFlag != 0 {
 		decoded.InvalidationRevision = reader.ReadInt()
+	}
+	if flags&confirmationFlag != 0 {
+		decoded.ConfirmedRevision = reader.ReadInt()
 	}
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded
