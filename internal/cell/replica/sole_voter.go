@@ -9,10 +9,14 @@ import (
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/twophase"
 )
 
 // The only voter of a recovered cell refuses writes, but must serve all reads. Snapshots of the present need its position
-// to advance, and etcd reads need their namespaces to be reopened.
+// to advance, etcd reads need their namespaces to be reopened, and locked keys need the verdicts of their transactions.
+//
+// A verdict acknowledges no write. It is either a decision of the earlier epoch, or an abort. The loss of the only disk
+// cannot turn that abort into a later commit, because the next recovery makes the votes stale.
 
 func (r *replica) isSoleVoter() bool { return len(r.group.GetMembership().Voters) == 1 }
 
@@ -20,9 +24,24 @@ func isAdvance(operation *cutlinev1.Operation) bool {
 	return operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE
 }
 
+// isNeededByReads reports whether a sole voter proposes operation.
+func (r *replica) isNeededByReads(operation *cutlinev1.Operation) bool {
+	if operation.Type == cutlinev1.OperationResolve {
+		// The home repeats this step until a second voter confirms it.
+		resolve, _ := twophase.DecodeResolve(operation.Value) // A malformed one has no intent.
+		return r.cell.GetCommitState().FindIntent(resolve.Attempt, operation.Key) != nil
+	}
+	return isAdvance(operation) || operation.Type == cutlinev1.OperationSettle
+}
+
+func isRefusedBySoleVoter(attempt Attempt) bool {
+	operation := attempt.Operation
+	return !isAdvance(operation) && operation.Type != cutlinev1.OperationSettle && !attempt.isUnconfirmedResolve
+}
+
 // proposeAttempts proposes entry, which holds attempts. A sole voter accepts it unless one of them is a write.
 func (r *replica) proposeAttempts(entry []byte, attempts []Attempt) error {
-	if r.isSoleVoter() && !slices.ContainsFunc(attempts, func(attempt Attempt) bool { return !isAdvance(attempt.Operation) }) {
+	if r.isSoleVoter() && !slices.ContainsFunc(attempts, isRefusedBySoleVoter) {
 		return r.group.ProposeSplit(entry)
 	}
 	return r.group.Propose(entry)

@@ -65,6 +65,8 @@ type waiter struct {
 func (r *replica) acceptWrite(attempt *Attempt) {
 	if attempt.Operation.Type == cutlinev1.OperationRenewLease {
 		r.classifyRenewal(attempt)
+	} else if attempt.Operation.Type == cutlinev1.OperationResolve {
+		attempt.isUnconfirmedResolve = r.isSoleVoter()
 	}
 	if r.attachRetry(attempt) {
 		return
@@ -106,7 +108,7 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if r.cell.IsFrozen() {
 		return r.newFrozenError()
 	}
-	if !isAdvance(operation) && r.isSoleVoter() {
+	if r.isSoleVoter() && !r.isNeededByReads(operation) {
 		// It would fail the advances of its entry too.
 		return r.convertGroupError(multiraft.ErrSoleVoter)
 	}

@@ -137,6 +137,9 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if len(data) > 0 {
 			i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
+			if intervals := log.cell.ListLostIntervals(); len(intervals) > 0 {
+				observer.lostThrough = intervals[len(intervals)-1].Through
+			}
 			i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: i.runningTTLs})
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
@@ -165,11 +168,14 @@ type redundancyObserver struct {
 	group   directory.GroupID
 	// isRecoveredEntry is set for an entry that the earlier epoch has proposed.
 	isRecoveredEntry bool
+	// lostThrough is below the revision of each entry of the epoch. Only the part of a transaction that was prepared
+	// in the earlier epoch can have a version at or below it.
+	lostThrough int64
 }
 
 func (o redundancyObserver) HandleVersion(version *record.Record) {
 	membership := o.cluster.GetMembership(o.group)
-	if !o.isRecoveredEntry && len(membership.ListVoters()) < min(2, o.cluster.config.ReplicaCount) {
+	if !o.isRecoveredEntry && version.Revision > o.lostThrough && len(membership.ListVoters()) < min(2, o.cluster.config.ReplicaCount) {
 		o.cluster.Failf("cell %d commits a write of %q under membership %v", o.group, version.Key, membership)
 	}
 }

@@ -61,21 +61,3 @@ func TestKnownBugClockOffsetBelowSkewLimitStopsTxnsAcrossRegions(t *testing.T) {
 		s.require(strings.Contains(failure.GetMessage(), "did not answer in time"), "the transaction has the error %v", failure)
 	})
 }
-
-func TestKnownBugRecoveredSoleVoterKeepsKeysInDoubt(t *testing.T) {
-	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		survivor, lostNodes := s.partNodes[0], s.partNodes[1:]
-		s.startTransfer(true)
-		startLostNodes := cutPower(lostNodes)
-		s.RecoverGroups(newPrefixRecovery("r01"), survivor)
-		s.Scheduler.RunFor(4 * failoverTimeout)
-		readKey := func(key string) *cutlinev1.Result {
-			return s.executeUnrecorded(survivor, buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, key), failoverTimeout)
-		}
-		other, locked := readKey(s.partKey+"-other"), readKey(s.partKey)
-		s.require(other.Error == nil, "the get of another key ended with %v", other.Error)
-		s.require(strings.Contains(locked.Error.GetMessage(), "unresolved transaction"), "the get of the locked key ended with {%v}", locked)
-		startLostNodes()
-		s.requireCounters("1", RecoveryTimeout)
-	})
-}

@@ -159,3 +159,59 @@ func TestFencedReplicaKeepsPreparedParts(t *testing.T) {
 		s.require(len(intents) == 1 && string(intents[0].Key) == s.partKey, "the fenced replica has the intents %v", intents)
 	})
 }
+
+func TestSoleVotersServeKeysOfInterruptedTxn(t *testing.T) {
+	for _, prefixes := range [][]string{{"r01"}, {"r02"}, {"r01", "r02"}} {
+		for expected, isDecided := range map[string]bool{"": false, "1": true} {
+			t.Run(fmt.Sprint(prefixes, "decided=", isDecided), func(t *testing.T) {
+				runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+					// The node that is first in the slice survives.
+					regionNodes := map[string][]*Node{"r01": s.partNodes, "r02": s.homeNodes}
+					s.startTransfer(isDecided)
+					s.coordinator.Kill()
+					s.blockLinks(s.homeNodes, s.partNodes)
+					s.Scheduler.RunFor(100 * time.Millisecond)
+					var lostNodes []*Node
+					for _, prefix := range prefixes {
+						lostNodes = append(lostNodes, regionNodes[prefix][1:]...)
+					}
+					startLostNodes := cutPower(lostNodes)
+					s.Network.Heal()
+					s.RecoverGroups(newPrefixRecovery(""), s.partNodes[0])
+					s.requireCounters(expected, 4*failoverTimeout)
+					startLostNodes()
+					restartNodes(s.coordinator)
+					s.waitForHealth()
+					s.waitForCleanup()
+					s.requireCounters(expected, failoverTimeout)
+				})
+			})
+		}
+	}
+}
+
+// The second recovery continues from a mirror that has the intent, and lacks its resolution by the sole voter.
+func TestHomeKeepsDecisionThatOnlySoleVoterHasResolved(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.MirrorPrefix("r01", "r00")
+		s.startTransfer(true)
+		s.coordinator.Kill()
+		s.blockLinks(s.homeNodes, s.partNodes)
+		s.Scheduler.RunFor(500 * time.Millisecond)
+		for _, victim := range s.partNodes[1:] {
+			victim.Destroy()
+		}
+		restartNodes(s.coordinator)
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r01"), s.homeNodes...)
+		s.requireCounters("1", 4*failoverTimeout)
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.require(slices.ContainsFunc(s.homeNodes, hasCommitState), "the home has removed its decision")
+		s.partNodes[0].Destroy()
+		request := newPrefixRecovery("r01")
+		request.ReplaceSource = true
+		s.RecoverGroups(request, s.homeNodes...)
+		result := s.executeUnrecorded(s.coordinator, buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, s.partKey), RecoveryTimeout/4)
+		s.require(string(result.Row.GetValue()) == "1", "the get of the part ended with {%v}", result)
+	})
+}
