@@ -128,10 +128,17 @@ func TestRefusalOfDividedGroupIsKeyGroupError(t *testing.T) {
 	h.require(IsKeyGroupError(failure), "the transaction has the error %v", failure)
 }
 
-// No attempt commits while the Prepare of a part takes longer than maxVoteAge.
-func TestKnownBugHomeRefusesVoteOfSlowPart(t *testing.T) {
-	h := newStepHarness(t)
-	attempt := h.startTransfer("a", "x").prepareParts()
-	h.home.now += maxVoteAge + 100*millisecond
-	h.requireVerdict(attempt.sendDecide(), twophase.Aborted)
+func TestOnlyCorrectedHomeAcceptsVoteFromRegionThatIsBehind(t *testing.T) {
+	for _, test := range []struct {
+		hasCorrectedRules bool
+		age               int64
+		isAborted         bool
+	}{{false, maxVoteAge + 100*millisecond, true}, {true, MaxVoteAge - 100*millisecond, false}, {true, MaxVoteAge + 100*millisecond, true}} {
+		h := newStepHarness(t)
+		h.home.hasCorrectedRules = test.hasCorrectedRules
+		attempt := h.startTransfer("a", "x").prepareParts()
+		h.home.now += test.age
+		answer := attempt.sendDecide()
+		h.require(answer.Error == nil && (twophase.Verdict(answer.Counter) == twophase.Aborted) == test.isAborted, "%+v has the answer %v", test, answer)
+	}
 }

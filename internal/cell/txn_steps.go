@@ -6,14 +6,21 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
 // This file applies the five commands of a transaction across key groups. Package twophase has the protocol.
 
-// maxVoteAge, in microseconds, is the time between the two surveys of a recovery. A lost interval therefore extends at
-// least that far beyond each vote of its epoch. It exceeds clock.MaxRegionOffset by more than a round trip.
-const maxVoteAge = 2_500_000
+// These are in microseconds.
+const (
+	// MaxVoteAge is how far the revision of a transaction may exceed that of a vote. It is also the time between the two
+	// surveys of the recovery of a cell with cross-cell keys, so a lost interval includes each transaction with a vote of
+	// its epoch. It leaves maxVoteAge for the commit of a Prepare at any permitted offset between regions.
+	MaxVoteAge = clock.MaxSkew + maxVoteAge
+	// maxVoteAge replaces it below directory.FeatureLevelCorrectedApply.
+	maxVoteAge = 2_500_000
+)
 
 // CommitObserver is an Observer that also follows the transactions across key groups.
 type CommitObserver interface {
@@ -221,7 +228,11 @@ func (c *Cell) checkHomeKeys(write *command, home *homePart) (outcome Outcome, m
 // isVoteStale reports whether a recovery may have lost the intent of vote, or the abort marker that has released it.
 // A transaction above the lost interval would then be acknowledged, and lack that part.
 func (c *Cell) isVoteStale(vote twophase.Vote) bool {
-	return c.precedesLoss(vote.Revision) || c.revision > vote.Revision+maxVoteAge
+	maxAge := int64(maxVoteAge)
+	if c.hasCorrectedRules {
+		maxAge = MaxVoteAge
+	}
+	return c.precedesLoss(vote.Revision) || c.revision > vote.Revision+maxAge
 }
 
 // executeHomePart selects the branch, applies the writes of the home, and stores the response and the decision.

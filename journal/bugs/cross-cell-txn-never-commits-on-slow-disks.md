@@ -8,10 +8,10 @@
 
 **Fix.** A leader measures the age of an intent from its last applied revision, so the time of the commit does not count. The only Prepare of an attempt gets 3 s. After an attempt that was too slow, the steps get 3 s, and the Prepare asks its leader to leave the intent alone for as long. The steps with which leaders clean up get 3 s too.
 
-**Still open.** A home refuses a vote that is older than 2.5 s, because the end of a lost interval relies on that bound. A part whose commit always takes longer cannot vote. With writes of 1 s on real nodes, the transaction took 13 s in 12 of 16 runs. The other four still timed out. In three of them a sync reached the stall timeout of 2 s, and in the fourth a cell changed its leader.
+**Still open.** A part whose commit always takes over 3 s cannot vote. A longer timeout would keep the other parts locked for as long whenever one is unreachable. With writes of 1 s on real nodes, the transaction took 13 s in 12 of 16 runs. The other four still timed out. In three of them a sync reached the stall timeout of 2 s, and in the fourth a cell changed its leader.
 
 **Failed attempts.** Longer timeouts after a slow attempt were not enough alone. The Go client gives its first calls 2 s, and sends each to another node.
 
 **Cost.** With three or more groups, the first attempt can still fail on such disks. If a coordinator fails during a slow attempt, its keys stay locked for 3 s instead of 1 s.
 
-**Test.** `TestLeaderLeavesIntentToSlowCoordinator`, `TestTwoPhaseCommitsOnSlowDisks`, and `TestKnownBugHomeRefusesVoteOfSlowPart` for the open part.
+**Test.** `TestLeaderLeavesIntentToSlowCoordinator`, `TestTwoPhaseCommitsOnSlowDisks`, and `TestKnownBugPrepareOfSlowPartTimesOut` for the open part. The home [accepts](offset-below-5s-stops-transactions-across-regions.md) a vote for 7.5 s.

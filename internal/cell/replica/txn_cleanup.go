@@ -94,15 +94,28 @@ func (r *replica) tickTxns() {
 // deferCleanup leaves the intent of prepare to its coordinator for the timeout of that step, if it has one. The
 // coordinator sets it once a cell of the transaction has been slower than cleanupDelay.
 func (r *replica) deferCleanup(prepare *cutlinev1.Operation) {
-	if prepare.TimeoutMs == 0 {
-		return
+	if prepare.TimeoutMs != 0 {
+		r.deferAttempt(prepare, cutlinev1.GetTimeout(prepare.TimeoutMs))
 	}
+}
+
+// deferAttempt leaves the attempt of step to its coordinator for at least delay.
+func (r *replica) deferAttempt(step *cutlinev1.Operation, delay time.Duration) {
 	if r.txns.deferredCleanups == nil {
 		r.txns.deferredCleanups = make(map[twophase.AttemptID]time.Duration)
 	}
 	var attempt twophase.AttemptID
-	copy(attempt[:], prepare.RequestId)
-	r.txns.deferredCleanups[attempt] = r.config.Clock.GetElapsed() + cutlinev1.GetTimeout(prepare.TimeoutMs)
+	copy(attempt[:], step.RequestId)
+	r.txns.deferredCleanups[attempt] = max(r.txns.deferredCleanups[attempt], r.config.Clock.GetElapsed()+delay)
+}
+
+// checkSettle refuses to abort an attempt whose coordinator still waits for this cell.
+func (r *replica) checkSettle(step *cutlinev1.Operation) *cutlinev1.Error {
+	settle, _ := twophase.DecodeSettle(step.Value) // Apply refuses a malformed one.
+	if _, isDeferred := r.txns.deferredCleanups[settle.Attempt]; isDeferred && r.cell.GetCommitState().FindDecision(settle.Attempt) == nil {
+		return newUnavailableError("cell %d has yet to decide the transaction", r.id)
+	}
+	return nil
 }
 
 // scanAbandonedIntents is twophase.State.ScanIntents without the intents whose cleanup is deferred.
@@ -119,6 +132,9 @@ func (r *replica) scanAbandonedIntents(firstRevision int64) iter.Seq2[int64, *tw
 // checkCommitStep is checkWrite for the steps of a transaction across key groups. A Prepare pays for the later steps,
 // which must succeed for its locks to be released.
 func (r *replica) checkCommitStep(step *cutlinev1.Operation) *cutlinev1.Error {
+	if step.Type == cutlinev1.OperationSettle {
+		return r.checkSettle(step)
+	}
 	if step.Type.IsCleanupStep() {
 		return nil
 	}

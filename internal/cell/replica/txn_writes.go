@@ -46,7 +46,7 @@ type txnState struct {
 
 	locks                          lockQueue
 	intentCleanup, decisionCleanup cleanupSchedule
-	// deferredCleanups has the elapsed time until which the intents of an attempt are left to its coordinator.
+	// deferredCleanups has the elapsed time until which an attempt is left to its coordinator.
 	deferredCleanups map[twophase.AttemptID]time.Duration
 }
 

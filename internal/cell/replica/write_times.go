@@ -22,8 +22,14 @@ func (r *replica) checkWriteTimes(operation *cutlinev1.Operation) *cutlinev1.Err
 	if r.hasPlausibleTimes(operation, now) {
 		return nil
 	}
-	return newUnavailableError("after_revision %d or deadline %d is too far ahead of time %d of the leader of cell %d",
+	refusal := newUnavailableError("after_revision %d or deadline %d is too far ahead of time %d of the leader of cell %d",
 		operation.AfterRevision, operation.Deadline, now, r.id)
+	if operation.Type == cutlinev1.OperationDecide && r.hasPlausibleTimes(operation, now+clock.MaxSkew-clock.MaxRevisionLead) {
+		// The coordinator keeps its votes, because those of another attempt would be just as far ahead.
+		refusal.Reason = cutlinev1.ErrorReason_ERROR_REASON_VOTE_AHEAD
+		r.deferAttempt(operation, cleanupDelay)
+	}
+	return refusal
 }
 
 func (r *replica) hasPlausibleTimes(operation *cutlinev1.Operation, now int64) bool {

@@ -63,9 +63,10 @@ type waiter struct {
 }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
-	if attempt.Operation.Type == cutlinev1.OperationRenewLease {
+	switch attempt.Operation.Type {
+	case cutlinev1.OperationRenewLease:
 		r.classifyRenewal(attempt)
-	} else if attempt.Operation.Type == cutlinev1.OperationResolve {
+	case cutlinev1.OperationResolve:
 		attempt.isUnconfirmedResolve = r.isSoleVoter()
 	}
 	if r.attachRetry(attempt) {

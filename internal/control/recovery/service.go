@@ -186,9 +186,9 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 
 // confirmPlan repeats the survey. A node counts as answering if it has answered either one, so that neither a
 // restart nor a short partition causes a recovery.
-func (c *command) confirmPlan(*plan) {
+func (c *command) confirmPlan(planned *plan) {
 	c.firstSurveyAt = c.config.Clock.GetElapsed()
-	c.config.Loop.PostAfter(confirmationDelay, func() {
+	c.config.Loop.PostAfter(max(confirmationDelay, c.survey.findVoteDelay(planned)), func() {
 		c.surveyAndPlan(c.executePlan)
 	})
 }

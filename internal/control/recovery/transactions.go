@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/twophase"
 )
@@ -70,4 +72,16 @@ func (s *survey) listDecidedTransactions(response *cutlinev1.RecoverResponse) {
 		response.Transactions = append(response.Transactions, listed)
 	}
 	response.HasMoreTransactions = response.HasMoreTransactions || len(response.Transactions) < len(decided)
+}
+
+// findVoteDelay returns how long a home may still accept a vote that a cell of planned has given before the survey.
+func (s *survey) findVoteDelay(planned *plan) time.Duration {
+	declared := s.cluster.ListCrossCellKeys()
+	mayHaveVoted := func(group *cutlinev1.GroupRecovery) bool {
+		return group.State == statePlanned && declared.Overlaps(keyspace.Range{Start: group.Start, End: group.End})
+	}
+	if len(planned.cells) > 0 && slices.ContainsFunc(planned.response.Groups, mayHaveVoted) {
+		return time.Duration(cell.MaxVoteAge) * time.Microsecond
+	}
+	return 0
 }

@@ -157,7 +157,7 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		isFinal := result.Revision != 0 && c.operation.Type == cutlinev1.OperationRenewLease
 		return !isFinal && c.scheduleRetry()
 	case code == codeUnavailable:
-		return c.repeatThroughLog(result.Error) || c.scheduleRetry()
+		return c.repeatThroughLog(result.Error) || !isVoteAhead(result.Error) && c.scheduleRetry()
 	case result.Error == errLinkBacklogged && c.isOutcomeUnknown:
 		// Only another attempt can settle the outcome, so the call waits for a credit.
 		return c.scheduleRetry()

@@ -14,6 +14,10 @@ func getMaxRevisionLead(operationType cutlinev1.OperationType) int64 {
 	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		return 0
 	}
+	if operationType == cutlinev1.OperationDecide {
+		// The home may be ahead of this node. If it is not, its leader must know that the coordinator waits.
+		return clock.MaxSkew
+	}
 	return clock.MaxRevisionLead
 }
 

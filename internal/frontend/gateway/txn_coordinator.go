@@ -59,6 +59,8 @@ type coordinator struct {
 	startTime int64
 	// finalFailure is the result of the call unless the home has a response. It is set for phaseInquiring.
 	finalFailure *cutlinev1.Error
+	// isDetached is set once waitForHomeTime has answered the caller. call then has none, and gets no further attempt.
+	isDetached bool
 
 	attempt coordinatedAttempt
 }
@@ -88,6 +90,8 @@ type coordinatedAttempt struct {
 	conflictKey []byte
 	// mayBeDecided is set once a Decide has had an unknown outcome. Only the home can then end the attempt.
 	mayBeDecided bool
+	// hasVoteAhead is set once the home has refused a Decide because its time is behind a vote.
+	hasVoteAhead bool
 	// preparedAt is the elapsed time at which the Prepares were sent.
 	preparedAt time.Duration
 	// answer is the result of the last Decide.
@@ -371,6 +375,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 		t.stepTimeout = slowStepTimeout
 	}
 	attempt.mayBeDecided = attempt.mayBeDecided || isUnknown
+	attempt.hasVoteAhead = attempt.hasVoteAhead || isVoteAhead(answer.Error)
 	switch {
 	case twophase.Verdict(answer.Counter) == twophase.Aborted:
 		if t.front.now-attempt.preparedAt >= stepTimeout {
@@ -383,6 +388,7 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 		t.resolveIntents(twophase.NewResolve(attempt.id, answer))
 		answer.Counter = 0
 		t.finishCall(answer)
+	case attempt.hasVoteAhead && (isUnknown || isVoteAhead(answer.Error)) && t.waitForHomeTime():
 	case !attempt.mayBeDecided || t.decide.IsReadOnly:
 		attempt.recordFailure(answer.Error)
 		t.abortAttempt()
@@ -392,11 +398,34 @@ func (t *coordinator) handleAnswer(answer *cutlinev1.Result) {
 	}
 }
 
+// waitForHomeTime reports whether it has scheduled another Decide. The wait can exceed each attempt of a client, whose
+// next one would start it anew with later votes. So a write continues after its call, and that attempt finds its response.
+func (t *coordinator) waitForHomeTime() bool {
+	if t.scheduleRetry(t.sendDecide) {
+		return true
+	}
+	f, answered := t.front, t.call
+	if t.isDetached || t.decide.IsReadOnly {
+		return false
+	}
+	detached := f.newCall(0, t.attempt.preparedAt+time.Duration(cell.MaxVoteAge)*time.Microsecond-f.now)
+	detached.caller, detached.operation, detached.route, detached.isThrottleSample = ignoreResult, answered.operation, answered.route, false
+	f.memory.copyOperation(detached)
+	f.txns.sizeBytes += detached.getSizeBytes() - answered.getSizeBytes()
+	t.call, t.isDetached = detached, true
+	answered.finishCall(newFailure(codeUnknown, "the home of the transaction commits it once its time reaches that of a vote"), multiraft.LeaderClaim{})
+	return t.scheduleRetry(t.sendDecide)
+}
+
 // abortAttempt requires that no Decide of the attempt can have an effect, or be reported to the client.
 func (t *coordinator) abortAttempt() {
 	t.releaseVotes()
 	t.resolveIntents(twophase.Resolve{Attempt: t.attempt.id, Verdict: twophase.Aborted})
 	t.front.txns.claims.releaseClaim(t, t.attempt.conflictKey)
+	if t.isDetached {
+		t.finishCall(&cutlinev1.Result{Error: t.attempt.failure})
+		return
+	}
 	// A caller repeats an overloaded request anyway, and an inquiry would add to the load.
 	if t.attempt.isFinal && !t.decide.IsReadOnly && t.attempt.failure.Code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
 		t.finalFailure = t.attempt.failure

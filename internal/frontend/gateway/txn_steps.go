@@ -11,8 +11,7 @@ import (
 const (
 	// stepTimeout is how long one call of a step is retried. A leader takes over the intents at about that age.
 	stepTimeout = time.Second
-	// slowStepTimeout replaces it for a cell that commits more slowly, and for the steps of a leader. It exceeds the age
-	// at which a home refuses a vote.
+	// slowStepTimeout replaces it for a cell that commits more slowly, and for the steps of a leader.
 	slowStepTimeout = 3 * time.Second
 	// A home gets one Forget for each forgetInterval, or for each maxForgetCount decisions.
 	forgetInterval = 50 * time.Millisecond
@@ -80,10 +79,14 @@ func (h *homeCell) startDecide(now time.Duration) {
 // recordResult takes the error, which may be nil, of a call of the cell.
 func (h *homeCell) recordResult(failure *cutlinev1.Error, now time.Duration) {
 	code := failure.GetCode()
-	h.hasFailed = code == codeUnknown || code == codeUnavailable && !failure.IsKeyLocked()
+	h.hasFailed = code == codeUnknown || code == codeUnavailable && !failure.IsKeyLocked() && !isVoteAhead(failure)
 	if !h.hasFailed {
 		h.silentSince = now
 	}
+}
+
+func isVoteAhead(failure *cutlinev1.Error) bool {
+	return failure.GetReason() == cutlinev1.ErrorReason_ERROR_REASON_VOTE_AHEAD
 }
 
 // startStep executes an operation that this node has built. It does not retain operation.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,12 +53,23 @@ func TestKnownBugTransactionsOfManyGroupsAbortThoseOfOtherNodes(t *testing.T) {
 	})
 }
 
-// The home waits for the revision of the vote for longer than a step may take.
-func TestKnownBugClockOffsetBelowSkewLimitStopsTxnsAcrossRegions(t *testing.T) {
+// delayPartLinks adds delay to each message that leaves the region of the part.
+func (s *twoPhaseScenario) delayPartLinks(delay time.Duration) {
+	for _, sender := range s.partNodes {
+		for _, receiver := range slices.Concat(s.ListRegionNodes(0), s.homeNodes) {
+			link := s.Network.GetLink(sender.Machine, receiver.Machine)
+			link.Latency += delay
+			s.Network.SetLink(sender.Machine, receiver.Machine, link)
+		}
+	}
+}
+
+func TestKnownBugPrepareOfSlowPartTimesOut(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
-		s.moveRegionTime(4*time.Second, s.partNodes)
-		s.Scheduler.RunFor(failoverTimeout)
-		failure := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 10*time.Second).Error
-		s.require(strings.Contains(failure.GetMessage(), "did not answer in time"), "the transaction has the error %v", failure)
+		const delay = 5 * time.Second
+		s.delayPartLinks(delay)
+		failure := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 20*time.Second).Error
+		s.require(failure != nil, "the transaction has committed")
+		s.delayPartLinks(-delay)
 	})
 }

@@ -94,6 +94,8 @@ func TestRecoveryKeepsDecisionInUncommittedTail(t *testing.T) {
 func TestKeyInDoubtExpiresNoSnapshotOfOtherKeys(t *testing.T) {
 	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
 		const otherKey = "r01/~other"
+		// The recovery outlasts the default window of the simulation.
+		s.setRetention("r01/", time.Minute, nil)
 		s.MirrorPrefix("r01", "r00")
 		s.startTransfer(false)
 		for _, paused := range s.homeNodes {
