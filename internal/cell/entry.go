@@ -235,7 +235,9 @@ func (c *command) tracksLocks() bool {
 
 // needsCorrectedApply reports whether c needs directory.FeatureLevelCorrectedApply.
 func (c *command) needsCorrectedApply() bool {
-	hasAction := func(arguments *lease.Arguments) bool { return arguments.Action >= lease.ActionListReleases }
+	hasAction := func(arguments *lease.Arguments) bool {
+		return arguments.Action >= lease.ActionListReleases || arguments.Lifetime != 0
+	}
 	return c.flags&hasCorrectedRules != 0 || c.hasLeaseField(hasAction, func(*cutlinev1.LeaseCheck) bool { return false })
 }
 

@@ -39,7 +39,7 @@ func (c *Cell) applyRelease(write *command, arguments *lease.Arguments, observer
 		}
 		if len(keys) > 0 && c.hasCorrectedRules {
 			evicted := c.expiry.leases.RecordRelease(leasing.ReleasedLease{
-				ID: arguments.ID, EndRevision: arguments.EndRevision, IsExpired: arguments.IsExpired,
+				ID: arguments.ID, EndRevision: arguments.EndRevision, IsExpired: arguments.IsExpired, Lifetime: arguments.Lifetime,
 			})
 			c.expiry.leases.SummarizeEvictions(c, evicted)
 		}

@@ -56,9 +56,17 @@ func (c *Cell) restartTTL(id int64, stored *storedLease, remainingTTL int64, obs
 	c.storeLease(stored, expiry, observer)
 }
 
+// setEnd makes the current revision the end of stored.
+func (c *Cell) setEnd(stored *storedLease) {
+	stored.EndRevision = c.revision
+	if c.hasCorrectedRules {
+		stored.Lifetime = lease.ClassifyLifetime(c.revision - stored.row.CreateRevision)
+	}
+}
+
 // endLease keeps a live lease as an ended one, or deletes it if no cell has to learn of its end.
 func (c *Cell) endLease(stored *storedLease, observer Observer) {
-	stored.EndRevision = c.revision
+	c.setEnd(stored)
 	if len(stored.ListRanges()) == 0 {
 		c.deleteKey(stored.key, 0, stored.IsExpired, observer)
 		return
@@ -191,7 +199,7 @@ func (c *Cell) refuseLeaseChange(write *command, code outcomeCode, id int64) Out
 func (c *Cell) revokeLease(write *command, stored *storedLease, observer Observer) Outcome {
 	isLive := stored.EndRevision == 0
 	if isLive {
-		stored.EndRevision = c.revision
+		c.setEnd(stored)
 		stored.Revoker = write.principal
 	}
 	result := &cutlinev1.Result{Row: &cutlinev1.Row{Value: stored.AppendEncoding(nil)}}

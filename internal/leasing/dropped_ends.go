@@ -31,17 +31,19 @@ func (r DroppedRevisions) extendTo(other DroppedRevisions) DroppedRevisions {
 }
 
 type regionDrops struct {
-	region lease.RegionNumber
+	region   lease.RegionNumber
+	lifetime lease.LifetimeClass
 	DroppedRevisions
 }
 
-// DroppedEnds has the DroppedRevisions of each region of leases. It is immutable.
+// DroppedEnds has the DroppedRevisions of each pair of a region and a lifetime of leases. It is immutable.
 type DroppedEnds []regionDrops
 
 // addDrops returns d with added.
 func (d DroppedEnds) addDrops(added regionDrops) DroppedEnds {
 	d = slices.Clone(d)
-	if index := slices.IndexFunc(d, func(other regionDrops) bool { return other.region == added.region }); index >= 0 {
+	hasSameClass := func(other regionDrops) bool { return other.region == added.region && other.lifetime == added.lifetime }
+	if index := slices.IndexFunc(d, hasSameClass); index >= 0 {
 		d[index].DroppedRevisions = d[index].extendTo(added.DroppedRevisions)
 		return d
 	}
@@ -49,16 +51,21 @@ func (d DroppedEnds) addDrops(added regionDrops) DroppedEnds {
 		return d
 	}
 	slices.SortStableFunc(d, func(left, right regionDrops) int { return cmp.Compare(left.LastEnd, right.LastEnd) })
-	folded := regionDrops{region: anyRegion}
+	kept := d[len(d)/2:]
 	for _, oldest := range d[:len(d)/2] {
-		folded.DroppedRevisions = folded.extendTo(oldest.DroppedRevisions)
+		oldest.region = anyRegion
+		kept = kept.addDrops(oldest)
 	}
-	return d[len(d)/2:].addDrops(folded)
+	return kept
 }
 
-// FindRevisions returns the bounds for the leases whose records are in leaseKeys.
-func (d DroppedEnds) FindRevisions(leaseKeys keyspace.Range) (found DroppedRevisions) {
+// FindRevisions returns the bounds for the leases whose records are in leaseKeys, and that have lived for at least minLifetime
+// microseconds.
+func (d DroppedEnds) FindRevisions(leaseKeys keyspace.Range, minLifetime int64) (found DroppedRevisions) {
 	for _, drops := range d {
+		if drops.lifetime.GetLimit() < minLifetime {
+			continue
+		}
 		if drops.region == anyRegion || keyspace.NewPrefixRange(drops.region.BuildPrefix()).Overlaps(leaseKeys) {
 			found = found.extendTo(drops.DroppedRevisions)
 		}
@@ -82,12 +89,12 @@ func (s *State) SummarizeEvictions(cell Cell, evicted ReleasedLeases) {
 func (s *State) summarizeEnds(evicted ReleasedLeases, mayHaveKeys func(id int64) bool) {
 	var run regionDrops
 	for index, released := range evicted {
-		run.region = lease.GetRegionNumber(released.ID)
+		run.region, run.lifetime = lease.GetRegionNumber(released.ID), released.Lifetime
 		run.LastEnd = max(run.LastEnd, released.EndRevision)
 		if mayHaveKeys(released.ID) {
 			run.LastPartialEnd = max(run.LastPartialEnd, released.EndRevision)
 		}
-		if index == len(evicted)-1 || lease.GetRegionNumber(evicted[index+1].ID) != run.region {
+		if index == len(evicted)-1 || evicted[index+1].getClass() != released.getClass() {
 			s.dropped, run = s.dropped.addDrops(run), regionDrops{}
 		}
 	}
@@ -110,7 +117,8 @@ func AppendReleases(buffer []byte, released ReleasedLeases, dropped DroppedEnds)
 		buffer = codec.AppendUint(droppedEndsMarker.AppendEncoding(buffer), uint64(len(dropped)))
 	}
 	for _, drops := range dropped {
-		buffer = codec.AppendInt(codec.AppendInt(codec.AppendUint(buffer, uint64(drops.region)), drops.LastEnd), drops.LastPartialEnd)
+		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(drops.region)), uint64(drops.lifetime))
+		buffer = codec.AppendInt(codec.AppendInt(buffer, drops.LastEnd), drops.LastPartialEnd)
 	}
 	return released.AppendEncoding(buffer)
 }
@@ -121,8 +129,8 @@ func ReadReleases(reader *codec.Reader) (released ReleasedLeases, dropped Droppe
 		return released, nil
 	}
 	for range reader.ReadCount() {
-		region := lease.RegionNumber(reader.ReadUint())
-		dropped = append(dropped, regionDrops{region, DroppedRevisions{LastEnd: reader.ReadInt(), LastPartialEnd: reader.ReadInt()}})
+		region, lifetime := lease.RegionNumber(reader.ReadUint()), lease.LifetimeClass(reader.ReadUint())
+		dropped = append(dropped, regionDrops{region, lifetime, DroppedRevisions{LastEnd: reader.ReadInt(), LastPartialEnd: reader.ReadInt()}})
 	}
 	return ReadReleasedLeases(reader), dropped
 }

@@ -29,7 +29,7 @@ func overflowReleases(state *State, partialID int64, selectID func(revision int6
 }
 
 func findDroppedRevisions(state *State, id int64) DroppedRevisions {
-	return state.GetDroppedEnds().FindRevisions(keyspace.NewKeyRange(lease.BuildKey(id)))
+	return state.GetDroppedEnds().FindRevisions(keyspace.NewKeyRange(lease.BuildKey(id)), 0)
 }
 
 func TestDroppedEndsSurviveSplitMergeAndCheckpoint(t *testing.T) {
@@ -62,5 +62,21 @@ func TestDroppedEndsCoverEachChosenID(t *testing.T) {
 		if actual := findDroppedRevisions(&state, selectID(revision)); actual.LastEnd < revision {
 			t.Fatalf("the lease that has ended at revision %d has the bounds %+v", revision, actual)
 		}
+	}
+}
+
+func TestTurnoverOfShortLeasesAffectsNoLongerLease(t *testing.T) {
+	const second, hour = 1_000_000, 3_600_000_000
+	var state, restored State
+	session := ReleasedLease{ID: lease.RegionNumber(1).NewID(0), EndRevision: 1, IsExpired: true, Lifetime: lease.ClassifyLifetime(hour)}
+	state.RecordRelease(session)
+	for revision := int64(2); revision < 2*MaxReleasedLeaseCount; revision++ {
+		short := ReleasedLease{ID: session.ID + revision, EndRevision: revision, IsExpired: true, Lifetime: lease.ClassifyLifetime(second)}
+		state.SummarizeEvictions(partialCell{}, state.RecordRelease(short))
+	}
+	restored.ReadSection(codec.NewReader(state.AppendSection(nil, state.GetFormatVersion())), state.GetFormatVersion())
+	short, longer := restored.dropped.FindRevisions(lease.Keys, second), restored.dropped.FindRevisions(lease.Keys, 2*second)
+	if restored.released[0] != session || short.LastEnd == 0 || longer.LastEnd != 0 {
+		t.Fatalf("the first end is %+v; short leases have the bounds %+v, and longer ones %+v", restored.released[0], short, longer)
 	}
 }

@@ -26,17 +26,19 @@ const releasedLeaseBytes = 24
 type ReleasedLease struct {
 	ID, EndRevision int64
 	IsExpired       bool
+	Lifetime        lease.LifetimeClass
 }
 
-// releaseClass separates the ends of a lost region from the turnover of the other regions, and expiries from the
-// revocations of locks.
+// releaseClass separates the ends of a lost region from the turnover of the other regions, expiries from the
+// revocations of locks, and long sessions from short ones.
 type releaseClass struct {
 	region    lease.RegionNumber
 	isExpired bool
+	lifetime  lease.LifetimeClass
 }
 
 func (r ReleasedLease) getClass() releaseClass {
-	return releaseClass{region: lease.GetRegionNumber(r.ID), isExpired: r.IsExpired}
+	return releaseClass{region: lease.GetRegionNumber(r.ID), isExpired: r.IsExpired, lifetime: r.Lifetime}
 }
 
 // ReleasedLeases is in the order of the deletions. Its elements are immutable, so copies share them.
@@ -110,7 +112,11 @@ func (l ReleasedLeases) AppendEncoding(buffer []byte) []byte {
 	for _, released := range l {
 		buffer = codec.AppendInt(buffer, released.ID)
 		buffer = codec.AppendInt(buffer, released.EndRevision-previousRevision)
-		buffer = codec.AppendBool(buffer, released.IsExpired)
+		kind := uint64(released.Lifetime) << 1
+		if released.IsExpired {
+			kind++
+		}
+		buffer = codec.AppendUint(buffer, kind)
 		previousRevision = released.EndRevision
 	}
 	return buffer
@@ -120,9 +126,9 @@ func (l ReleasedLeases) AppendEncoding(buffer []byte) []byte {
 func ReadReleasedLeases(reader *codec.Reader) (decoded ReleasedLeases) {
 	var released ReleasedLease
 	for range reader.ReadCount() {
-		released = ReleasedLease{
-			ID: reader.ReadInt(), EndRevision: released.EndRevision + reader.ReadInt(), IsExpired: reader.ReadBool(),
-		}
+		released = ReleasedLease{ID: reader.ReadInt(), EndRevision: released.EndRevision + reader.ReadInt()}
+		kind := reader.ReadUint()
+		released.IsExpired, released.Lifetime = kind&1 != 0, lease.LifetimeClass(kind>>1)
 		decoded = append(decoded, released)
 	}
 	return decoded

@@ -8,8 +8,9 @@
 
 **Fix.** A cell records the ID and the end of each lease whose keys it deletes (`leasing.ReleasedLeases`). After announcing a recovery to a cell, the recovered leader reads the ends in its lost interval and repeats them. Only then does it confirm renewals of the leases with keys there. It needs `FeatureLevelCorrectedApply`.
 
-**Beyond the record.** It is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region and one kind of end, and keeps the highest evicted end of each region (`leasing.DroppedEnds`).
-If that is above the start of the lost interval, the recovered leader checks each earlier lease with a range in that cell. A key from the earlier epoch proves that the lease was not released there. Any other lease gets
+**Beyond the record.** It is bounded, at 32,768 ends. Eviction takes the older half of the largest class of one region, one kind of end and one order of lifetime, so the turnover of locks displaces no session.
+The cell keeps the highest evicted end of each region and lifetime (`leasing.DroppedEnds`).
+If that is above the start of the lost interval, the recovered leader checks each earlier lease that is young enough for that lifetime, whatever its ranges. A key from the earlier epoch proves that the lease was not released there. Any other lease gets
 `MayHaveLostKeys`: its renewals take effect and are never confirmed. The search therefore ends no lease and deletes no key.
 
 A split, a merge, a failover or another recovery repeats the search, when the holders may have replaced their keys. The first confirmed renewal therefore stores `ConfirmedRevision` in its lease, and the apply of a mark ignores such a lease.
@@ -23,7 +24,7 @@ A split, a merge, a failover or another recovery repeats the search, when the ho
 | Keep each end until all replicas of its lease have it | Not built. One dead voter or mirror would make the record, and each checkpoint of the cell of the keys, grow without a bound. A removed replica or a kept checkpoint can also be a source. |
 
 **Cost.** Up to 768 KiB of memory and about 400 KiB of checkpoint state in a cell with a high turnover of leases, in cell state format 7, and 9 bytes in each lease from before a recovery. After a recovery, the first confirmed renewal takes two more round trips to the cells of its keys.
-After an eviction of a lost end, a live lease is marked too if it had deleted its keys in that cell, or had only fenced writes there. After a merge of that cell, or the eviction of a partial release, all earlier leases with a range there are.
+After an eviction of a lost end, a live lease of such an age is marked too if it has no key in that cell. After a merge of that cell, or the eviction of a partial release, all of them are.
 
 **Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs.
-`TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd` covers the eviction and each repetition of the search, and its lease `ambiguous` shows the cost.
+`TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd` covers the eviction and each repetition of the search, and `TestKnownBugSearchSelectsLiveLeaseWithoutKey` the cost.

@@ -1,7 +1,6 @@
 package leases
 
 import (
-	"slices"
 	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -31,7 +30,7 @@ type suspectedLease struct {
 
 // searchLeases continues with the leases whose records are in leaseKeys, and then calls next.
 func (d *droppedEndSearch) searchLeases(leaseKeys keyspace.Range, next func()) {
-	if d.dropped.FindRevisions(leaseKeys).LastEnd <= d.recovery.LostAfter {
+	if d.dropped.FindRevisions(leaseKeys, 0).LastEnd <= d.recovery.LostAfter {
 		next()
 		return
 	}
@@ -52,10 +51,11 @@ func (d *droppedEndSearch) searchLeases(leaseKeys keyspace.Range, next func()) {
 
 func (d *droppedEndSearch) selectSuspects(rows []*cutlinev1.Row) (suspects []suspectedLease) {
 	for _, row := range rows {
-		stored, dropped := lease.Decode(row.Value), d.dropped.FindRevisions(keyspace.NewKeyRange(row.Key))
-		lostAfter, lostThrough := d.recovery.FindLostInterval(max(row.CreateRevision, stored.FirstKeyRevision, stored.ConfirmedRevision))
-		if lostThrough == 0 || dropped.LastEnd <= lostAfter || stored.MayHaveLostKeys ||
-			!slices.ContainsFunc(stored.ListRanges(), d.cellKeys.Overlaps) {
+		// The ranges of the lease prove nothing, because the recovery may have lost one.
+		stored := lease.Decode(row.Value)
+		lostAfter, lostThrough := d.recovery.FindLostInterval(max(row.CreateRevision, stored.ConfirmedRevision))
+		dropped := d.dropped.FindRevisions(keyspace.NewKeyRange(row.Key), lostAfter-row.CreateRevision)
+		if lostThrough == 0 || dropped.LastEnd <= max(lostAfter, row.CreateRevision) || stored.MayHaveLostKeys {
 			continue
 		}
 		suspect := suspectedLease{id: row.Lease}

@@ -152,7 +152,7 @@ func (r *release) executeOperation(operation *cutlinev1.Operation, done func(*cu
 
 func (r *release) startRound(ranges []keyspace.Range, isFence bool, next func()) {
 	r.sendRound(ranges, lease.Arguments{
-		ID: r.id, EndRevision: r.ended.EndRevision, IsExpired: r.ended.IsExpired, IsFence: isFence,
+		ID: r.id, EndRevision: r.ended.EndRevision, IsExpired: r.ended.IsExpired, IsFence: isFence, Lifetime: r.ended.Lifetime,
 	}, next)
 }
 

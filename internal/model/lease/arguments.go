@@ -53,10 +53,13 @@ type Arguments struct {
 	// RemainingTTL needs directory.FeatureLevelRestoredClusters, and is encoded only if it is set. It is the time in
 	// microseconds for which a restore keeps the lease alive, instead of the whole TTL (grant, renew).
 	RemainingTTL int64
+
+	// Lifetime needs directory.FeatureLevelCorrectedApply, and is encoded only if it is set. It is that of the Lease (release).
+	Lifetime LifetimeClass
 }
 
 func (a *Arguments) hasExtendedFields() bool {
-	return a.Legacy.hasExtendedFields() || a.RemainingTTL != 0
+	return a.Legacy.hasExtendedFields() || a.RemainingTTL != 0 || a.Lifetime != 0
 }
 
 func (a *Arguments) hasCheckedFields() bool {
@@ -102,8 +105,11 @@ func (a *Arguments) Encode() []byte {
 	if a.hasExtendedFields() {
 		buffer = a.Legacy.appendExtendedFields(buffer)
 	}
-	if a.RemainingTTL != 0 {
+	if a.RemainingTTL != 0 || a.Lifetime != 0 {
 		buffer = codec.AppendInt(buffer, a.RemainingTTL)
+	}
+	if a.Lifetime != 0 {
+		buffer = codec.AppendUint(buffer, uint64(a.Lifetime))
 	}
 	return buffer
 }
@@ -140,6 +146,9 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 	}
 	if reader.HasMore() {
 		decoded.RemainingTTL = reader.ReadInt()
+	}
+	if reader.HasMore() {
+		decoded.Lifetime = LifetimeClass(reader.ReadUint())
 	}
 	return decoded, reader.Finish()
 }

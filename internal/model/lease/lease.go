@@ -154,6 +154,8 @@ type Lease struct {
 	// EndRevision is the revision at which the lease expired or was revoked, or 0 while it is live.
 	EndRevision int64
 	IsExpired   bool
+	// Lifetime is set with EndRevision, from directory.FeatureLevelCorrectedApply on.
+	Lifetime LifetimeClass
 	// Revoker is the principal that revoked the lease, and so deletes its keys.
 	Revoker uint32
 	// IsFence is set once a write was made conditional on the lease.
@@ -203,6 +205,8 @@ const (
 	// confirmationFlag announces ConfirmedRevision.
 	confirmationFlag
 	lostKeysFlag
+	// lifetimeFlag announces Lifetime.
+	lifetimeFlag
 )
 
 func selectFlag(isSet bool, flag uint64) uint64 {
@@ -220,6 +224,7 @@ func (l *Lease) encodeFlags() uint64 {
 		selectFlag(l.InvalidationRevision != 0, invalidationFlag) |
 		selectFlag(l.ConfirmedRevision != 0, confirmationFlag) |
 		selectFlag(l.MayHaveLostKeys, lostKeysFlag) |
+		selectFlag(l.Lifetime != 0, lifetimeFlag) |
 		l.Legacy.encodeFlags()
 }
 
@@ -240,6 +245,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	}
 	if l.ConfirmedRevision != 0 {
 		buffer = codec.AppendInt(buffer, l.ConfirmedRevision)
+	}
+	if l.Lifetime != 0 {
+		buffer = codec.AppendUint(buffer, uint64(l.Lifetime))
 	}
 	return append(buffer, l.encodedRanges...)
 }
@@ -267,6 +275,9 @@ func Decode(value []byte) Lease {
 	}
 	if flags&confirmationFlag != 0 {
 		decoded.ConfirmedRevision = reader.ReadInt()
+	}
+	if flags&lifetimeFlag != 0 {
+		decoded.Lifetime = LifetimeClass(reader.ReadUint())
 	}
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded

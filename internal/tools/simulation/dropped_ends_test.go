@@ -15,49 +15,62 @@ import (
 	"github.com/muralto/cutline/internal/node"
 )
 
-// releaseLeases grants leaseCount leases through store, gives each a key in s.cell, and revokes them.
-func (s *scenario) releaseLeases(store *leaseStore, leaseCount int) {
+// runConcurrently calls start for each index below count, 256 at a time, and returns once each has called done.
+func (s *scenario) runConcurrently(count int, start func(index int, done func())) {
 	const concurrency = 256
-	startedCount, releasedCount := 0, 0
-	var startLease func()
-	revokeLease := func(id int64) {
-		Request(store.nodes[0], 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.WriteResponse, error)) {
-			running.Leases.RevokeLease(leases.Caller{}, &cutlinev1.RevokeLeaseRequest{Id: id}, attemptTimeout, respond)
-		}, func(_ *cutlinev1.WriteResponse, err error) {
-			s.requireSuccess(err)
-			releasedCount++
-			startLease()
-		})
+	startedCount, finishedCount := 0, 0
+	var startNext func()
+	startNext = func() {
+		if startedCount++; startedCount <= count {
+			start(startedCount-1, func() {
+				finishedCount++
+				startNext()
+			})
+		}
 	}
-	var putKey func(id int64)
-	putKey = func(id int64) {
+	for range concurrency {
+		startNext()
+	}
+	s.WaitUntil(5*time.Minute, "the calls have ended", func() bool { return finishedCount == count })
+}
+
+// grantLeasesWithKeys grants leaseCount leases through store, and gives each a key in s.cell.
+func (s *scenario) grantLeasesWithKeys(store *leaseStore, leaseCount int, ttl time.Duration) (ids []int64) {
+	var putKey func(id int64, done func())
+	putKey = func(id int64, done func()) {
 		put := &cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.cell, fmt.Sprint(id))), Lease: id}
 		operation, _ := put.BuildTxn().BuildOperation()
 		store.prepareOperation(operation)
 		store.startAttempt(operation, 1, func(result *cutlinev1.Result) {
 			if result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
-				putKey(id)
+				putKey(id, done)
 				return
 			}
 			s.require(result.Error == nil, "the put has failed: %v", result.Error)
-			revokeLease(id)
+			done()
 		})
 	}
-	startLease = func() {
-		if startedCount++; startedCount > leaseCount {
-			return
-		}
+	s.runConcurrently(leaseCount, func(_ int, done func()) {
 		Request(store.nodes[0], 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Lease, error)) {
-			running.Leases.GrantLease(leases.Caller{}, &cutlinev1.GrantLeaseRequest{TtlMs: 60_000}, attemptTimeout, respond)
+			running.Leases.GrantLease(leases.Caller{}, &cutlinev1.GrantLeaseRequest{TtlMs: uint64(ttl.Milliseconds())}, attemptTimeout, respond)
 		}, func(granted *cutlinev1.Lease, err error) {
 			s.requireSuccess(err)
-			putKey(granted.Id)
+			ids = append(ids, granted.Id)
+			putKey(granted.Id, done)
 		})
-	}
-	for range concurrency {
-		startLease()
-	}
-	s.WaitUntil(5*time.Minute, "the leases are released", func() bool { return releasedCount == leaseCount })
+	})
+	return ids
+}
+
+func (s *scenario) revokeLeases(store *leaseStore, ids []int64) {
+	s.runConcurrently(len(ids), func(index int, done func()) {
+		Request(store.nodes[0], 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.WriteResponse, error)) {
+			running.Leases.RevokeLease(leases.Caller{}, &cutlinev1.RevokeLeaseRequest{Id: ids[index]}, attemptTimeout, respond)
+		}, func(_ *cutlinev1.WriteResponse, err error) {
+			s.requireSuccess(err)
+			done()
+		})
+	})
 }
 
 // The data cell of the lost region stays unavailable, so each split, failover and recovery repeats the search.
@@ -71,36 +84,40 @@ func TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd(t *testing.T) {
 		s.StopLoad()
 		s.cell = s.Initial.Cells[0]
 		lost, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
-		ids, otherKey := map[string]int64{"keyless": lost.requireLease(ttl)}, formatLeasedKey(s.Initial.Cells[s.config.CellsPerRegion], "other")
-		for _, name := range []string{"ended", "ambiguous", "rewritten", "deleted"} {
+		ids, otherKey := map[string]int64{}, formatLeasedKey(s.Initial.Cells[s.config.CellsPerRegion], "other")
+		for _, name := range []string{"ended", "rewritten", "deleted"} {
 			ids[name] = lost.requireLease(ttl)
 			lost.requirePut(formatLeasedKey(s.cell, name), &cutlinev1.PutRequest{Lease: ids[name]})
 		}
+		ids["ambiguous"], ids["attached late"] = lost.requireLease(ttl), lost.requireLease(ttl)
 		lost.requirePut(otherKey, &cutlinev1.PutRequest{Lease: ids["ambiguous"]})
-		lost.requirePut(formatLeasedKey(s.cell, "ambiguous"), &cutlinev1.PutRequest{})
 		s.Scheduler.RunFor(time.Second)
 		s.blockLinks(lost.nodes, holder.nodes)
+		lost.requirePut(formatLeasedKey(s.cell, "late"), &cutlinev1.PutRequest{Lease: ids["attached late"]})
+		otherIDs := s.grantLeasesWithKeys(lost, leasing.MaxReleasedLeaseCount, ttl)
+		// All lifetimes are then in the class from 67 s to 268 s.
+		s.Scheduler.RunFor(70 * time.Second)
 		s.requireSuccess(lost.RevokeLease(ids["ended"]))
-		s.releaseLeases(lost, leasing.MaxReleasedLeaseCount)
+		s.requireSuccess(lost.RevokeLease(ids["attached late"]))
+		s.revokeLeases(lost, otherIDs)
 		for _, victim := range lost.nodes {
 			victim.Destroy()
 		}
 		s.RecoverGroups(newPrefixRecovery(string(lease.BuildKey(ids["ended"]))), holder.nodes...)
 		checkRenewals := func() {
-			for _, name := range []string{"ended", "ambiguous"} {
+			for _, name := range []string{"ended", "attached late", "ambiguous"} {
 				s.WaitUntil(RecoveryTimeout, "the lease is marked", func() bool {
 					err := holder.RenewLease(ids[name])
 					s.require(err != nil, "the renewal of the lease %q is confirmed", name)
 					return strings.Contains(err.Error(), "may have lost keys")
 				})
 			}
-			for _, name := range []string{"keyless", "rewritten", "deleted"} {
+			for _, name := range []string{"rewritten", "deleted"} {
 				s.WaitUntil(RecoveryTimeout, "the lease "+name+" is renewed", func() bool { return holder.RenewLease(ids[name]) == nil })
 			}
 			s.requireSuccess(holder.GetKey(otherKey))
 		}
 		checkRenewals()
-		holder.requirePut(formatLeasedKey(s.cell, "keyless"), &cutlinev1.PutRequest{Lease: ids["keyless"]})
 		holder.requirePut(formatLeasedKey(s.cell, "rewritten"), &cutlinev1.PutRequest{Lease: ids["rewritten"]})
 		holder.requirePut(formatLeasedKey(s.cell, "deleted"), &cutlinev1.PutRequest{})
 		splitKey := formatLeasedKey(s.cell, "f")
