@@ -15,6 +15,9 @@ import (
 // deferralWarningDelay exceeds the time in which running voters reply after a start.
 const deferralWarningDelay = 5 * time.Second
 
+// relayedQueryInterval limits the queries through relays, which are not batched.
+const relayedQueryInterval = 250 * time.Millisecond
+
 // admission enforces I10: a replica that has lost acknowledged entries or votes never votes or acknowledges
 // under its old ID.
 //
@@ -25,7 +28,8 @@ const deferralWarningDelay = 5 * time.Second
 //  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
 //     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
 //     (package peer), so each reply vouches for the disk. The other witnesses of the node must have answered or
-//     timed out too, because they may have seen more than that majority.
+//     timed out too, because they may have seen more than that majority. A voter that has replied relays the query to
+//     one without a link, which checks the disk in the same way.
 //  2. A disk that is known to be a copy may be outdated although a majority has seen nothing newer: in the
 //     example, only A has seen the acknowledgement of entry 20. Such a replica needs a reply from every voter.
 //  3. It then takes the highest term among the replies with its vote already spent, and neither supports a
@@ -58,6 +62,8 @@ type admission struct {
 	// isSuspect selects rules 2 and 3.
 	isSuspect bool
 	witnesses []witness
+	// nextRelayedQueryAt is an elapsed time.
+	nextRelayedQueryAt time.Duration
 	// highestTerm and bestEntry are the maxima of the replies.
 	highestTerm uint64
 	bestEntry   entryID
@@ -164,6 +170,28 @@ func (a *admission) handleTick(now time.Duration) {
 		for _, queried := range a.witnesses {
 			if queried.replica != g.replicaID {
 				g.sendControl(queried.replica, admissionQuery{startID: g.host.config.Endpoint.GetStartID()})
+			}
+		}
+		a.sendRelayedQueries(now)
+	}
+}
+
+// sendRelayedQueries asks the unreachable witnesses through those that have replied, while those are no majority.
+func (a *admission) sendRelayedQueries(now time.Duration) {
+	g := a.group
+	hasReplied := func(voter directory.ReplicaID) bool { return a.addWitness(voter).hasReplied }
+	if a.isSuspect || now < a.nextRelayedQueryAt || g.changes.getNewestMembership().HasQuorum(hasReplied) {
+		return
+	}
+	a.nextRelayedQueryAt = now + relayedQueryInterval
+	for _, relay := range a.witnesses {
+		if !relay.hasReplied || relay.replica == g.replicaID {
+			continue
+		}
+		query := admissionQuery{startID: g.host.config.Endpoint.GetStartID(), relay: relay.replica.GetNode()}
+		for _, queried := range a.witnesses {
+			if !queried.hasReplied && !g.isLive(queried.replica) {
+				g.sendControlThroughRelay(query.relay, queried.replica, query)
 			}
 		}
 	}
@@ -318,7 +346,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 	}
 	sendReply := func() {
 		if !g.fence.isFenced() {
-			g.sendControl(sender, reply)
+			g.sendControlThroughRelay(query.relay, sender, reply)
 		}
 	}
 	if g.pendingWriteCount == 0 {

@@ -45,6 +45,8 @@ type checkpointOffer struct {
 type admissionQuery struct {
 	// startID is the result of peer.Endpoint.GetStartID on the sender. The encoding omits 0.
 	startID uint64
+	// relay is the node that passes on the query and its reply, or 0. It needs a startID, and the encoding omits 0.
+	relay directory.NodeID
 }
 
 // admissionReply holds the state of its sender, and vouches for the disk of its recipient.
@@ -119,7 +121,12 @@ func (m checkpointOffer) appendTo(buffer []byte) []byte {
 	return appendUints(buffer, m.term, m.entry.term, m.entry.index)
 }
 
-func (m admissionQuery) appendTo(buffer []byte) []byte { return appendStartID(buffer, m.startID) }
+func (m admissionQuery) appendTo(buffer []byte) []byte {
+	if m.relay != 0 {
+		return appendUints(buffer, m.startID, uint64(m.relay))
+	}
+	return appendStartID(buffer, m.startID)
+}
 
 func (m admissionReply) appendTo(buffer []byte) []byte {
 	buffer = m.membership.AppendTo(appendUints(buffer, m.term, m.lastEntry.term, m.lastEntry.index))
@@ -195,7 +202,11 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 	case kindCheckpointOffer:
 		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}
 	case kindAdmissionQuery:
-		return admissionQuery{startID: readStartID(reader)}
+		query := admissionQuery{startID: readStartID(reader)}
+		if reader.HasMore() {
+			query.relay = directory.NodeID(reader.ReadUint())
+		}
+		return query
 	case kindAdmissionReply:
 		return admissionReply{
 			term: reader.ReadUint(), lastEntry: readEntryID(reader), membership: directory.ReadMembership(reader),

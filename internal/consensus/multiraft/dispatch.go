@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 )
 
 // This file passes the events of a group to its parts and to the library, and translates between the messages
@@ -169,4 +170,14 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 
 func (g *Group) sendControl(recipient directory.ReplicaID, control controlMessage) {
 	g.loop.sendControl(address{group: g.id, sender: g.replicaID, recipient: recipient}, control)
+}
+
+// sendControlThroughRelay is sendControl by way of relay, unless that is 0.
+func (g *Group) sendControlThroughRelay(relay directory.NodeID, recipient directory.ReplicaID, control controlMessage) {
+	if relay == 0 {
+		g.sendControl(recipient, control)
+		return
+	}
+	encoded := appendControlMessage(nil, address{group: g.id, sender: g.replicaID, recipient: recipient}, control)
+	g.host.config.Endpoint.SendThroughRelay(relay, recipient.GetNode(), peer.KindGroup, encoded)
 }

@@ -230,9 +230,10 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	if err := h.removeUnusedStores(usedStores); err != nil {
 		return nil, err
 	}
-	config.Endpoint.Subscribe(peer.KindVotes, func(from directory.NodeID, payload []byte) {
-		h.distributeMessages(from, payload, nil)
-	})
+	// A KindGroup message bypasses the ports only if it is relayed.
+	for _, kind := range []peer.Kind{peer.KindVotes, peer.KindGroup} {
+		config.Endpoint.Subscribe(kind, func(from directory.NodeID, payload []byte) { h.distributeMessages(from, payload, nil) })
+	}
 	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
 		for _, each := range h.loops {
 			each.executor.Post(func() { each.handlePeerLoss(node) })

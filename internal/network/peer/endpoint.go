@@ -133,6 +133,7 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.Subscribe(kindChannelFailure, e.handleChannelFailureReport)
 	e.Subscribe(kindRequest, e.handleRequest)
 	e.Subscribe(kindResponse, e.handleResponse)
+	e.Subscribe(kindRelayed, e.handleRelayedMessage)
 	e.Serve(MethodRelay, e.serveRelay)
 	e.addPorts(RoleConsensus, config.Loops.Consensus)
 	e.addPorts(RoleClient, config.Loops.Client)
@@ -212,6 +213,11 @@ func GetKind(header []byte) Kind {
 
 // HandleMessage implements transport.Handler.
 func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller executor.Loop) {
+	e.receiveMessage(from, 0, message, caller)
+}
+
+// receiveMessage handles a message that has come through relay, or directly if that is 0.
+func (e *Endpoint) receiveMessage(from, relay directory.NodeID, message []byte, caller executor.Loop) {
 	if len(message) < headerBytes || GetKind(message) >= kindCount {
 		return
 	}
@@ -223,7 +229,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 	switch {
 	case !isAccepted:
 	case kind == kindChallenge:
-		e.handleChallenge(sender, payload)
+		e.handleChallenge(sender, relay, payload)
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
 	case kind == kindStampQuery:
@@ -233,7 +239,10 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 	case kind == kindDirectory:
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(slices.Clone(payload))
-	case e.witnessStamp(sender, stamp):
+	case !e.witnessStamp(sender, relay, stamp):
+	case relay != 0:
+		e.deliverMessage(from, kind, payload)
+	default:
 		if (kind == kindResponse || kind == KindForwardReply) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}

@@ -32,6 +32,7 @@ const (
 	kindChannelProbe
 	// kindDirectoryQuery has no subscriber, and always has recoveryIDFlag.
 	kindDirectoryQuery
+	kindRelayed
 	kindCount
 )
 

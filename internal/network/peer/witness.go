@@ -109,8 +109,8 @@ func (e *Endpoint) HasRestartedWithin(node directory.NodeID, interval time.Durat
 	return known.restartedAt != 0 && e.config.Clock.GetElapsed()-known.restartedAt <= interval
 }
 
-// witnessStamp records stamp, and reports whether its message may be delivered.
-func (e *Endpoint) witnessStamp(sender *peerState, stamp Stamp) bool {
+// witnessStamp records stamp, and reports whether its message may be delivered. relay is that of the message, or 0.
+func (e *Endpoint) witnessStamp(sender *peerState, relay directory.NodeID, stamp Stamp) bool {
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
 	if sender.acceptedStartID == 0 || sender.acceptedStartID == stamp.StartID {
@@ -119,7 +119,7 @@ func (e *Endpoint) witnessStamp(sender *peerState, stamp Stamp) bool {
 	}
 	if now := e.config.Clock.GetElapsed(); now >= sender.nextChallengeAt {
 		sender.nextChallengeAt = now + challengeInterval
-		e.Send(sender.id, kindChallenge, sender.stamp.appendTo(nil))
+		e.SendThroughRelay(relay, sender.id, kindChallenge, sender.stamp.appendTo(nil))
 	}
 	return false
 }
@@ -132,11 +132,11 @@ func (s *witnessState) acceptStamp(stamp Stamp) {
 	}
 }
 
-func (e *Endpoint) handleChallenge(sender *peerState, payload []byte) {
+func (e *Endpoint) handleChallenge(sender *peerState, relay directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	seen := readStamp(reader)
 	if reader.Finish() == nil && e.checkStamp(sender.id, seen) {
-		e.Send(sender.id, kindProof, payload)
+		e.SendThroughRelay(relay, sender.id, kindProof, payload)
 		// sender has dropped the messages of this start. A forwarded request would wait for its whole timeout.
 		e.config.Loop.Post(func() { e.notifyLoss(sender.id) })
 	}
