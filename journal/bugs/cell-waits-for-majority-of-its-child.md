@@ -18,7 +18,7 @@ A child without a checkpoint goes on in the same way without its own children. I
 **Rejected.** Installing the copy alone deletes this node's only copy of the keys of the child. Keeping only the checkpoint omits the writes in the log after it.
 
 **Cost.** The parent is unavailable for those 3 s. The child later copies all its files, instead of building on those of the parent. The old checkpoint takes space until then, and until an operator
-deletes it if any recovery has run meanwhile. A recovery prefers a running ancestor, such as a mirror that has missed the split too, even if the kept checkpoint is more recent.
+deletes it if any recovery has run meanwhile, or the node has abandoned that disk ID. A recovery prefers a running ancestor, such as a mirror that has missed the split too, even if the kept checkpoint is more recent.
 The fix needs the feature level of 0.5, below which a recovery reads no kept checkpoint.
 
 **Tests.** `missed_children_test.go` of the simulation, with a power loss at each disk operation of the replacement. The invariant `checkSavedChildren` accepts a log file with its store in place of a saved child.

@@ -15,4 +15,7 @@ The argument assumes that the two regions have only each other. A third region c
 isolates both has the same window. The new region now continues alone once one of its voters has the last step in its log (see `leader-loss-after-replacement.md`), instead of once it knows that step
 to be committed. The barrier before that step adds one commit, so the length of the window is about the same.
 
+The old region could cancel joint consensus alone until it has voted for a new voter, as the coordinator of a merge does before its commit. That would shorten the window and not remove it. It gives joint
+consensus a second successor, which the early exit in `joint_exit.go` rules out, so it was not attempted.
+
 **Test.** `TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable`.
