@@ -18,7 +18,9 @@ No bound on the vote can avoid the offset: the revision of the transaction follo
 
 **Failed attempt.** Repeating the Decide only within the call passed in the simulation. On real nodes it failed from an offset of 3 s, because the first attempts of the Go client last 1 to 2 s, and each started the wait anew.
 
-**Cost.** Such a recovery takes 5 s longer. The keys of a transaction stay locked for the offset minus 1 s. A read-only transaction stores no response, so it still needs one attempt that lasts that long.
+**Cost.** Such a recovery takes 5 s longer. The keys of a transaction stay locked for the offset minus 1 s.
+
+**Still open.** A read-only transaction stores no response, so it needs one attempt that lasts that long (`TestKnownBugShortCallsOfReadOnlyTxnFailWhileVoteIsAhead`). At an offset of 4.5 s it failed with a timeout of 10 s, and passed with one of 30 s.
 
 **Test.** `TestTxnsCommitAtClockOffsetBelowSkewLimit`, `TestShortCallsCommitTxnOnceWhileVoteIsAhead`, `TestKeysAreUnlockedAfterCoordinatorFailsWhileVoteIsAhead` and
 `TestLostIntervalOfPartIncludesTxnOfHomeThatIsAhead`. `TestOnlyCorrectedHomeAcceptsVoteFromRegionThatIsBehind` covers old logs. On real nodes, all 14 writes passed at offsets of 3 and 4.8 s, in at most 4.3 s.

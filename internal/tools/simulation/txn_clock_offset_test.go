@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/cell"
 )
 
@@ -51,6 +52,21 @@ func TestShortCallsCommitTxnOnceWhileVoteIsAhead(t *testing.T) {
 		s.Scheduler.RunFor(10 * time.Second)
 		s.waitForCleanup()
 		s.requireCounters("1", failoverTimeout)
+	})
+}
+
+// It stores no response, so each call starts the wait of the home anew.
+func TestKnownBugShortCallsOfReadOnlyTxnFailWhileVoteIsAhead(t *testing.T) {
+	runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+		s.moveRegionTime(4700*time.Millisecond, s.partNodes)
+		s.Scheduler.RunFor(time.Second)
+		operation, _ := client.Txn{Then: []client.Op{client.OpGet(s.homeKey), client.OpGet(s.partKey)}}.BuildOperation()
+		for range 2 {
+			failure := s.executeUnrecorded(s.homeNodes[0], operation.CloneVT(), 3*time.Second).Error
+			s.require(failure != nil, "a short call has succeeded")
+		}
+		failure := s.executeUnrecorded(s.homeNodes[0], operation, 10*time.Second).Error
+		s.require(failure == nil, "the long call ended with %v", failure)
 	})
 }
 
