@@ -218,3 +218,30 @@ func TestLeaseIsRenewedDuringStepsAfterRecovery(t *testing.T) {
 	// A renewal must not make the revisions from before the recovery readable.
 	h.requireStatus(namespace.StatusDiscontinued, newEtcdRange(0))
 }
+
+// A read that has started before the deletion, or during it, continues from the snapshot of its first response.
+func TestCompactionDuringNamespaceStepsChangesNoEarlierSnapshot(t *testing.T) {
+	h := newRecordingHarness(t, 1)
+	h.putNumberedKeys(4)
+	floor := h.execute(newEtcdTxn(newEtcdPut("a", "", 0))).Revision
+	h.now += 60_000_000
+	h.execute(newEtcdTxn(newEtcdDelete("k")))
+	readRevision := h.cell.GetRevision()
+	if !h.execute(&namespace.Request{Kind: namespace.KindCompact, Revision: floor}).HasMore {
+		t.Error("the compaction reports no further step")
+	}
+	h.requireStatus(namespace.StatusCompacted, newEtcdRange(floor-1))
+	for h.cell.HasIntents() {
+		h.execute(&namespace.Request{Kind: namespace.KindPurge})
+	}
+	h.execute(&namespace.Request{Kind: namespace.KindPurge})
+	scan := &namespace.Request{Kind: namespace.KindScan, Scan: namespace.Scan{Snapshot: namespace.Position{Revision: floor - 1}}}
+	h.requireStatus(namespace.StatusCompacted, scan)
+
+	rows := h.readSnapshot(readRevision)
+	h.cell = newRecordingHarness(t, 1).cell
+	for _, row := range rows {
+		h.cell.LoadRecord(&row)
+	}
+	h.execute(scan)
+}

@@ -52,7 +52,8 @@ func (e *editor) purgeEvents(budgetBytes int64) (hasMore bool) {
 			if !e.isPurgeDue(event.position.Revision, event.age) {
 				return false
 			}
-			if purgedCount == maxPurgeCount || e.state.historyBytes <= targetBytes {
+			// Under an intent, the purge would get the cell revision of the first step, and change the snapshots of running reads.
+			if purgedCount == maxPurgeCount || e.state.historyBytes <= targetBytes || e.store.HasIntent() {
 				return true
 			}
 			e.purgeEvent(event.position, event.key)
