@@ -178,11 +178,16 @@ func TestPartitionedExportResumesFromCheckpoint(t *testing.T) {
 	}
 }
 
-func TestSQLiteExampleIsExactAcrossKills(t *testing.T) {
-	t.Parallel()
+func requireSQLite(t *testing.T) {
+	t.Helper()
 	if err := exec.Command("python3", "-c", "import sqlite3").Run(); err != nil {
 		t.Skipf("the example needs python3 with sqlite3: %v", err)
 	}
+}
+
+func TestSQLiteExampleIsExactAcrossKills(t *testing.T) {
+	t.Parallel()
+	requireSQLite(t)
 	c := startCluster(t, devcluster.Config{})
 	stopWrites, databasePath := c.startExportedWrites(), filepath.Join(t.TempDir(), "changes.db")
 	startLoaders := func(flags ...string) (loaders []*exec.Cmd) {
@@ -232,4 +237,38 @@ func TestSQLiteExampleIsExactAcrossKills(t *testing.T) {
 	requireEqual(t, "the end of another count from an earlier cut", fmt.Sprint(runLoader("1")), "exit status 1")
 	requireNoError(t, runLoader(lastCut))
 	requireEqual(t, "the writes after the change of the count", fmt.Sprint(listLoaded()), fmt.Sprint(expected))
+}
+
+// The cuts of each new cluster are numbered from 1.
+func TestSQLiteExampleRefusesAnotherCluster(t *testing.T) {
+	t.Parallel()
+	requireSQLite(t)
+	databasePath := filepath.Join(t.TempDir(), "changes.db")
+	runLoader := func(c *testCluster, partition string, toCut uint64) error {
+		return c.newClientProcess("python3", "../examples/sqlite/load_changes.py", databasePath, "e/",
+			"--partition", partition, "--to-cut", fmt.Sprint(toCut)).Run()
+	}
+	writeKey := func(c *testCluster) (cutNumber uint64) {
+		revision, err := c.client.Put(t.Context(), "e/0", nil)
+		requireNoError(t, err)
+		cut, err := c.client.WaitForCut(t.Context(), "e/0", revision)
+		requireNoError(t, err)
+		return cut.Number
+	}
+	source, other := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
+	loadedCut := writeKey(source)
+	requireNoError(t, runLoader(source, "0/2", loadedCut))
+	loaded, err := os.ReadFile(databasePath)
+	requireNoError(t, err)
+	otherCut := writeKey(other)
+	for otherCut <= loadedCut {
+		otherCut = writeKey(other)
+	}
+	for _, partition := range []string{"0/2", "1/2"} {
+		requireEqual(t, "the end of the loader of "+partition, fmt.Sprint(runLoader(other, partition, otherCut)), "exit status 1")
+	}
+	current, err := os.ReadFile(databasePath)
+	requireNoError(t, err)
+	requireEqual(t, "whether the database is unchanged", slices.Equal(current, loaded), true)
+	requireNoError(t, runLoader(source, "0/2", writeKey(source)))
 }

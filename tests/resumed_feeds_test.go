@@ -92,5 +92,5 @@ func TestResumedChangesCommandMarksEndOfCut(t *testing.T) {
 	})
 	result := c.runCommand("changes", "usage/", "--resume-token", base64.StdEncoding.EncodeToString(token),
 		"--to-cut", strconv.FormatUint(cut.Number, 10), "--skip-empty-cuts").requireExitCode(t, 0)
-	requireEqual(t, "output", result.stdout, fmt.Sprintf(`{"type":"end_of_cut","cut":%d}`+"\n", cut.Number))
+	requireEqual(t, "output", result.stdout, fmt.Sprintf(`{"type":"end_of_cut","cut":%d,"cluster_id":%q}`+"\n", cut.Number, local.GetClusterID()))
 }

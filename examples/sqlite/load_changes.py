@@ -7,6 +7,7 @@ It needs `cutline` on PATH, which reads CUTLINE_ENDPOINTS and the other variable
 each partition; they may share a database.
 
 Each transaction stores whole cuts and the number of the last one, and a restart continues after that cut.
+The database also stores the ID of the cluster, because another cluster has other writes under the same cut numbers.
 `cutline changes --checkpoint` cannot do that here, because it does not know what the reader of its pipe has committed.
 """
 
@@ -23,6 +24,7 @@ COMMIT_INTERVAL_SECONDS = 0.2
 # Writes wait in a temporary table, which SQLite spills to disk, so a cut may exceed the memory.
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS progress (prefix, partition, cut, PRIMARY KEY (prefix, partition));
+CREATE TABLE IF NOT EXISTS sources (prefix PRIMARY KEY, cluster_id);
 CREATE TABLE IF NOT EXISTS changes (cut, revision, type, key, value, principal);
 CREATE TEMPORARY TABLE pending AS SELECT * FROM changes LIMIT 0;
 """
@@ -71,12 +73,23 @@ def change_partition_count(database: sqlite3.Connection, arguments: argparse.Nam
             database.executemany("INSERT INTO progress VALUES (?, ?, ?)", rows)
 
 
-def commit_cuts(database: sqlite3.Connection, arguments: argparse.Namespace, committed_cut: int, last_cut: int) -> None:
+def check_cluster(database: sqlite3.Connection, prefix: str, cluster_id: str) -> None:
+    """Stores cluster_id as the source of prefix, and exits if that already has another."""
+    database.execute("INSERT OR IGNORE INTO sources VALUES (?, ?)", (prefix, cluster_id))
+    (expected_id,) = database.execute("SELECT cluster_id FROM sources WHERE prefix = ?", (prefix,)).fetchone()
+    if cluster_id != expected_id:
+        sys.exit(f"the database has the writes to {prefix!r} of cluster {expected_id}; load cluster {cluster_id} into a new one")
+
+
+def commit_cuts(
+    database: sqlite3.Connection, arguments: argparse.Namespace, cluster_id: str, committed_cut: int, last_cut: int
+) -> None:
     """Moves the pending writes through last_cut to the table changes."""
     feed = (arguments.prefix, arguments.partition)
     with database:
         # This takes the write lock, so the progress cannot change after its check.
         database.execute("INSERT OR IGNORE INTO progress VALUES (?, ?, ?)", (*feed, committed_cut))
+        check_cluster(database, arguments.prefix, cluster_id)
         if load_progress(database, arguments) != committed_cut:
             sys.exit(f"another process is loading partition {arguments.partition}")
         database.execute("UPDATE progress SET cut = ? WHERE prefix = ? AND partition = ?", (last_cut, *feed))
@@ -103,14 +116,14 @@ def main() -> int:
                 row = (change["cut"], change["revision"], change["type"], key, value, change["principal"])
                 database.execute("INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?)", row)
                 continue
-            completed_cut = change["cut"]
+            completed_cut, cluster_id = change["cut"], change["cluster_id"]
             if time.monotonic() >= next_commit_time:
-                commit_cuts(database, arguments, committed_cut, completed_cut)
+                commit_cuts(database, arguments, cluster_id, committed_cut, completed_cut)
                 committed_cut = completed_cut
                 next_commit_time = time.monotonic() + COMMIT_INTERVAL_SECONDS
     # A start that the cluster has refused, such as an expired cut, must not be stored.
     if completed_cut != committed_cut:
-        commit_cuts(database, arguments, committed_cut, completed_cut)
+        commit_cuts(database, arguments, cluster_id, committed_cut, completed_cut)
     return feed.returncode
 
 

@@ -75,7 +75,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 		open := func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
 			return store.Changes(ctx, keys, c.feed)
 		}
-		return c.printBatches(ctx, open, func(uint64) error { return nil })
+		return c.printBatches(ctx, store, open, func(uint64) error { return nil })
 	})
 	return command
 }
@@ -93,7 +93,7 @@ func (c *changesCommand) setPartition(text string) error {
 
 // printBatches calls handleFlush after it has written each batch.
 func (c *changesCommand) printBatches(
-	ctx context.Context, open func(context.Context) iter.Seq2[client.ChangeBatch, error],
+	ctx context.Context, store *client.Client, open func(context.Context) iter.Seq2[client.ChangeBatch, error],
 	handleFlush func(completedCut uint64) error,
 ) error {
 	printer, isFirst := c.options.newChangePrinter(), true
@@ -106,6 +106,7 @@ func (c *changesCommand) printBatches(
 			isFirst = false
 			printer.completedCut = batch.CompletedCut
 			printer.hasChanges = batch.Incomplete
+			printer.clusterField = appendJSONBytes(nil, "cluster_id", store.GetClusterID())
 			c.printStart(printer.writer, batch.CompletedCut)
 		}
 		for index := range batch.Changes {
@@ -163,7 +164,7 @@ func (c *changesCommand) printWithCheckpoint(ctx context.Context, store *client.
 		// The last one follows an interrupt.
 		return feed.SaveCheckpoint(context.WithoutCancel(ctx), completedCut)
 	}
-	err = c.printBatches(ctx, feed.Changes, func(completedCut uint64) error {
+	err = c.printBatches(ctx, store, feed.Changes, func(completedCut uint64) error {
 		unsavedCut = &completedCut
 		if time.Since(savedAt) < checkpointInterval {
 			return nil

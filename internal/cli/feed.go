@@ -132,6 +132,8 @@ type changePrinter struct {
 	completedCut               uint64
 	hasChanges, marksEmptyCuts bool
 	resumeToken                []byte
+	// clusterField is the JSON field of a marker that names the cluster. Each new cluster numbers its cuts from 1.
+	clusterField []byte
 }
 
 func (o *globalOptions) newChangePrinter() *changePrinter {
@@ -183,13 +185,13 @@ func (p *changePrinter) printChange(change *client.Change) {
 
 // completeCuts prints the markers through cut.
 func (p *changePrinter) completeCuts(cut uint64) {
-	format := "%d\tend of cut\n"
-	if p.options.isJSON() {
-		format = `{"type":"end_of_cut","cut":%d}` + "\n"
-	}
 	for ; p.completedCut < cut && (p.hasChanges || p.marksEmptyCuts); p.hasChanges = false {
 		p.completedCut++
-		fmt.Fprintf(p.writer, format, p.completedCut)
+		if p.options.isJSON() {
+			fmt.Fprintf(p.writer, `{"type":"end_of_cut","cut":%d,%s}`+"\n", p.completedCut, p.clusterField)
+		} else {
+			fmt.Fprintf(p.writer, "%d\tend of cut\n", p.completedCut)
+		}
 	}
 	p.completedCut = max(p.completedCut, cut)
 }
