@@ -8,8 +8,10 @@
 
 **Failed attempt.** Counting every restart since that apply also moved deadlines when a follower had returned before the leader failed. `TestFailoversWithinRegionMoveNoDeadline` showed that.
 
-**Still open.** On real nodes, one of 36 restarts after this fix left a deadline unmoved. The cause is unknown. The test passes with 700 seeds, so no deterministic test shows that case.
+**A second cause.** On real nodes, one of 36 restarts still left a deadline unmoved. Restarts with random downtimes, pauses and disk stalls showed that in 2 of 800 simulated runs.
+The survivor had learned of the restart of the follower before the silence of its leader timed out, so the restart seemed to precede the loss. On a busy node that timeout is up to 1 s.
+The loss now dates from the last message of that leader, and all 800 pass. The real run left no trace that could confirm this cause, and was not repeated.
 
-**Cost.** None measured.
+**Cost.** If a follower and then the leader restart between two heartbeats of an idle cell, deadlines can move by that interval although a majority always ran.
 
-**Test.** `TestRestartOfLeaderAndFollowerMovesDeadlines`, of whose seeds two failed.
+**Tests.** `TestRestartOfLeaderAndFollowerMovesDeadlines` and `TestRestartBeforeDetectionOfLostLeaderMovesDeadlines`. Two seeds of each failed without its fix.

@@ -56,9 +56,9 @@ type election struct {
 	wonCount atomic.Uint64
 
 	lastLeaderContact time.Duration
-	// leaderLostAt is the end of the last time in which this replica knew a leader. hasLeader is set during such a time.
+	// knownLeader is the last argument of handleLeaderChange, and leaderLostAt the result of GetLeaderLossTime.
+	knownLeader  directory.ReplicaID
 	leaderLostAt time.Duration
-	hasLeader    bool
 	// campaignCount counts the campaigns of this replica since a leader was last known.
 	campaignCount int
 	// segmentDeadlines holds the timeout of each outstanding logRequest (log_fetch.go).
@@ -94,18 +94,33 @@ func (g *Group) getTiming() *timing {
 // transfer or a split. It is safe for concurrent use.
 func (g *Group) GetWonElectionCount() uint64 { return g.election.wonCount.Load() }
 
-// GetLeaderLossTime returns the elapsed time at which this replica has last lost or changed its leader, or 0.
+// GetLeaderLossTime returns the last elapsed time at which the previous leader of this replica is known to have run, or 0.
 func (g *Group) GetLeaderLossTime() time.Duration { return g.election.leaderLostAt }
 
 // recordNewTerm precedes the handleLeaderChange of each new term.
 func (e *election) recordNewTerm() { e.leaderlessTermCount++ }
 
+// getLeaderActivityTime returns when knownLeader has last shown that it runs. Its loss is detected up to a silence
+// timeout later, in which other voters may restart.
+func (e *election) getLeaderActivityTime(now time.Duration) time.Duration {
+	endpoint, node := e.group.host.config.Endpoint, e.knownLeader.GetNode()
+	switch {
+	case e.knownLeader == e.group.replicaID:
+		return now
+	case endpoint.HasRestartedWithin(node, now-e.lastLeaderContact):
+		// Its last messages may be those of the next process.
+		return e.lastLeaderContact
+	default:
+		return max(e.lastLeaderContact, endpoint.GetLastMessageTime(node))
+	}
+}
+
 // handleLeaderChange follows a change of the leader or of the term. leader is 0 if none is known.
 func (e *election) handleLeaderChange(leader directory.ReplicaID, now time.Duration) {
-	if e.hasLeader {
-		e.leaderLostAt = now
+	if e.knownLeader != 0 {
+		e.leaderLostAt = e.getLeaderActivityTime(now)
 	}
-	e.hasLeader = leader != 0
+	e.knownLeader = leader
 	switch {
 	case leader != 0:
 		if leader == e.group.replicaID && e.campaignCount > 0 {

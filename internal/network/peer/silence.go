@@ -36,12 +36,12 @@ type silenceState struct {
 	lastMessage atomic.Uint32
 	// silentFrom is the elapsed time from which IsSilent holds, or 0.
 	silentFrom atomic.Int64
+	// heardAt is the elapsed time at which the last unimpaired message arrived, or 0. excuseSilence does not change it.
+	heardAt atomic.Int64
 
 	// The remaining fields belong to Config.Loop.
 	lastMessageAt  time.Duration
 	silenceTimeout flow.SilenceTimeout
-	// heardAt is when the last unimpaired message arrived, or 0. excuseSilence does not change it.
-	heardAt time.Duration
 }
 
 // recordMessage is safe for concurrent use.
@@ -61,7 +61,7 @@ func (s *silenceState) applyMessages(previousTickAt time.Duration) {
 	switch s.lastMessage.Swap(messageNone) {
 	case messageNormal:
 		s.lastMessageAt = previousTickAt
-		s.heardAt = previousTickAt
+		s.heardAt.Store(int64(previousTickAt))
 		s.silentFrom.Store(0)
 	case messageImpaired:
 		s.lastMessageAt = 0
@@ -76,8 +76,8 @@ func (s *peerState) excuseSilence(ownDelay, now time.Duration) {
 
 // expectMessage runs on each tick on which the peer owes an answer.
 func (s *silenceState) expectMessage(minTimeout time.Duration) {
-	if s.heardAt != 0 {
-		s.silentFrom.Store(int64(s.heardAt + minTimeout - tickJitter))
+	if heardAt := s.heardAt.Load(); heardAt != 0 {
+		s.silentFrom.Store(heardAt + int64(minTimeout-tickJitter))
 	}
 }
 
@@ -94,4 +94,9 @@ func (e *Endpoint) IsSilent(node directory.NodeID) bool {
 	checked := e.getPeer(node)
 	silentFrom := time.Duration(checked.silentFrom.Load())
 	return silentFrom != 0 && e.config.Clock.GetElapsed() > silentFrom && checked.lastMessage.Load() != messageNormal
+}
+
+// GetLastMessageTime returns a lower bound of the elapsed time at which the last unimpaired message of node arrived.
+func (e *Endpoint) GetLastMessageTime(node directory.NodeID) time.Duration {
+	return time.Duration(e.getPeer(node).heardAt.Load())
 }

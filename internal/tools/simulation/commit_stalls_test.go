@@ -102,3 +102,23 @@ func TestRestartOfLeaderAndFollowerMovesDeadlines(t *testing.T) {
 		s.require(shift >= downtime, "the deadline has moved by %v", shift)
 	})
 }
+
+// The survivor learns of the restart of the other follower before the silence of its leader has timed out.
+func TestRestartBeforeDetectionOfLostLeaderMovesDeadlines(t *testing.T) {
+	const downtime = 120 * time.Millisecond
+	for _, leaderDelay := range []time.Duration{10 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint("leaderDelay=", leaderDelay), func(t *testing.T) {
+			runSeeds(t, scenarioOptions{seedCount: 6}, func(s *scenario) {
+				shift := s.measureDeadlineShift(func(leader *Node, followers []*Node) {
+					s.Scheduler.RunFor(9150*time.Millisecond - time.Duration(s.GetTrueTime())*time.Microsecond%time.Second)
+					startLeader, startFollower := cutPower([]*Node{leader}), cutPower(followers[:1])
+					s.Scheduler.RunFor(downtime)
+					startFollower()
+					s.Scheduler.RunFor(leaderDelay)
+					startLeader()
+				})
+				s.require(shift >= downtime, "the deadline has moved by %v", shift)
+			})
+		})
+	}
+}
