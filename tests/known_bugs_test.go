@@ -27,7 +27,7 @@ func TestKnownBugDeleteRangeIsNotAtomic(t *testing.T) {
 	c.requireValues(map[string]string{"vm/a": "earlier"})
 }
 
-// A snapshot would have all rows of an atomic import or restore, or none.
+// A snapshot would have all rows of an atomic import, restore or revert, or none.
 func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})
@@ -58,6 +58,9 @@ func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
 	requirePartialSnapshot("import", writeTemporaryFile(t, "key,value\nvm/a,1\nvm/z,1\n"))
 	directory := c.createBackup()
 	requirePartialSnapshot("restore", directory, "--prefix", "vm/")
+	c.pinAfterWrites("complete", "other")
+	c.runCommand("delete", "other").requireExitCode(t, 0)
+	requirePartialSnapshot("revert", "vm/", "--to-pin", "complete")
 }
 
 // A probe costs one unit for each cell. At 1 unit per second on each of three nodes, one of 12 cells exceeds

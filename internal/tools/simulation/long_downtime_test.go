@@ -64,3 +64,25 @@ func TestOnlyRegionCatchesUpOnceResetClocksAreCorrected(t *testing.T) {
 		s.requirePutAtTrueTime()
 	})
 }
+
+// The region cannot tell that downtime from wrong wall clocks.
+func TestKnownBugPartitionedRegionStaysBehindAfterLongDowntime(t *testing.T) {
+	runSeeds(t, newClockOptions(3), func(s *scenario) {
+		s.StopLoad()
+		region := s.ListRegionNodes(2)
+		startNodes := cutPower(s.Nodes)
+		s.Scheduler.RunFor(longDowntime)
+		s.partitionNodes(region...)
+		startNodes()
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireTimeLead(-longDowntime, time.Minute, region...)
+		put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, formatLeasedKey(s.cell, "unrecorded"))
+		write := Await(s.Cluster, func(done func(*cutlinev1.Result)) { startUnrecorded(region[0], put, time.Second, done) })
+		s.require(write.Error == nil, "a put has failed with {%v}, so the bug is fixed", write.Error)
+		lag := time.Duration(s.GetTrueTime()-write.Revision) * time.Microsecond
+		s.require(lag > longDowntime-time.Minute, "the revision of a put is %v before the true time, so the bug is fixed", lag)
+		s.Heal()
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requirePutAtTrueTime()
+	})
+}
