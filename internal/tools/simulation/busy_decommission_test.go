@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-// Overflows hold each throttle at its floor, as slow foreground requests do on a machine that lacks CPU time.
-func TestScansDoNotStarveDecommission(t *testing.T) {
-	const cellCount, keysPerCell, valueBytes, scansPerNode = 8, 1024, 4 << 10, 16
-	c := startLimitedCluster(t, 4, cellCount, smallMachine)
-	s := &scenario{Cluster: c}
-	c.StartTraffic(TrafficConfig{ValueBytes: valueBytes, KeysPerCell: keysPerCell}).WriteAllKeys()
+// startOverflows holds each throttle at its floor, as slow foreground requests do on a machine that lacks CPU time.
+func startOverflows(c *Cluster) (stopOverflows func()) {
 	isThrottled := true
 	var recordOverflows func()
 	recordOverflows = func() {
@@ -25,6 +21,15 @@ func TestScansDoNotStarveDecommission(t *testing.T) {
 		}
 	}
 	recordOverflows()
+	return func() { isThrottled = false }
+}
+
+func TestScansDoNotStarveDecommission(t *testing.T) {
+	const cellCount, keysPerCell, valueBytes, scansPerNode = 8, 1024, 4 << 10, 16
+	c := startLimitedCluster(t, 4, cellCount, smallMachine)
+	s := &scenario{Cluster: c}
+	c.StartTraffic(TrafficConfig{ValueBytes: valueBytes, KeysPerCell: keysPerCell}).WriteAllKeys()
+	defer startOverflows(c)()
 	scans := StartGreedyScans(slices.Repeat(c.Nodes, scansPerNode)...)
 	c.Scheduler.RunFor(5 * time.Second)
 
@@ -39,6 +44,5 @@ func TestScansDoNotStarveDecommission(t *testing.T) {
 	t.Logf("%d bytes have moved in %v, beside scans of %d bytes", movedBytes, duration, scans.ScannedBytes-initialBytes)
 	s.require(movedBytes >= 2<<20, "only %d bytes have moved", movedBytes)
 	s.require(scans.ScannedBytes > initialBytes, "the scans made no progress for %v", duration)
-	isThrottled = false
 	scans.Stop()
 }
