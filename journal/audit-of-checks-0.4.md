@@ -25,7 +25,7 @@ An audit of the tests from 14cca3b to a6f3282a found twelve groups of such check
 
 | Finding | State |
 | --- | --- |
-| Upgrades, the promise check, the real power loss and the scripts of known bugs. | **Added** to `.ci/run`, except the promise check, which [can miss its limit for a decommission](bugs/decommission-at-background-floor-exceeds-limit-of-promise-check.md). On four busy cores they took about 95, 240, 20 and 110 s, in 5, 8, 12 and 5 runs. The only failure there was [a late end of a lock's context](bugs/lock-context-outlives-late-timers.md). The promise check and `tests.TestRandomFaults -tls` still run only on request. |
+| Upgrades, the promise check, the real power loss and the scripts of known bugs. | **Added** to `.ci/run`. The promise check there found [starved copies](bugs/decommission-at-background-floor-exceeds-limit-of-promise-check.md). On four busy cores they took about 95, 240, 20 and 110 s, in 5, 8, 12 and 5 runs. The only failure there was [a late end of a lock's context](bugs/lock-context-outlives-late-timers.md). The other three modes of the promise check and `tests.TestRandomFaults -tls` still run only on request. |
 | Expected failures were weak or missing. | **Partly restored.** Each test of a known outage requires its error. That of a slow majority also bounds the frequency and the length. The stalled watch still repeats until it shows; a test at four times its CPU speed must pass. The import repeats only after equal revisions. The entries marked † still have no test: they are figures of speed, or do not reproduce on demand. The unknown outcome of a large put and the `dev` cluster that is not ready occurred on one machine, and have no known cause. |
 
 ## Combinations that no random test had

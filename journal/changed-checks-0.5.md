@@ -111,8 +111,7 @@ A second independent review read the removed and edited lines from ae64f4ee to 8
 | Deliberate faults `get_ignores_intent`, `range_page_passes_old_intent` | They quote changed lines. | The same faults. |
 | The removed expected failures | Their bugs are fixed. | Each has an ordinary test of the correct behaviour. |
 
-Each known issue without † has an expected failure, and each `TestKnownBug` test and script has a known issue. Three clauses have no test of their own: the returning majority of a *mirrored* cell,
-two restores of the same copies, and `revert` among the commands that are not atomic.
+Each known issue without † has an expected failure, and each `TestKnownBug` test and script has a known issue.
 
 The reasons in [the audit of 0.4](audit-of-checks-0.4.md) hold, with one correction there: three entries with † did occur on one machine.
 
@@ -126,3 +125,14 @@ The reviewer wrote none of these four checks.
 | `cell.namespaceHarness` | It allowed a replaced version under the earlier rules too, and asked the cell only at the second version. A cell that resolved a revision and then reopened it would have passed. | Tightened in both points. Keys cannot be excluded: the steps of one transaction may write a key twice. |
 | `TestRootAcceptsChangesAfterRestartsWithoutOneNode` | The refusal before the confirmation is the documented contract, and both states are checked. Any error passed as the refusal of a false confirmation, even a timeout. | Tightened: it requires `CONDITION_FAILED`. |
 | `TestConfirmedCopiesRecoverChainOfSplits` | It passes 60 seeds without its fix, f197bcc1. | No regression test. It remains, and `TestConfirmedCopiesRecoverUnsavedChildOfChild` fails without that fix in all three seeds. |
+
+The review also compared each clause of the known issues with the tests. It added expected failures for the returning majority of a mirrored cell, a partitioned region after 7 days of downtime,
+a feed that is over a minute behind, and `revert`. These clauses are variants of a tested bug, and have no test of their own:
+
+- the requests that the exception for a failed retry omits
+- the refusals of a full cell, other than that of a transaction
+- renewals among unary calls to a node with a fraction of a core
+- a feed of another region that stays behind, and replays on a link that becomes slower
+- the size of floors and pins with many cross-cell prefixes
+
+The entries with † still have none.
