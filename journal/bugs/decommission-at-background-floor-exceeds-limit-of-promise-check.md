@@ -14,7 +14,7 @@ bin/promisecheck -binary bin/cutline -seed 1 -restore -bench-rate 20000 -procs 1
 The metrics had every node near its least rate of 512 KiB/s, and the receiver got about 150 KiB/s for all its copies. A model with 11 scans at each end gives a copy 4% of the least rate.
 
 **Fix.** Moves wait in a queue of their own, which has the same rate as the other background work and at least 2 MiB/s. That command then passed, and its decommissions took at most 20 s, including the return to health.
-`make test-promises-plain` without its mutations passed all of 7 runs on four cores, four of them beside four busy loops. Its decommission took 10 to 16 s in the first six. It is a stage of `.ci/run` again, with the same limit.
+The mode of `make test-promises-plain` passed all of 9 runs on four cores, five of them beside four or eight busy loops. Only the last also tested the mutations. Its decommission took 10 to 18 s. It is a stage of `.ci/run` again, with the same limit.
 Repairs and mirrors were already exempt from the throttle.
 
 | Option, on paper | Why not |
