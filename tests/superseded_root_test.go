@@ -29,34 +29,62 @@ func TestRestartedRootRefusesChangesUntilSilentZoneIsConfirmed(t *testing.T) {
 	c.runCommand("recover", "--root").requireMessage(t, 4, "nothing to recover")
 }
 
-func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{})
+// recoverRootTwice recovers all groups from the first node of c, runs continueEarlier, and recovers them again from the
+// second node. Each recovery adds a node and puts "key". It returns the stopped nodes of the earlier one, the added one first.
+func (c *testCluster) recoverRootTwice(continueEarlier func() (addedNames []string)) (earlierNames []string) {
 	names := c.listNames()
-	recoverFrom := func(name, value string) {
+	recoverFrom := func(name, value string) (addedName string) {
 		c.recoverGroups("--root")
 		c.recoverGroups("--prefix", "")
-		added := c.addNode("z-" + name)
+		addedName = c.addNode("z-" + name)
 		c.runWrite("put", "key", value, "--timeout", "1m")
-		names = append(names, added)
+		return addedName
 	}
 	c.runWrite("put", "key", "initial")
 	c.waitUntilReplicated()
 	c.killNodes(names[1:]...)
-	recoverFrom(names[0], "earlier")
-	c.killNodes(names[0], names[3])
+	earlierNames = append([]string{recoverFrom(names[0], "earlier"), names[0]}, continueEarlier()...)
+	c.killNodes(earlierNames...)
 	c.restartNodes(names[1])
 	recoverFrom(names[1], "later")
+	return earlierNames
+}
 
-	c.restartNodes(names[0], names[3])
-	for _, returned := range []string{names[0], names[3]} {
+// waitForKeyValue requires that the first successful get of "key" through the node with name returns expected.
+func (c *testCluster) waitForKeyValue(name, expected string) {
+	c.t.Helper()
+	waitUntil(c.t, "node "+name+" serves the key", func() error {
+		row, err := c.newClient(name).Get(c.t.Context(), "key")
+		if err == nil {
+			requireEqual(c.t, "value", string(row.Value), expected)
+		}
+		return err
+	})
+}
+
+// Both added nodes have the same ID, so the certificate of the earlier one fails each handshake.
+func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	for _, returned := range c.recoverRootTwice(func() []string { return nil }) {
+		c.restartNodes(returned)
 		c.waitForLogRecord(returned, "the root was recovered again")
-		waitUntil(t, "the node has joined again", func() error {
-			row, err := c.newClient(returned).Get(t.Context(), "key")
-			if err == nil {
-				requireEqual(t, "value", string(row.Value), "later")
-			}
-			return err
-		})
+		c.waitForKeyValue(returned, "later")
 	}
+}
+
+// The earlier recovery has revoked the certificates of the later one, and so believes none of its messages.
+func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	names := c.listNames()
+	earlierNames := c.recoverRootTwice(func() []string {
+		replacement := c.addNode("z1")
+		c.runCommand("node", "decommission", names[1]).requireExitCode(t, 0)
+		return []string{replacement}
+	})
+	c.restartNodes(earlierNames...)
+	c.waitForLogRecord(names[0], "rejected peer handshake")
+	c.waitForKeyValue(names[0], "earlier")
+	c.waitForKeyValue(names[1], "later")
 }

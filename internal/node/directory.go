@@ -51,7 +51,7 @@ func (n *Node) acceptDirectory(current *directory.Directory) {
 func (n *Node) setDirectory(current *directory.Directory) {
 	if own := n.GetDirectory(); own.HasDivergedFrom(current) {
 		if own.GetRootRecoveryID().Precedes(current.GetRootRecoveryID()) {
-			n.reportDataLoss(errSupersededRecovery)
+			n.leaveSupersededRecovery(current)
 		}
 		return
 	}

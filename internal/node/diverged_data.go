@@ -18,6 +18,16 @@ const divergedLogName = "log"
 // errSupersededRecovery is the cause of ErrDataLost if the directory has diverged from that of a later recovery.
 var errSupersededRecovery = errors.New("the root was recovered again by nodes that had missed the recovery that this node follows")
 
+// leaveSupersededRecovery makes this node join again, unless later, the directory of the later recovery, has decommissioned it.
+func (n *Node) leaveSupersededRecovery(later *directory.Directory) {
+	self := later.FindNodeByDisk(n.config.Disk.GetID())
+	if self != nil && self.IsDecommissioned() && !later.HasReplicaOn(self.ID) {
+		n.reportFailure(ErrDecommissioned)
+	} else {
+		n.reportDataLoss(errSupersededRecovery)
+	}
+}
+
 // AbandonAfter is Abandon for cause, which wraps ErrDataLost. An intact disk whose older copy has run since looks like a
 // rolled-back one. It may have the only copy of acknowledged writes, so its data is kept even once it is replaced.
 func (d *Disk) AbandonAfter(cause error) error {

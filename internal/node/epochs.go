@@ -51,6 +51,7 @@ func (n *Node) startRecoveryService() {
 	})
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
 	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
+	n.kept.divergedDiskIDs = slices.Clone(n.config.Disk.identity.DivergedDiskIDs)
 	n.kept.exports = make(map[string]*cachedExport)
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)

@@ -40,6 +40,8 @@ type keptCheckpoints struct {
 	inspected map[string]*recovery.KeptCheckpoint
 	// exports also belongs to worker. It holds each result of exportKeptCheckpoint until exportTimeout after its last use.
 	exports map[string]*cachedExport
+	// divergedDiskIDs is that of the identity. A superseded recovery of the root may have added such a disk.
+	divergedDiskIDs []string
 	// mutex guards isCorrupt, which holds the names from which no source could be derived.
 	mutex     sync.Mutex
 	isCorrupt map[string]bool
@@ -223,7 +225,7 @@ func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ er
 	slices.Sort(diskIDs)
 	for _, diskID := range slices.Compact(diskIDs) {
 		// Any other disk ID may be of another cluster.
-		if n.GetDirectory().FindNodeByDisk(diskID) == nil {
+		if n.GetDirectory().FindNodeByDisk(diskID) == nil && !slices.Contains(n.kept.divergedDiskIDs, diskID) {
 			continue
 		}
 		data := n.newKeptData(diskID)

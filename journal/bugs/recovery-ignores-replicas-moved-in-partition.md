@@ -4,6 +4,7 @@
 
 **Symptom.** A root majority moved a replica during a partition, and was then lost and recovered. After its restart in isolation it trusted that running replica, and acknowledged changes that were dropped.
 A cut-off cell that had replaced its dead voters needed no restart: `recover` accepted the names of those three, while their successors kept acknowledging puts.
+Independent testing of the operator's tools found a third form: a mirror that only the lost root had recorded admitted its superseded cell.
 
 **Cause.** `--stopped` had to name only the membership that the survivors knew. A group changes its membership without them.
 

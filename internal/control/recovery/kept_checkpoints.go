@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -12,7 +14,7 @@ import (
 )
 
 // KeptCheckpoint is the checkpoint of a cell replica that its node no longer runs, because it is fenced or belongs to an
-// abandoned disk ID. It is the source only of a cell that has no other.
+// abandoned disk ID. It is the source only of a cell that has no other, or whose member on that disk was more recent.
 type KeptCheckpoint struct {
 	// Name is directory.Recovery.SourceCheckpoint, and Path is for the operator.
 	Name  string            `json:"name"`
@@ -105,6 +107,38 @@ func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupReco
 		oldestEpoch, lost.source.Position = min(oldestEpoch, part.checkpoint.Epoch), max(lost.source.Position, part.checkpoint.Position)
 	}
 	lost.source.Membership.Generation = oldestEpoch.GetFirstGeneration()
+}
+
+// hasAbandonedMember reports whether lost has a replica on a retired disk ID, and a source that no other cell depends on.
+func (s *survey) hasAbandonedMember(lost *lostCell) bool {
+	source := lost.source
+	if source == nil || source.Group != lost.ID || source.hasAssumedKeys || !source.Keys.Equal(lost.Range) || s.findMergePartner(lost.ID) != 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.getNewestMembership(lost.ID, lost.Membership).ListReplicas(), func(member directory.ReplicaID) bool {
+		node := s.cluster.GetNode(member.GetNode())
+		return node != nil && node.Retired
+	})
+}
+
+// preferRecentCheckpoint is selectCheckpoint if a member of lost has kept a more recent log than its source. The checkpoint
+// of any other disk may be of a superseded recovery, whose terms are not comparable.
+func (s *survey) preferRecentCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
+	membership, source := s.getNewestMembership(lost.ID, lost.Membership), lost.source
+	running := &KeptCheckpoint{
+		Group: lost.ID, Epoch: source.Membership.GetEpoch(), LastTerm: source.LastTerm, LastIndex: source.LastIndex, Position: math.MaxInt64,
+	}
+	isMoreRecent := func(kept *KeptCheckpoint) bool {
+		diskID, _, _ := strings.Cut(kept.Name, "/")
+		holder := s.cluster.FindNodeByDisk(diskID)
+		return kept.Group == lost.ID && holder != nil && holder.Retired && membership.HasNode(holder.ID) && compareCheckpoints(kept, running) > 0
+	}
+	for _, report := range s.reports {
+		if slices.ContainsFunc(report.Checkpoints, isMoreRecent) {
+			s.selectCheckpoint(lost, described)
+			return
+		}
+	}
 }
 
 // canLoadCheckpoint is canDeriveSource for a cell whose recovery names a kept checkpoint.

@@ -25,7 +25,7 @@ type plan struct {
 	// root is the first membership of a new epoch of the root, or nil.
 	root     *directory.Membership
 	response *cutlinev1.RecoverResponse
-	// lacksReplica is set if no running replica has the keys of a planned cell.
+	// lacksReplica is set if no running replica has the keys of a planned cell, or their most recent state.
 	lacksReplica bool
 }
 

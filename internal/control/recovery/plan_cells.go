@@ -57,6 +57,9 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 			if lost := &lostCells[0]; lost.source == nil && !lost.mayGetSource && allowsCheckpoint {
 				planned.lacksReplica = true
 				s.selectCheckpoint(lost, described)
+			} else if s.hasAbandonedMember(lost) {
+				planned.lacksReplica = true
+				s.preferRecentCheckpoint(lost, described)
 			}
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty && !s.hasKeysInLostChild(cell))
 			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {

@@ -3,7 +3,7 @@ package directory
 import "slices"
 
 // The survivors of a recovery of the root may know nothing of an earlier one. Its epoch, and those of the cells that it
-// then recovers, need not exceed the earlier ones, so neither fences the other. Only their times order such recoveries.
+// recovers, then equal the earlier ones, so neither fences the other. Only their times order such recoveries.
 
 // RecoveryID identifies a recovery of the root by its epoch and its cut offset, which grows with the time.
 type RecoveryID uint64
@@ -24,24 +24,22 @@ func (id RecoveryID) Precedes(other RecoveryID) bool {
 	return id&offsetMask < other&offsetMask
 }
 
-// conflictsWith reports whether the later of two different recoveries lacks the higher epoch.
-func (id RecoveryID) conflictsWith(other RecoveryID) bool {
-	return id.getEpoch() == other.getEpoch() || id.getEpoch() < other.getEpoch() != id.Precedes(other)
+// GetLastRecoveryID returns 0 if ids is empty.
+func GetLastRecoveryID(ids []RecoveryID) RecoveryID {
+	if len(ids) == 0 {
+		return 0
+	}
+	return ids[len(ids)-1]
 }
 
 // GetRootRecoveryID returns the last of d.RootRecoveryIDs, or 0.
-func (d *Directory) GetRootRecoveryID() RecoveryID {
-	if count := len(d.RootRecoveryIDs); count > 0 {
-		return d.RootRecoveryIDs[count-1]
-	}
-	return 0
-}
+func (d *Directory) GetRootRecoveryID() RecoveryID { return GetLastRecoveryID(d.RootRecoveryIDs) }
 
-// HasDivergedFrom reports whether d and other each have a recovery that the other lacks, and epochs do not order them.
+// HasDivergedFrom reports whether d and other each have a recovery into one epoch that the other lacks.
 func (d *Directory) HasDivergedFrom(other *Directory) bool {
 	for _, own := range d.RootRecoveryIDs {
 		for _, foreign := range other.RootRecoveryIDs {
-			if own.conflictsWith(foreign) && !slices.Contains(other.RootRecoveryIDs, own) && !slices.Contains(d.RootRecoveryIDs, foreign) {
+			if own.getEpoch() == foreign.getEpoch() && !slices.Contains(other.RootRecoveryIDs, own) && !slices.Contains(d.RootRecoveryIDs, foreign) {
 				return true
 			}
 		}

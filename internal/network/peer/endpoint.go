@@ -58,7 +58,7 @@ type Config struct {
 	SyncLatency *latency.Histogram
 	// OnRollback reports that a peer has seen more than this disk holds.
 	OnRollback func(error)
-	// OnDirectory receives a directory that a peer has pushed. It must not block.
+	// OnDirectory receives a directory that a peer has pushed, or one with only the RootRecoveryIDs of a peer. It must not block.
 	OnDirectory func(*directory.Directory)
 }
 
@@ -148,6 +148,8 @@ func (e *Endpoint) Start() {
 	e.startVerification(e.lastTickAt)
 	local := transport.Local{ClusterID: e.directory.Load().ClusterID, ID: e.config.Self, Loops: e.config.Loops}
 	local.GetFeatureLevel = func() directory.FeatureLevel { return e.directory.Load().FeatureLevel }
+	local.GetRecoveryIDs = func() []directory.RecoveryID { return e.directory.Load().RootRecoveryIDs }
+	local.ObserveRecoveryIDs = func(ids []directory.RecoveryID) { e.config.OnDirectory(&directory.Directory{RootRecoveryIDs: ids}) }
 	e.config.Network.Start(local, e)
 	e.config.Loop.Post(e.handleTick)
 	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.handleTick)

@@ -136,11 +136,8 @@ func offerHandshake(connection net.Conn, local Local, offer Hello) error {
 	if err != nil {
 		return fmt.Errorf("read handshake response: %w", err)
 	}
-	if string(reason) == errDecommissioned.Error() {
-		return errDecommissioned
-	}
 	if len(reason) > 0 {
-		return fmt.Errorf("handshake rejected: %s", reason)
+		return local.handleRejection(reason)
 	}
 	if err := local.checkRelease(header, offer.Destination); err != nil {
 		return err
@@ -161,8 +158,8 @@ func acceptHandshake(connection net.Conn, local Local, checkSource func(director
 		err = cmp.Or(offer.CheckDestination(local), checkSource(offer.Source), local.checkRelease(header, offer.Source))
 	}
 	if err != nil {
-		// The reason only improves the dialer's log, so a failure to send it is ignored.
-		_, _ = connection.Write(handshakeHeader.finishFrame(append(startFrame(nil), err.Error()...)))
+		// The dialer repeats its offer, so a failure to send the reason is ignored.
+		_, _ = connection.Write(handshakeHeader.finishFrame(local.appendRejection(startFrame(nil), offer, err)))
 		return Hello{}, err
 	}
 	_, err = connection.Write(handshakeHeader.finishFrame(startFrame(nil)))

@@ -45,6 +45,10 @@ type Local struct {
 	Loops executor.LoopSet
 	// GetFeatureLevel returns the level that the cluster has enabled. It is called on any goroutine.
 	GetFeatureLevel func() directory.FeatureLevel
+	// GetRecoveryIDs returns directory.Directory.RootRecoveryIDs, and ObserveRecoveryIDs receives those of a node that has
+	// rejected a handshake. Both or neither are nil, and they are called on any goroutine.
+	GetRecoveryIDs     func() []directory.RecoveryID
+	ObserveRecoveryIDs func([]directory.RecoveryID)
 }
 
 // Route selects the connection and the queue of a message.

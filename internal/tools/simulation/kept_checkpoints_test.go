@@ -143,6 +143,29 @@ func TestRecoveryContinuesFromReplicaWithCorruptWAL(t *testing.T) {
 	})
 }
 
+func TestRecoveryPrefersAbandonedReplicaToOutdatedVoter(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
+		damaged, formerID := nodes[0], nodes[0].GetID()
+		startOutdated := cutPower(nodes[2:])
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), nodes[:2]...)
+		s.Scheduler.RunFor(2 * time.Second)
+		damaged.GetRunning().Host.ReleaseLog([]directory.GroupID{s.cell.ID})
+		s.Scheduler.RunFor(2 * time.Second)
+		stopNodes(nodes[:2]...)
+		damaged.MayLoseData = true
+		s.damageFiles(damaged, `/wal/manifest$`, flipBits)
+		damaged.Start()
+		startOutdated()
+		s.WaitUntil(RecoveryTimeout, "the node has joined as a new one", func() bool {
+			return damaged.GetRunning() != nil && damaged.GetID() != formerID
+		})
+		s.RecoverGroups(newPrefixRecovery(string(s.cell.Range.Start)), survivors...)
+		s.requireValue(write, survivors...)
+	})
+}
+
 // loseCellAfterFence recovers s.cell from its mirror in r01, lets its former voters return, and then stops r01.
 func (s *scenario) loseCellAfterFence() {
 	formerVoters := s.ListRegionNodes(2)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -58,7 +59,10 @@ func TestRecoveryOfCellSupersedesOneThatTheRootHasLost(t *testing.T) {
 
 // recoverRootTwice recovers the root and the cell of region r02 from that region and runs continueEarlier. It then recovers
 // them from r01 and its mirror, which have missed all that. The nodes of r00 have missed both recoveries.
-func (s *scenario) recoverRootTwice(continueEarlier func()) (startOthers func(), others []*Node, later *checker.Operation) {
+// An interrupted attempt before the first one has reserved skippedEpoch, unless that is 0.
+func (s *scenario) recoverRootTwice(
+	skippedEpoch directory.Epoch, continueEarlier func(),
+) (startOthers func(), others []*Node, later *checker.Operation) {
 	s.MirrorPrefix("r02", "r01")
 	s.StopLoad()
 	s.Scheduler.RunFor(2 * time.Second)
@@ -67,6 +71,7 @@ func (s *scenario) recoverRootTwice(continueEarlier func()) (startOthers func(),
 	cutPower(s.ListRegionNodes(0))
 	lostNodes := excludeNodes(first, s.ListReplicaNodes(rootID)...)
 	startLostNodes := cutPower(lostNodes)
+	excludeNodes(first, lostNodes...)[0].GetGroup(rootID).ReserveEpoch(skippedEpoch, func(bool) {})
 	s.RecoverGroups(newRootRecovery(), excludeNodes(first, lostNodes...)...)
 	s.RecoverGroups(newPrefixRecovery("r02"), excludeNodes(first, lostNodes...)...)
 	startLostNodes()
@@ -104,7 +109,7 @@ func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 		for _, isReturnIsolated := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isolated %v", name, isReturnIsolated), func(t *testing.T) {
 				runSeeds(t, recoveryOptions, func(s *scenario) {
-					startOthers, others, later := s.recoverRootTwice(func() { continueEarlier(s) })
+					startOthers, others, later := s.recoverRootTwice(0, func() { continueEarlier(s) })
 					if isReturnIsolated {
 						s.partitionNodes(others...)
 					}
@@ -127,7 +132,7 @@ func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 func TestCellOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		earlier := s.waitForPut(failoverTimeout, "r00/earlier", s.Nodes...)
-		startOthers, others, _ := s.recoverRootTwice(func() {})
+		startOthers, others, _ := s.recoverRootTwice(0, func() {})
 		s.partitionNodes(others...)
 		startOthers()
 		s.Scheduler.RunFor(4 * failoverTimeout)
@@ -147,10 +152,63 @@ func TestCellOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
 func TestNodeThatOnlySupersededRootKnowsJoinsAgain(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		var joined *Node
-		_, _, later := s.recoverRootTwice(func() { joined = s.AddNode(2, "z0") })
+		_, _, later := s.recoverRootTwice(0, func() { joined = s.AddNode(2, "z0") })
 		joined.Start()
 		s.WaitUntil(RecoveryTimeout, "the node has joined again", func() bool { return joined.AbandonCount > 0 && joined.GetRunning() != nil })
 		s.Scheduler.RunFor(failoverTimeout)
 		s.requireValue(later, joined)
+	})
+}
+
+// The higher epoch of the earlier recovery prevails, because no epoch of both shows that they have missed each other.
+func TestKnownBugSupersededRootThatHasSkippedEpochPrevails(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		startOthers, _, later := s.recoverRootTwice(1, func() {})
+		startOthers()
+		s.Scheduler.RunFor(8 * failoverTimeout)
+		read := s.executeUnrecorded(s.Nodes[0], buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, string(later.Key)), failoverTimeout)
+		s.require(read.Error == nil && read.Row == nil, "the get returned {%v}; expected the loss of the put", read)
+	})
+}
+
+func TestCellOnNodesOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
+	options := recoveryOptions
+	options.Tuning.Balancer = randomBalancerSettings
+	runSeeds(t, options, func(s *scenario) {
+		var earlier *checker.Operation
+		var joined []*Node
+		s.recoverRootTwice(0, func() {
+			request := newPrefixRecovery("r00")
+			request.AllowEmpty = true
+			s.RecoverGroups(request, s.ListRegionNodes(2)...)
+			joined = []*Node{s.AddNode(2, "z3"), s.AddNode(2, "z4")}
+			replaced := s.ListRegionNodes(2)[0]
+			s.waitForPut(RecoveryTimeout, "r00/earlier", joined...)
+			replaced.PowerLoss()
+			s.Scheduler.RunFor(4 * randomBalancerSettings.ReplacementDelay)
+			earlier = s.waitForPut(RecoveryTimeout, "r00/earlier", joined...)
+		})
+		restartNodes(joined...)
+		s.WaitUntil(RecoveryTimeout, "the added nodes have joined again", func() bool {
+			return !slices.ContainsFunc(joined, func(other *Node) bool { return other.AbandonCount == 0 || other.GetRunning() == nil })
+		})
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.RecoverGroups(newPrefixRecovery("r00/earlier"), joined...)
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.requireValue(earlier, joined...)
+	})
+}
+
+func TestKnownBugNodesOfSupersededRootReportNoRevocation(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		revoking := s.ListRegionNodes(2)[0]
+		setGrant(s.Cluster, revoking, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		startOthers, _, _ := s.recoverRootTwice(0, func() {
+			_, err := requestGrant(s.Cluster, revoking, &cutlinev1.Grant{Principal: "dns"})
+			s.require(!hasGrant(revoking), "the revocation has returned %v, and has no effect", err)
+		})
+		startOthers()
+		s.Scheduler.RunFor(8 * failoverTimeout)
+		s.require(revoking.AbandonCount > 0 && hasGrant(revoking), "the grant has not returned")
 	})
 }
