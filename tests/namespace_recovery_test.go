@@ -139,6 +139,17 @@ func TestConversionThatRecoveryHasTruncatedStaysClosed(t *testing.T) {
 	}
 }
 
+// isEtcdLeaseRunning reports whether the first lease of the namespace with prefix has a deadline.
+func (c *testCluster) isEtcdLeaseRunning(prefix []byte) bool {
+	leases := namespace.ListBackupSections(prefix).Leases
+	for row, err := range c.client.List(c.t.Context(), client.Between(string(leases.Start), string(leases.End)), 0) {
+		requireNoError(c.t, err)
+		return row.ExpiresAt != 0
+	}
+	c.t.Fatal("the restored namespace has no lease")
+	return false
+}
+
 func TestRestoreRefillsNamespacesOfLostRegion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{RegionCount: 3, NoDelay: true, Plan: provision.Plan{CellCount: 3}})
@@ -173,7 +184,11 @@ func TestRestoreRefillsNamespacesOfLostRegion(t *testing.T) {
 	acme.requireRefusal(codes.FailedPrecondition, "cutline restore")
 	endpoints := "--endpoints=" + strings.Join(c.ListEndpoints("r00"), ",")
 	c.runCommand("restore", directory, "--prefix", mirroredNamespacePrefix, endpoints, "--timeout", "1m").requireExitCode(t, 0)
+	refilled, err := c.client.GetNamespace(t.Context(), "acme")
+	requireNoError(t, err)
+	requireEqual(t, "whether the lease runs after the restore", c.isEtcdLeaseRunning(refilled.Prefix), false)
 	requireEqual(t, "the restored rows", fmt.Sprint(acme.listRows()), expectedRows)
+	requireEqual(t, "whether the lease runs after an etcd call", c.isEtcdLeaseRunning(refilled.Prefix), true)
 	c.openAsAdministrator("unused").requireContent("")
 	_, err = leases.LeaseRevoke(inNamespace, &etcdpb.LeaseRevokeRequest{ID: lease.ID})
 	requireNoError(t, err)
@@ -223,15 +238,7 @@ func TestListImportAndRecoveryKeepRestoredLeasesSuspended(t *testing.T) {
 	target := startRestoreTarget(t, devcluster.Config{})
 	target.runCommand("restore", backup).requireExitCode(t, 0)
 	prefix := expected[0].Prefix
-	isLeaseRunning := func() bool {
-		leases := namespace.ListBackupSections(prefix).Leases
-		for row, err := range target.client.List(t.Context(), client.Between(string(leases.Start), string(leases.End)), 0) {
-			requireNoError(t, err)
-			return row.ExpiresAt != 0
-		}
-		t.Fatal("the restored namespace has no lease")
-		return false
-	}
+	isLeaseRunning := func() bool { return target.isEtcdLeaseRunning(prefix) }
 
 	listed, err := target.client.ListNamespaces(t.Context())
 	requireNoError(t, err)

@@ -101,3 +101,36 @@ func TestRefillReplacesRowsOfIncompleteRefill(t *testing.T) {
 	h.requireStatus(namespace.StatusOpen, &namespace.Request{Kind: namespace.KindLoad, Revision: namespace.StartRefill})
 	h.requireKeys(0, "0=new@3")
 }
+
+func TestRefilledLeaseStartsAtFirstWrite(t *testing.T) {
+	const remaining = 45_000_000
+	h := newNamespaceHarness(t, 1<<20)
+	h.hasCorrectedRules = true
+	h.now += time.Minute.Microseconds()
+	h.applyEntry(EncodeLossEntry(h.now - 1))
+	h.target.SuspendsLeases = true
+	refillID := h.execute(&namespace.Request{Kind: namespace.KindLoad, Revision: namespace.StartRefill}).Revision
+	load := &namespace.Request{
+		Kind: namespace.KindLoad, Revision: refillID, Leases: []namespace.Lease{{ID: 1, TTL: 60, Deadline: h.now + remaining}},
+		Rows: []*mvccpb.KeyValue{{Key: []byte("a"), Value: []byte("v"), CreateRevision: 2, ModRevision: 3, Version: 2, Lease: 1}},
+	}
+	finish := &namespace.Request{Kind: namespace.KindFinishLoad, Revision: refillID}
+	h.execute(load)
+	h.execute(finish)
+	for _, repeated := range []*namespace.Request{load, finish, {Kind: namespace.KindLoad, Revision: namespace.StartRefill}} {
+		h.requireStatus(namespace.StatusOpen, repeated)
+	}
+	var state record.Record
+	if h.cell.table.Find(namespace.BuildStateKey(h.target.Prefix), &state); !namespace.IsCompleteState(state.Value) {
+		t.Error("IsCompleteState refuses the refilled namespace, so its backup cannot be loaded")
+	}
+
+	h.target.SuspendsLeases = false
+	h.now += time.Hour.Microseconds()
+	h.execute(&namespace.Request{Kind: namespace.KindPurge})
+	h.requireKeys(0, "a=v@3")
+	actual := h.execute(&namespace.Request{Kind: namespace.KindListLeases}).Leases[0].Deadline - h.now
+	if actual < remaining-time.Second.Microseconds() || actual > remaining {
+		t.Errorf("the lease has %d microseconds left; expected about %d", actual, remaining)
+	}
+}

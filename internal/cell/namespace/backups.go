@@ -46,11 +46,11 @@ func IsLoadingState(value []byte) bool {
 	return decoded.phase == phaseLoading
 }
 
-// IsCompleteState reports whether value, that of a state row, belongs to an open namespace without a partly applied write.
+// IsCompleteState reports whether value, that of a state row, belongs to a loaded namespace without a partly applied write.
 func IsCompleteState(value []byte) bool {
 	var decoded view
 	decoded.state.decode(value)
-	return decoded.state.phase == phaseOpen && !decoded.isPending()
+	return (decoded.state.phase == phaseOpen || decoded.state.phase == phaseDiscontinued) && !decoded.isPending()
 }
 
 // DecodeMetadata returns the version in the value of a row of BackupSections.Metadata, without its key and its value.

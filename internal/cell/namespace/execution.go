@@ -113,6 +113,12 @@ func (e *editor) executeWrite(request *Request, response *Response) Status {
 		return e.loadRows(request)
 	case e.isEmptied && request.Kind != KindFinishLoad:
 		return StatusEmptied
+	case request.Kind == KindFinishLoad && isLoadable && e.suspendsLeases && e.hasSuspendedLease():
+		e.state.phase = phaseDiscontinued
+		return StatusOK
+	case e.suspendsLeases && e.state.phase == phaseDiscontinued && e.hasSuspendedLease():
+		// A repeated request of the load must not start the leases.
+		return StatusOpen
 	case request.Kind == KindFinishLoad && isLoadable, e.state.phase == phaseDiscontinued:
 		e.reopen()
 	}

@@ -75,12 +75,15 @@ type Target struct {
 	// DiscardsValues makes a deletion keep no large value in the history, because the disks have no space for the copies.
 	// It needs directory.FeatureLevelCorrectedApply.
 	DiscardsValues bool
+	// SuspendsLeases makes a KindLoad store suspended leases. It needs directory.FeatureLevelCorrectedApply.
+	SuspendsLeases bool
 }
 
 // These flags of a Target share one field, in which earlier levels have only the first.
 const (
 	isConvertedFlag = 1 << iota
 	discardsValuesFlag
+	suspendsLeasesFlag
 )
 
 func (t *Target) getFlags() (flags uint64) {
@@ -89,6 +92,9 @@ func (t *Target) getFlags() (flags uint64) {
 	}
 	if t.DiscardsValues {
 		flags |= discardsValuesFlag
+	}
+	if t.SuspendsLeases {
+		flags |= suspendsLeasesFlag
 	}
 	return flags
 }
@@ -191,7 +197,8 @@ func decodeRequest(prefix, encoded []byte) (request Request, target Target, isVa
 	target = Target{Prefix: prefix, QuotaBytes: reader.ReadInt(), CreatedAt: reader.ReadInt()}
 	target.StepKeyCount = int(min(reader.ReadUint(), MaxAtomicKeyCount))
 	flags := reader.ReadUint()
-	target.IsConverted, target.DiscardsValues = flags&^discardsValuesFlag != 0, flags&discardsValuesFlag != 0
+	target.IsConverted = flags&^(discardsValuesFlag|suspendsLeasesFlag) != 0
+	target.DiscardsValues, target.SuspendsLeases = flags&discardsValuesFlag != 0, flags&suspendsLeasesFlag != 0
 	request.Revision = reader.ReadInt()
 	request.Scan = readScan(reader)
 	request.Leases = readLeases(reader)

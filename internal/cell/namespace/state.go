@@ -22,10 +22,10 @@ const (
 	// phaseDestroyed is final. Its state row stays, so that a late request cannot start an empty namespace.
 	phaseDestroyed
 	// phaseDiscontinued follows a recovery or a restore, until the next write reopens the namespace. It is derived from
-	// the state row, and never stored.
+	// the state row, and stored only at the end of a load with suspended leases.
 	phaseDiscontinued
 	// phaseTruncated follows a recovery or a restore of a conversion that had not ended. Loaded rows may be lost, so it
-	// accepts only KindDestroy. It is never stored either.
+	// accepts only KindDestroy. It is never stored.
 	phaseTruncated
 )
 
@@ -142,8 +142,8 @@ type editor struct {
 	store      Store
 	quotaBytes int64
 	step       stepBudget
-	// discardsValues is that of the Target.
-	discardsValues bool
+	// discardsValues and suspendsLeases are those of the Target.
+	discardsValues, suspendsLeases bool
 	// hasChanges is set once the next revision has changed a key.
 	hasChanges bool
 	// lastPosition is that of the last change of a key in this command.
@@ -185,6 +185,7 @@ func newEditor(store Store, target *Target) *editor {
 	created.hasCorrectedRules = store.HasCorrectedRules()
 	created.quotaBytes = target.QuotaBytes
 	created.discardsValues = target.DiscardsValues && created.hasCorrectedRules
+	created.suspendsLeases = target.SuspendsLeases && created.hasCorrectedRules
 	created.loadState(target)
 	created.isEmptied = created.state.phase == phaseDiscontinued && !created.isStored && store.HasCorrectedRules() &&
 		max(target.CreatedAt, -target.CreatedAt) < store.GetEmptiedThrough()
@@ -301,7 +302,13 @@ func (e *editor) loadLease(loaded Lease) {
 		e.state.leaseCount++
 		fallthrough
 	case e.hasCorrectedRules && loaded.Deadline > stored.Deadline:
-		e.writeLease(loaded.ID, loaded.TTL, max(loaded.Deadline-e.store.GetRevision(), 1))
+		remaining := max(loaded.Deadline-e.store.GetRevision(), 1)
+		if e.suspendsLeases {
+			suspended := SuspendedLease{TTLSeconds: loaded.TTL, RemainingMicroseconds: remaining}
+			e.store.PutRow(e.buildLeaseKey(leaseSection, loaded.ID, nil), suspended.EncodeValue(), 0)
+		} else {
+			e.writeLease(loaded.ID, loaded.TTL, remaining)
+		}
 	}
 }
 

@@ -94,6 +94,7 @@ func refillNamespace(
 	rows := newNamespaceRows(backend, record)
 	// The backup replaces the rows of a conversion too.
 	rows.target.IsConverted = false
+	rows.target.SuspendsLeases = true
 	described, _, err := rows.sendRequest(ctx, &namespace.Request{Kind: namespace.KindDescribe})
 	if err != nil || described.Status == namespace.StatusOK || described.HasSuspendedLeases() {
 		return response, err
