@@ -376,6 +376,8 @@ func (n *Node) startComponents() {
 		Endpoint: n.endpoint, Replicas: n.Replicas, Loop: n.controlLoop,
 		GetElapsed: n.clock.GetElapsed, GetDirectory: n.GetDirectory, GetAvailableBytes: n.getAvailableBytes,
 		GetCapacityBytes: func() int64 { return n.GetUsage().DiskCapacityBytes },
+		GetFreeBytes:     func() int64 { return n.GetUsage().DiskFreeBytes }, GetLogBytes: n.log.GetAllocatedBytes,
+		ReserveBytes: n.config.Budgets.DiskReserveBytes,
 	})
 	n.startCatchUp()
 	n.endpoint.Start()

@@ -46,16 +46,29 @@ func (s *Service) exceedsDiskShare(prefix string, usage diskUsage) bool {
 
 // isFilledByOtherData reports whether this node would lack space even if prefix, which has usage, had kept to its share.
 func (s *Service) isFilledByOtherData(prefix string, usage diskUsage) bool {
-	availableBytes := s.config.GetAvailableBytes()
+	return s.lacksSpace(prefix, usage, s.config.GetAvailableBytes())
+}
+
+// isFilledByLog reports whether the WAL, which keeps the size of a burst, exceeds all other data, and would alone give
+// prefix enough space above the reserve.
+func (s *Service) isFilledByLog(prefix string, usage diskUsage) bool {
+	logBytes, freeBytes := s.config.GetLogBytes(), s.config.GetFreeBytes()
+	otherBytes := s.config.GetCapacityBytes() - freeBytes - usage.fileBytes - logBytes
+	return otherBytes < logBytes && !s.lacksSpace(prefix, usage, logBytes-max(0, s.config.ReserveBytes-freeBytes))
+}
+
+// lacksSpace reports whether availableBytes is far below the level at which the share stops prefix, which has usage.
+func (s *Service) lacksSpace(prefix string, usage diskUsage, availableBytes int64) bool {
 	return availableBytes < s.config.GetCapacityBytes()/minSpaceDivisor-usage.fileBytes ||
 		availableBytes < (usage.fileBytes-fileAllowanceFactor*s.limits.bytesByPrefix[prefix])/maxFileToFreeRatio
 }
 
 // updateStoppedPrefix reports whether prefix, which exceeds its share, must refuse puts even if its cells do not need this
 // node. That holds until the excess ends or the disk reaches its reserve, because the WAL and the pending flushes of a
-// burst of that prefix would pass for other data.
+// burst of that prefix would pass for other data. isFilledByLog also covers a restart, and a burst that reaches the reserve.
 func (s *Service) updateStoppedPrefix(prefix string, usage diskUsage) bool {
-	s.isStopped[prefix] = s.config.GetAvailableBytes() > 0 && (s.isStopped[prefix] || !s.isFilledByOtherData(prefix, usage))
+	s.isStopped[prefix] = s.isFilledByLog(prefix, usage) ||
+		s.config.GetAvailableBytes() > 0 && (s.isStopped[prefix] || !s.isFilledByOtherData(prefix, usage))
 	return s.isStopped[prefix]
 }
 

@@ -36,6 +36,9 @@ type Config struct {
 	GetAvailableBytes func() int64
 	// GetCapacityBytes returns the size of that disk.
 	GetCapacityBytes func() int64
+	// GetFreeBytes returns its free space including the reserve, and GetLogBytes the size of the WAL on it.
+	GetFreeBytes, GetLogBytes func() int64
+	ReserveBytes              int64
 }
 
 // Service enforces the quotas on the replicas of one node, and is an accountant for any node.

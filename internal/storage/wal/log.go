@@ -79,6 +79,7 @@ type Log struct {
 	latency        latency.Histogram
 	pendingBytes   atomic.Int64
 	sizeBytes      atomic.Int64
+	allocatedBytes atomic.Int64
 	isDiskFull     atomic.Bool
 	hasFailed      atomic.Bool
 
@@ -167,6 +168,9 @@ func (l *Log) GetLatency() *latency.Histogram { return &l.latency }
 
 // GetSizeBytes returns the size of the segments in use, without the spare ones.
 func (l *Log) GetSizeBytes() int64 { return l.sizeBytes.Load() }
+
+// GetAllocatedBytes is GetSizeBytes including the spare segments.
+func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
 
 // IsDiskFull reports that the log has no spare segment and cannot allocate one.
 // The remaining space is needed for base records: once other records have filled

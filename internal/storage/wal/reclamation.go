@@ -89,6 +89,7 @@ func (l *Log) reclaimSegments() error {
 
 func (l *Log) publishSpace() {
 	l.sizeBytes.Store(l.segments.getUsedBytes())
+	l.allocatedBytes.Store(l.segments.getUsedBytes() + int64(len(l.segments.spares))*l.segments.getSegmentBytes())
 	isFull := l.segments.isDiskFull || l.isStalled
 	if isFull == l.isDiskFull.Swap(isFull) {
 		return

@@ -281,3 +281,39 @@ func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
 		s.require(freeBytes < shareFreeBytes/8, "the follower keeps %d of %d bytes for other prefixes", freeBytes, shareFreeBytes)
 	})
 }
+
+// runBurst stops a prefix at the share of a follower with otherBytes of other data, and then leaves that follower freeBytes,
+// which stands for the flushes of a burst. It checks whether the prefix then accepts a put.
+func runBurst(t *testing.T, otherBytes, freeBytes int64, isRestarted, isPutExpected bool) {
+	options := newDiskShareOptions()
+	options.Tuning.LogSegmentBytes, options.Tuning.LogTargetBytes = 4<<20, 32<<20
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+		if otherBytes > 0 {
+			s.fillDiskWithOtherData(followers[0], otherBytes/20)
+		}
+		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+		s.overwriteKey(prefix, shareFreeBytes, leader)
+		s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put beyond its share")
+		followers[0].SetDiskCapacity(freeBytes)
+		if isRestarted {
+			followers[0].Kill()
+			followers[0].Start()
+		}
+		s.Scheduler.RunFor(5 * time.Second)
+		isAccepted := s.overwriteKey(prefix, shareValueBytes, leader) > 0
+		s.require(isAccepted == isPutExpected, "whether the prefix accepts a put is %t; expected %t", isAccepted, isPutExpected)
+	})
+}
+
+func TestLogOfBurstDoesNotLiftDiskShare(t *testing.T) {
+	t.Run("restart", func(t *testing.T) { runBurst(t, 0, shareReserveBytes+shareFreeBytes/16, true, false) })
+	t.Run("reserve", func(t *testing.T) { runBurst(t, 0, 3*shareReserveBytes/4, false, false) })
+}
+
+func TestKnownBugBurstLiftsDiskShareBesideOtherData(t *testing.T) {
+	runBurst(t, shareFreeBytes, shareReserveBytes+shareFreeBytes/16, true, true)
+}
