@@ -20,10 +20,17 @@ func (c *Client) CancelDecommission(ctx context.Context, name string) error {
 
 // ConfirmNodeStopped states that the node with name, which was decommissioned while it was unreachable or
 // replaced, no longer runs. Until then it may honor its old grants, so each revocation is ErrOutcomeUnknown.
-// The call has no effect on a node that has taken the name, and may be repeated.
+// The call has no effect on a node that has taken the name, even if that leaves before a delayed attempt arrives.
+// It may be repeated.
 func (c *Client) ConfirmNodeStopped(ctx context.Context, name string) error {
 	const method = cutlinev1.Access_ConfirmNodeStopped_FullMethodName
-	_, err := callChange[cutlinev1.ConfirmNodeStoppedResponse](ctx, c, method, &cutlinev1.ConfirmNodeStoppedRequest{Name: name})
+	request := &cutlinev1.ConfirmNodeStoppedRequest{Name: name, DirectoryVersion: new(uint64)}
+	current, err := callChange[cutlinev1.ConfirmNodeStoppedResponse](ctx, c, method, request)
+	if err != nil {
+		return err
+	}
+	request = &cutlinev1.ConfirmNodeStoppedRequest{Name: name, DirectoryVersion: &current.DirectoryVersion}
+	_, err = callChange[cutlinev1.ConfirmNodeStoppedResponse](ctx, c, method, request)
 	return err
 }
 

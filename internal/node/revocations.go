@@ -87,22 +87,24 @@ func (n *Node) checkDepartedNodes(messageStart string) error {
 
 // ConfirmNodeStopped serves that call of the API. done runs once, on any goroutine.
 func (n *Node) ConfirmNodeStopped(
-	authorID uint32, name string, timeout time.Duration, done func(*cutlinev1.ConfirmNodeStoppedResponse, error),
+	authorID uint32, request *cutlinev1.ConfirmNodeStoppedRequest, timeout time.Duration,
+	done func(*cutlinev1.ConfirmNodeStoppedResponse, error),
 ) {
 	err := n.requireFeatureLevel(directory.FeatureLevelCorrectedApply, "confirmations of stopped nodes")
-	if name == "" {
+	if request.Name == "" {
 		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the name of the node is empty")
 	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	n.changePlacement(state.PlacementChange{AuthorID: authorID, ConfirmStop: name}, timeout, func(_ root.PlacementResult, err error) {
+	change := state.PlacementChange{AuthorID: authorID, ConfirmStop: request.Name, MaxRetiredVersion: request.DirectoryVersion}
+	n.changePlacement(change, timeout, func(result root.PlacementResult, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(new(cutlinev1.ConfirmNodeStoppedResponse), nil)
+		done(&cutlinev1.ConfirmNodeStoppedResponse{DirectoryVersion: result.Directory.Version}, nil)
 	})
 }
 

@@ -59,15 +59,18 @@ func IsDrained(cluster *directory.Directory, node *directory.Node) bool {
 }
 
 // ConfirmStop clears directory.Node.IsStopUnconfirmed in each of nodes with name. It fails unless one of those is retired.
-// Its errors are *cutlinev1.Error values.
-func ConfirmStop(nodes []directory.Node, name string) error {
+// It omits those that were retired after maxVersion, unless that is nil. Its errors are *cutlinev1.Error values.
+func ConfirmStop(nodes []directory.Node, name string, maxVersion *uint64) error {
 	err := NewUnknownNodeError(name)
 	if slices.ContainsFunc(nodes, func(node directory.Node) bool { return node.Name == name }) {
 		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "node %q has not left the cluster; decommission it first", name)
 	}
 	for index := range nodes {
 		if node := &nodes[index]; node.Name == name && node.Retired {
-			node.IsStopUnconfirmed, err = false, nil
+			err = nil
+			if maxVersion == nil || node.RetiredVersion <= *maxVersion {
+				node.IsStopUnconfirmed = false
+			}
 		}
 	}
 	return err

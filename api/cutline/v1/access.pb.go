@@ -527,10 +527,13 @@ func (x *ListAccessResponse) GetDefaultNamespaces() []*DefaultNamespace {
 }
 
 type ConfirmNodeStoppedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Omits the nodes that have left after this version, so that a delayed attempt confirms no later replacement. Send 0
+	// first, and then the directory_version of that response. If absent, the request covers all nodes that have left.
+	DirectoryVersion *uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3,oneof" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmNodeStoppedRequest) Reset() {
@@ -570,10 +573,19 @@ func (x *ConfirmNodeStoppedRequest) GetName() string {
 	return ""
 }
 
+func (x *ConfirmNodeStoppedRequest) GetDirectoryVersion() uint64 {
+	if x != nil && x.DirectoryVersion != nil {
+		return *x.DirectoryVersion
+	}
+	return 0
+}
+
 type ConfirmNodeStoppedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Covers each node that has left before the request.
+	DirectoryVersion uint64 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmNodeStoppedResponse) Reset() {
@@ -604,6 +616,13 @@ func (x *ConfirmNodeStoppedResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConfirmNodeStoppedResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmNodeStoppedResponse) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmNodeStoppedResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 var File_cutline_v1_access_proto protoreflect.FileDescriptor
@@ -646,10 +665,13 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\bis_admin\x18\x05 \x01(\bR\aisAdmin\x12#\n" +
 	"\rprincipal_ids\x18\x06 \x03(\rR\fprincipalIds\x12K\n" +
 	"\x12default_namespaces\x18\n" +
-	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\"/\n" +
+	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\"w\n" +
 	"\x19ConfirmNodeStoppedRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x1c\n" +
-	"\x1aConfirmNodeStoppedResponse*k\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x11directory_version\x18\x02 \x01(\x04H\x00R\x10directoryVersion\x88\x01\x01B\x14\n" +
+	"\x12_directory_version\"I\n" +
+	"\x1aConfirmNodeStoppedResponse\x12+\n" +
+	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion*k\n" +
 	"\vAccessLevel\x12\x15\n" +
 	"\x11ACCESS_LEVEL_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCESS_LEVEL_READ\x10\x01\x12\x16\n" +
@@ -716,6 +738,7 @@ func file_cutline_v1_access_proto_init() {
 		return
 	}
 	file_cutline_v1_cutline_proto_init()
+	file_cutline_v1_access_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -12,7 +12,10 @@ import (
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
-	ConfirmNodeStopped(authorID uint32, name string, timeout time.Duration, done func(*cutlinev1.ConfirmNodeStoppedResponse, error))
+	ConfirmNodeStopped(
+		authorID uint32, request *cutlinev1.ConfirmNodeStoppedRequest, timeout time.Duration,
+		done func(*cutlinev1.ConfirmNodeStoppedResponse, error),
+	)
 	UpdateRestore(
 		authorID uint32, request *cutlinev1.UpdateRestoreRequest, timeout time.Duration,
 		done func(*cutlinev1.RestoreStatus, error),
@@ -43,7 +46,7 @@ func (a *accessService) ConfirmNodeStopped(
 ) (*cutlinev1.ConfirmNodeStoppedResponse, error) {
 	return awaitChange(ctx, a.server, func(backend *storeBackend, done func(*cutlinev1.ConfirmNodeStoppedResponse, error)) {
 		authorID := a.server.getCaller(ctx).GetRights().GetPrincipalID()
-		backend.access.ConfirmNodeStopped(authorID, request.Name, getTimeout(ctx), done)
+		backend.access.ConfirmNodeStopped(authorID, request, getTimeout(ctx), done)
 	})
 }
 

@@ -42,6 +42,8 @@ type Node struct {
 	// IsStopUnconfirmed is set if the node may have been cut off and running when it was retired, until an operator
 	// confirms that it has stopped. It needs FeatureLevelCorrectedApply.
 	IsStopUnconfirmed bool `json:"is_stop_unconfirmed,omitempty"`
+	// RetiredVersion is the Directory.Version that has last set IsStopUnconfirmed, or 0.
+	RetiredVersion uint64 `json:"retired_version,omitempty"`
 	// RevokedAt is when the decommissioning of the node ended, in Unix microseconds, or 0. Certificates
 	// that were issued to Name until then are refused.
 	RevokedAt int64 `json:"revoked_at,omitempty"`

@@ -14,6 +14,8 @@ type PlacementChange struct {
 	// RefusesClients is set if RetireNode has reported a directory in which it is drained. It needs
 	// directory.FeatureLevelCorrectedApply.
 	RefusesClients bool `json:"refuses_clients,omitempty"`
+	// MaxRetiredVersion, if set, limits ConfirmStop to the nodes whose directory.Node.RetiredVersion does not exceed it.
+	MaxRetiredVersion *uint64 `json:"max_retired_version,omitempty"`
 
 	UpdateRule *policy.RuleUpdate `json:"update_rule,omitempty"`
 	UpdateNode *policy.NodeUpdate `json:"update_node,omitempty"`
@@ -56,7 +58,7 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	case change.CancelMerge != 0:
 		next.CloseMerge(change.CancelMerge)
 	case change.ConfirmStop != "":
-		err = policy.ConfirmStop(next.Nodes, change.ConfirmStop)
+		err = policy.ConfirmStop(next.Nodes, change.ConfirmStop, change.MaxRetiredVersion)
 	case change.KeepBoundary != 0:
 		kept := next.FindCellByID(change.KeepBoundary)
 		if kept == nil {

@@ -13,16 +13,19 @@ func (s *State) markUnconfirmedStops(previous *directory.Directory, change *Chan
 	}
 	for index := range s.Directory.Nodes {
 		node := &s.Directory.Nodes[index]
-		if !node.Retired || node.IsStopUnconfirmed {
+		if !node.Retired {
 			continue
 		}
 		// MergeLostChanges adds a decommissioned node with its flag, and retires another if its name is in use.
 		earlier := previous.GetNode(node.ID)
 		isNewlyRetired := earlier == nil && !node.Decommissioning || earlier != nil && !earlier.Retired
-		if isNewlyRetired {
+		// The RetiredVersion of such a flag belongs to the lost history.
+		hasMergedFlag := node.IsStopUnconfirmed && (earlier == nil || !earlier.IsStopUnconfirmed)
+		if isNewlyRetired || hasMergedFlag {
 			s.Directory = s.Directory.Clone()
 			s.Directory.Nodes[index].IsStopUnconfirmed = true
 			s.Directory.Version++
+			s.Directory.Nodes[index].RetiredVersion = s.Directory.Version
 		}
 	}
 }

@@ -71,3 +71,26 @@ func TestRetirementThatCompletesUpgradeNeedsConfirmedStop(t *testing.T) {
 	assertEqual(t, "the feature level", root.Directory.FeatureLevel, directory.FeatureLevelCorrectedApply)
 	assertEqual(t, "the unconfirmed stops", fmt.Sprint(policy.ListUnconfirmedStops(root.Directory)), "[spare]")
 }
+
+func TestDelayedConfirmationOmitsLaterReplacement(t *testing.T) {
+	root := newAuditedState()
+	root.Directory.FeatureLevel = directory.FeatureLevelCorrectedApply
+	applyChange := func(change Change) { assertEqual(t, "the result", applyNewChange(t, root, 1, change), codeOK) }
+	joinDisk := func(diskID string) {
+		applyChange(Change{Join: &directory.Node{
+			DiskID: diskID, Name: "spare", Region: "r", Zone: "z", PeerAddress: "a:1", FeatureLevel: root.Directory.FeatureLevel,
+		}})
+	}
+	isUnconfirmedAfter := func(version uint64) bool {
+		applyChange(Change{Placement: &PlacementChange{ConfirmStop: "spare", MaxRetiredVersion: &version}})
+		return len(policy.ListUnconfirmedStops(reloadState(t, root).Directory)) > 0
+	}
+	joinDisk("old")
+	joinDisk("new")
+	version := root.Directory.Version
+	assertEqual(t, "a stop is unconfirmed after version 0", isUnconfirmedAfter(0), true)
+	assertEqual(t, "a stop is unconfirmed after the current version", isUnconfirmedAfter(version), false)
+	joinDisk("newest")
+	assertEqual(t, "a stop is unconfirmed after the delayed attempt", isUnconfirmedAfter(version), true)
+	assertEqual(t, "a stop is unconfirmed after a new confirmation", isUnconfirmedAfter(root.Directory.Version), false)
+}

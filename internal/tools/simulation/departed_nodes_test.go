@@ -11,7 +11,8 @@ import (
 
 func (s *scenario) confirmNodeStopped(stopped *Node) error {
 	_, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*cutlinev1.ConfirmNodeStoppedResponse, error)) {
-		running.ConfirmNodeStopped(directory.AdminPrincipalID, stopped.Identity.Name, attemptTimeout, respond)
+		request := &cutlinev1.ConfirmNodeStoppedRequest{Name: stopped.Identity.Name}
+		running.ConfirmNodeStopped(directory.AdminPrincipalID, request, attemptTimeout, respond)
 	})
 	return err
 }
