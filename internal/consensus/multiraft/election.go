@@ -242,6 +242,13 @@ func (e *election) isReadyForRole() bool {
 	return isNodeAvailable && g.IsServing() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
+// isJoiningWithoutQuorum reports whether this learner is to become a voter, but reaches too few voters to become ready.
+func (e *election) isJoiningWithoutQuorum() bool {
+	g := e.group
+	membership := g.membership.Load()
+	return slices.Contains(membership.Learners, g.replicaID) && slices.Contains(membership.NextVoters, g.replicaID) && !g.hasLiveQuorum()
+}
+
 // handleTick runs on replicas that do not lead.
 func (e *election) handleTick(now time.Duration) {
 	g := e.group

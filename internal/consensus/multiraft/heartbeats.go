@@ -134,7 +134,7 @@ func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, 
 // sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
 func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
 	// After joinSilenceTimeout, the leader then selects other nodes.
-	if g.recovery.isBlockingSoleVoter() {
+	if g.recovery.isBlockingSoleVoter() || g.election.isJoiningWithoutQuorum() {
 		return
 	}
 	g.sendControl(leader, heartbeatReply{
