@@ -34,7 +34,7 @@ func (e electionService) Campaign(
 	response := new(electionpb.CampaignResponse)
 	runCampaign := func(ctx context.Context, session *concurrency.Session) error {
 		election := concurrency.NewElection(session, string(request.Name))
-		owner, err := acquireOwnership(ctx, session, request.Name, func() error {
+		owner, err := acquireOwnership(ctx, session, request.Name, func(*contender) error {
 			return election.Campaign(ctx, string(request.Value))
 		})
 		if err != nil {

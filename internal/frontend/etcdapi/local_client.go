@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -53,7 +54,14 @@ func (a *acquisitionKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...gr
 	if slices.ContainsFunc(request.Success, func(operation *pb.RequestOp) bool { return operation.GetRequestDeleteRange() != nil }) {
 		return nil, errUnsafeDeletion
 	}
-	response, err := a.localKV.Txn(ctx, request)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// An abandoned put could commit after the withdrawal has found no key.
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(withdrawalTimeout, cancel) })()
+	response, err := a.localKV.Txn(extended, request)
 	a.hasWritten = a.hasWritten || response.GetSucceeded()
 	return response, err
 }

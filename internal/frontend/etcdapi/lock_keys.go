@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,20 +26,22 @@ type contender struct {
 	// prefix is NAME/, and leaseKey NAME/LEASE.
 	prefix, leaseKey string
 	lease            clientv3.LeaseID
+	// uniqueKeys are those that this call has tried to create. Another call returns one only after adoptKey.
+	uniqueKeys []string
 }
 
-func newContender(name []byte, lease clientv3.LeaseID) contender {
+func newContender(name []byte, lease clientv3.LeaseID) *contender {
 	prefix := string(name) + "/"
-	return contender{prefix: prefix, leaseKey: fmt.Sprintf("%s%x", prefix, lease), lease: lease}
+	return &contender{prefix: prefix, leaseKey: fmt.Sprintf("%s%x", prefix, lease), lease: lease}
 }
 
 // ownsKey reports whether key has one of the two forms of c.
-func (c contender) ownsKey(key []byte) bool {
+func (c *contender) ownsKey(key []byte) bool {
 	return string(key) == c.leaseKey || bytes.HasPrefix(key, []byte(c.leaseKey+acquisitionMarker))
 }
 
 // listKeyReads returns the reads of both forms of the key of c.
-func (c contender) listKeyReads() []clientv3.Op {
+func (c *contender) listKeyReads() []clientv3.Op {
 	return []clientv3.Op{clientv3.OpGet(c.leaseKey), clientv3.OpGet(c.leaseKey+acquisitionMarker, clientv3.WithPrefix())}
 }
 
@@ -55,10 +58,11 @@ func findOldestRow(responses []*pb.ResponseOp) (oldest *mvccpb.KeyValue) {
 }
 
 // acquireLock is concurrency.Mutex.Lock, except that it deletes no key, and gives a new key a unique name if isUnique is set.
-func (c contender) acquireLock(ctx context.Context, client *clientv3.Client, isUnique bool) error {
+func (c *contender) acquireLock(ctx context.Context, client *clientv3.Client, isUnique bool) error {
 	key := c.leaseKey
 	if isUnique {
 		key = fmt.Sprintf("%s%s%016x", key, acquisitionMarker, rand.Uint64())
+		c.uniqueKeys = append(c.uniqueKeys, key)
 	}
 	response, err := client.Txn(ctx).If(
 		clientv3.Compare(clientv3.CreateRevision(c.leaseKey), "=", 0),
@@ -81,6 +85,20 @@ func (c contender) acquireLock(ctx context.Context, client *clientv3.Client, isU
 			return err
 		}
 	}
+}
+
+// adoptKey raises the version of row above 1 if it is the unique key of another call, which then no longer withdraws it.
+func (c *contender) adoptKey(ctx context.Context, store clientv3.KV, row *mvccpb.KeyValue) error {
+	key := string(row.Key)
+	if key == c.leaseKey || row.Version > 1 || slices.Contains(c.uniqueKeys, key) {
+		return nil
+	}
+	response, err := store.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", row.CreateRevision)).
+		Then(clientv3.OpPut(key, "", clientv3.WithIgnoreValue(), clientv3.WithIgnoreLease())).Commit()
+	if err == nil && !response.Succeeded {
+		return errSessionExpired
+	}
+	return err
 }
 
 var errLostWatch = errors.New("the watch of the earlier contender has ended")

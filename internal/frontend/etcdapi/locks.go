@@ -20,8 +20,8 @@ func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*
 	acquireLock := func(ctx context.Context, session *concurrency.Session) error {
 		// A node of release 0.4 would not find a unique key, and would let a repeated call wait for its own lease.
 		isUnique := findSessionCall(ctx).hasCorrectedRules
-		owner, err := acquireOwnership(ctx, session, request.Name, func() error {
-			return newContender(request.Name, session.Lease()).acquireLock(ctx, session.Client(), isUnique)
+		owner, err := acquireOwnership(ctx, session, request.Name, func(waiter *contender) error {
+			return waiter.acquireLock(ctx, session.Client(), isUnique)
 		})
 		if err == nil {
 			response.Header = owner.Header

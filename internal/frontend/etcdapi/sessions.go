@@ -1,8 +1,10 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -124,22 +126,25 @@ func convertSessionError(ctx context.Context, err error) error {
 // It returns the read of the owner. The revisions that acquire has seen can be outdated, because other attempts with
 // the same lease can delete the key during the wait, and create it again.
 func acquireOwnership(
-	ctx context.Context, session *concurrency.Session, name []byte, acquire func() error,
+	ctx context.Context, session *concurrency.Session, name []byte, acquire func(*contender) error,
 ) (owner *clientv3.GetResponse, _ error) {
 	waiter := newContender(name, session.Lease())
 	local := session.Client()
 	store, acquisition := local.KV, &acquisitionKV{localKV: localKV{service: findSessionCall(ctx).service}}
 	local.KV = clientv3.NewKVFromKVClient(acquisition, local)
-	err := acquire()
+	err := acquire(waiter)
 	// The watch of a waiter resumes at the start of its wait. With the same lease, acquire keeps the key and its position.
 	for errors.Is(err, rpctypes.ErrCompacted) && ctx.Err() == nil {
 		time.Sleep(stepRetryDelay)
-		err = acquire()
+		err = acquire(waiter)
 	}
 	if err == nil {
 		owner, err = checkOwner(ctx, store, waiter)
 	}
-	if err = convertSessionError(ctx, err); err == nil {
+	if err == nil && ctx.Err() == nil {
+		err = waiter.adoptKey(ctx, store, owner.Kvs[0])
+	}
+	if err = convertSessionError(ctx, cmp.Or(err, ctx.Err())); err == nil {
 		return owner, nil
 	}
 	// A refusal states that the call had no effect, so it also leaves the key of an earlier attempt.
@@ -152,21 +157,23 @@ func acquireOwnership(
 	return nil, err
 }
 
-func checkOwner(ctx context.Context, store clientv3.KV, waiter contender) (*clientv3.GetResponse, error) {
+var errSessionExpired = status.Error(codes.Unknown, concurrency.ErrSessionExpired.Error())
+
+func checkOwner(ctx context.Context, store clientv3.KV, waiter *contender) (*clientv3.GetResponse, error) {
 	owner, err := store.Get(ctx, waiter.prefix, append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...)
 	if err == nil && (len(owner.Kvs) == 0 || !waiter.ownsKey(owner.Kvs[0].Key)) {
-		return nil, status.Error(codes.Unknown, concurrency.ErrSessionExpired.Error())
+		return nil, errSessionExpired
 	}
 	return owner, err
 }
 
-// withdrawWaiter deletes the key of waiter unless it is the owner, and reports whether it is known to be absent. etcd
-// deletes it in any case, which fails in this interleaving:
+// withdrawWaiter deletes the key of waiter unless another call may have returned it as the owner, and reports whether it is
+// known to be absent. etcd deletes it in any case, which fails in this interleaving:
 //
 //  1. A call waits on node A, which pauses.
 //  2. Its client repeats it on node B with the same lease, and so the same key, and gets the lock.
 //  3. A resumes, sees the cancellation and deletes the key. A second client gets the lock.
-func withdrawWaiter(ctx context.Context, store clientv3.KV, waiter contender) (isAbsent bool) {
+func withdrawWaiter(ctx context.Context, store clientv3.KV, waiter *contender) (isAbsent bool) {
 	ctx, cancel := newCleanupContext(ctx)
 	defer cancel()
 	found, err := store.Txn(ctx).Then(waiter.listKeyReads()...).Commit()
@@ -178,9 +185,12 @@ func withdrawWaiter(ctx context.Context, store clientv3.KV, waiter contender) (i
 		return true
 	}
 	key, createRevision := string(row.Key), row.CreateRevision
-	isOwner := clientv3.Compare(clientv3.CreateRevision(waiter.prefix).WithPrefix(), ">", createRevision-1)
+	mayBeHeld := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(waiter.prefix).WithPrefix(), ">", createRevision-1)}
+	if slices.Contains(waiter.uniqueKeys, key) {
+		mayBeHeld = append(mayBeHeld, clientv3.Compare(clientv3.Version(key), ">", 1))
+	}
 	isSameKey := clientv3.Compare(clientv3.CreateRevision(key), "=", createRevision)
 	deletion := clientv3.OpTxn([]clientv3.Cmp{isSameKey}, []clientv3.Op{clientv3.OpDelete(key)}, nil)
-	response, err := store.Txn(ctx).If(isOwner).Else(deletion).Commit()
+	response, err := store.Txn(ctx).If(mayBeHeld...).Else(deletion).Commit()
 	return err == nil && !response.Succeeded
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
@@ -197,15 +198,24 @@ func TestDeniedWaiterLeavesNoKey(t *testing.T) {
 	})
 }
 
+// Only a unique key can be withdrawn, after which the call has had no effect.
 func TestDeniedOwnerHasUnknownOutcome(t *testing.T) {
-	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, _ string) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
 		resume := make(chan struct{})
 		results := startWaiter(t.Context(), t, service, acquire, resume)
 		revokeLease(t, service, 1)
 		service.backend.(*fakeBackend).isRevoked.Store(true)
 		close(resume)
-		if err := <-results; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
-			t.Errorf("the owner without a grant ended with %v", err)
+		err, expected := <-results, rpctypes.ErrGRPCTimeout
+		service.backend.(*fakeBackend).isRevoked.Store(false)
+		if suffixPattern == "" {
+			requireOnlyKey(t, service, "n/2")
+		} else {
+			expected = rpctypes.ErrGRPCPermissionDenied
+			requireNoKeys(t, service)
+		}
+		if !errors.Is(err, expected) {
+			t.Errorf("the owner without a grant ended with %v; expected %v", err, expected)
 		}
 	})
 }
@@ -306,4 +316,62 @@ func TestKnownBugUnconfirmedUnlockReleasesRepeatedLock(t *testing.T) {
 	if listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte("n/"), RangeEnd: []byte("n0")}); err != nil || len(listed.Kvs) != 0 {
 		t.Errorf("the range has the rows %v and the error %v, so the bug no longer shows", listed.GetKvs(), err)
 	}
+}
+
+// The client of a delayed call may have acquired and released the lock through another node.
+func TestCanceledLockReleasesKeyThatNoCallHasReturned(t *testing.T) {
+	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	requireLock(t, service, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	results := startWaiter(ctx, t, service, func(ctx context.Context, service *Service, lease int64) error {
+		_, err := lockService{service: service}.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: lease})
+		return err
+	}, t.Context().Done())
+	revokeLease(t, service, 1)
+	cancel()
+	if err := <-results; !errors.Is(err, context.Canceled) {
+		t.Errorf("the canceled owner ended with %v", err)
+	}
+	requireNoKeys(t, service)
+}
+
+func requireNoKeys(t *testing.T, service *Service) {
+	t.Helper()
+	if listed, err := service.Range(t.Context(), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}); err != nil || len(listed.Kvs) != 0 {
+		t.Fatalf("the range has the rows %v and the error %v; expected none", listed.GetKvs(), err)
+	}
+}
+
+// slowCommitBackend calls cancel during its first write. If the caller then stops waiting, that write remains in pending.
+type slowCommitBackend struct {
+	*fakeBackend
+	cancel  context.CancelFunc
+	pending *cutlinev1.Operation
+}
+
+func (b *slowCommitBackend) Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	if b.cancel != nil && operation.Type.IsWrite() {
+		b.cancel()
+		if b.cancel = nil; ctx.Err() != nil {
+			b.pending = operation
+			return nil, ctx.Err()
+		}
+	}
+	return b.fakeBackend.Execute(ctx, operation)
+}
+
+func TestCanceledLockAwaitsPutOfItsKey(t *testing.T) {
+	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	ctx, cancel := context.WithCancel(t.Context())
+	backend := &slowCommitBackend{fakeBackend: service.backend.(*fakeBackend), cancel: cancel}
+	service.backend = backend
+	if _, err := (lockService{service: service}).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1}); err == nil {
+		t.Error("the canceled call has succeeded")
+	}
+	if backend.pending != nil {
+		if _, err := backend.Execute(t.Context(), backend.pending); err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireNoKeys(t, service)
 }
