@@ -1,7 +1,11 @@
 package tests
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,6 +77,21 @@ func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 	}
 }
 
+// waitForSavedRevocation returns once the directory on the disk of the node with name revokes the certificates of a node.
+func (c *testCluster) waitForSavedRevocation(name string) {
+	c.t.Helper()
+	waitUntil(c.t, "node "+name+" has saved the revocation", func() error {
+		paths, err := filepath.Glob(filepath.Join(c.getNode(name).DataDirectory, "data-*", "directory"))
+		if err != nil || len(paths) != 1 {
+			return fmt.Errorf("the saved directories are %q (error %w); expected one", paths, err)
+		}
+		if saved, err := os.ReadFile(paths[0]); !bytes.Contains(saved, []byte(`"revoked_at"`)) {
+			return fmt.Errorf("%s has no revoked_at (error %w)", paths[0], err)
+		}
+		return nil
+	})
+}
+
 // The earlier recovery has revoked the certificates of the later one, and so believes none of its messages.
 func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *testing.T) {
 	t.Parallel()
@@ -81,6 +100,10 @@ func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *tes
 	earlierNames := c.recoverRootTwice(func() []string {
 		replacement := c.addNode("z1")
 		c.runCommand("node", "decommission", names[1]).requireExitCode(t, 0)
+		// A node that restarts without the revocation learns of the later recovery, and tells the others.
+		for _, name := range slices.Concat(names[:1], c.listNames()[len(names):]) {
+			c.waitForSavedRevocation(name)
+		}
 		return []string{replacement}
 	})
 	c.restartNodes(earlierNames...)
