@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -61,12 +63,22 @@ func (c *Cell) FindRecoveredLease(key []byte) (_ RecoveredLease, isFound bool) {
 	return recovered, true
 }
 
+// findAnnouncedRevision returns a revision below which every cell has reported the ends of all lost intervals, or 0. A
+// barrier that has timed out overwrites that record, and the intervals before its own may be unannounced too.
+func (c *Cell) findAnnouncedRevision() int64 {
+	settledThrough := c.expiry.leases.Barrier.SettledThrough
+	if slices.ContainsFunc(c.lostIntervals, func(lost directory.LostInterval) bool { return lost.Through+announcedOffset == settledThrough }) {
+		return settledThrough
+	}
+	return 0
+}
+
 // DescribeRecovery returns the recovery with version, while FindUnannouncedLoss is not 0.
 func (c *Cell) DescribeRecovery(version uint64) lease.Recovery {
-	intervals, settledThrough := c.lostIntervals, c.expiry.leases.Barrier.SettledThrough
+	intervals, announcedRevision := c.lostIntervals, c.findAnnouncedRevision()
 	recovery := lease.Recovery{Version: version, Keys: c.keys.Intersect(lease.Keys)}
 	recovery.FindLostInterval = func(liveRevision int64) (after, through int64) {
-		lost, _ := directory.FindNextLostInterval(intervals, max(liveRevision, settledThrough))
+		lost, _ := directory.FindNextLostInterval(intervals, max(liveRevision, announcedRevision))
 		return lost.After, lost.Through
 	}
 	recovery.LostAfter, _ = recovery.FindLostInterval(0)

@@ -159,6 +159,40 @@ func TestLostEndIsRepeatedAfterLossOfAttachment(t *testing.T) {
 	})
 }
 
+// The cell of the keys is down until the barrier of the second recovery has timed out.
+func TestLostEndIsRepeatedAfterSecondRecovery(t *testing.T) {
+	options := newClockOptions(5)
+	options.HasRecoveries = true
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix(string(lease.Keys.Start), "r01")
+		s.StopLoad()
+		lost, holder := s.newRegionalLeaseStore(4), s.newLeaseStore(s.ListRegionNodes(1)...)
+		endedID, liveID := lost.requireLease(20*time.Minute), lost.requireLease(20*time.Minute)
+		lost.requirePut(formatLeasedKey(s.cell, "ended"), &cutlinev1.PutRequest{Lease: endedID})
+		lost.requirePut(formatLeasedKey(s.cell, "live"), &cutlinev1.PutRequest{Lease: liveID})
+		s.Scheduler.RunFor(time.Second)
+		s.blockLinks(lost.nodes, holder.nodes)
+		s.requireSuccess(lost.RevokeLease(endedID))
+		startLostRegion := cutPower(lost.nodes)
+		s.Network.Heal()
+		recovery := newPrefixRecovery(string(lease.BuildKey(endedID)))
+		s.RecoverGroups(recovery, holder.nodes...)
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		startLostVoters := cutPower(holder.nodes[1:])
+		s.RecoverGroups(recovery, holder.nodes[0])
+		startLostVoters()
+		s.Scheduler.RunFor(100 * time.Second)
+		startLostRegion()
+		s.WaitUntil(RecoveryTimeout, "the lease has ended", func() bool {
+			err := holder.RenewLease(endedID)
+			s.require(err != nil, "the renewal of the lease of the deleted key is confirmed")
+			return cutlinev1.FindError(err).IsLeaseNotFound()
+		})
+		s.WaitUntil(RecoveryTimeout, "the live lease is renewed", func() bool { return holder.RenewLease(liveID) == nil })
+		s.requireSuccess(holder.GetKey(formatLeasedKey(s.cell, "live")))
+	})
+}
+
 // A renewal waits for an unavailable cell only if the recovery has kept a range of its lease there.
 func TestKnownBugRenewalPrecedesRepeatedEndAfterLossOfAttachment(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
