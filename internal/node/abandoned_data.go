@@ -42,17 +42,22 @@ func (d *Disk) recoverJoinTarget() error {
 		if !isData {
 			continue
 		}
-		encoded, err := durable.ReadFile(d.config.FS, filepath.Join(d.getPath(name), "directory"), formatVersion)
-		if err != nil {
-			continue
-		}
-		known, err := directory.Decode(encoded)
+		known, err := d.readSavedDirectory(diskID)
 		if err == nil && (newest == nil || cmp.Or(cmp.Compare(known.CreatedAt, newest.CreatedAt), cmp.Compare(known.Version, newest.Version)) > 0) {
 			newest = known
 			d.identity.setJoinTarget(known, diskID)
 		}
 	}
 	return err
+}
+
+// readSavedDirectory returns the last directory in the data with diskID.
+func (d *Disk) readSavedDirectory(diskID string) (*directory.Directory, error) {
+	encoded, err := durable.ReadFile(d.config.FS, filepath.Join(d.getPath(dataPrefix+diskID), "directory"), formatVersion)
+	if err != nil {
+		return nil, err
+	}
+	return directory.Decode(encoded)
 }
 
 // removeReplacedData deletes abandoned data that no group of current counts on. The WAL stays with the fenced

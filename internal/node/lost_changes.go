@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -43,31 +44,73 @@ func (n *Node) enqueueLostChanges(current *directory.Directory) (err error) {
 			return err
 		}
 	}
-	if err := n.loadLostChanges(); err != nil || saved.Root.GetEpoch() >= current.Root.GetEpoch() {
+	if err := n.loadLostChanges(); err != nil {
 		return err
 	}
-	if lost := current.FindLostChanges(saved); !lost.IsEmpty() {
-		return n.saveLostChanges(append(slices.Clip(n.lostChanges.pending), lost))
+	added, err := n.config.Disk.listDivergedRevocations(current)
+	if err != nil {
+		return err
+	}
+	if saved.Root.GetEpoch() < current.Root.GetEpoch() {
+		added = append(added, current.FindLostChanges(saved))
+	}
+	if added = slices.DeleteFunc(added, (*directory.LostChanges).IsEmpty); len(added) > 0 {
+		return n.saveLostChanges(slices.Concat(n.lostChanges.pending, added))
 	}
 	return nil
 }
 
-func (n *Node) loadLostChanges() error {
-	queue, disk := &n.lostChanges, n.config.Disk
-	if queue.isLoaded {
-		return nil
+// listDivergedRevocations returns the revocations that current lacks of each disk that this node has abandoned as diverged.
+// The directory of such a disk is removed only after the new disk has saved one, and so after enqueueLostChanges.
+func (d *Disk) listDivergedRevocations(current *directory.Directory) (revocations []*directory.LostChanges, _ error) {
+	for _, diskID := range d.identity.DivergedDiskIDs {
+		abandoned, err := d.readSavedDirectory(diskID)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			continue
+		case errors.Is(err, codec.ErrCorrupt):
+			d.config.Logger.Error("dropped the revocations of an abandoned disk, whose directory is corrupt", "disk_id", diskID, "error", err)
+			continue
+		case err != nil:
+			return nil, err
+		}
+		isSuperseded := current.HasDivergedFrom(abandoned) || abandoned.Root.GetEpoch() < current.Root.GetEpoch()
+		if !isSuperseded || abandoned.ClusterID != current.ClusterID {
+			continue
+		}
+		unreported, err := d.readLostChanges(diskID)
+		if err != nil {
+			return nil, err
+		}
+		for _, lost := range unreported {
+			abandoned.MergeLostChanges(lost)
+		}
+		revocations = append(revocations, current.FindLostRevocations(abandoned))
 	}
-	encoded, err := durable.ReadFile(disk.config.FS, disk.getDataPath(lostChangesName), lostChangesFormatVersion)
+	return revocations, nil
+}
+
+func (n *Node) loadLostChanges() (err error) {
+	queue, disk := &n.lostChanges, n.config.Disk
+	if !queue.isLoaded {
+		queue.pending, err = disk.readLostChanges(disk.GetID())
+		queue.isLoaded = err == nil
+	}
+	return err
+}
+
+// readLostChanges returns the queue in the data with diskID.
+func (d *Disk) readLostChanges(diskID string) (pending []*directory.LostChanges, _ error) {
+	encoded, err := durable.ReadFile(d.config.FS, filepath.Join(d.getPath(dataPrefix+diskID), lostChangesName), lostChangesFormatVersion)
 	if err == nil {
-		err = codec.DecodeJSON(encoded, &queue.pending)
+		err = codec.DecodeJSON(encoded, &pending)
 	}
 	if errors.Is(err, codec.ErrCorrupt) {
-		n.config.Logger.Error("dropped the corrupt list of changes that a recovery of the root has lost", "error", err)
+		d.config.Logger.Error("dropped the corrupt list of changes that a recovery of the root has lost", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	queue.isLoaded = true
-	return nil
+	return pending, nil
 }
 
 func (n *Node) saveLostChanges(pending []*directory.LostChanges) error {

@@ -25,10 +25,8 @@ func (c *LostChanges) IsEmpty() bool {
 // FindLostChanges returns what d lacks of superseded, which is from an earlier epoch of the root.
 func (d *Directory) FindLostChanges(superseded *Directory) *LostChanges {
 	former := &superseded.Access
-	lost := &LostChanges{
-		PrincipalNames: make(map[uint32]string), Revocations: make(map[string][]Grant), AccessVersion: former.Version,
-	}
-	lost.Namespaces = d.findLostNamespaces(superseded)
+	lost := d.FindLostRevocations(superseded)
+	lost.PrincipalNames, lost.Namespaces = make(map[uint32]string), d.findLostNamespaces(superseded)
 	for _, node := range superseded.Nodes {
 		if d.GetNode(node.ID) == nil {
 			lost.Nodes = append(lost.Nodes, node)
@@ -39,15 +37,27 @@ func (d *Directory) FindLostChanges(superseded *Directory) *LostChanges {
 		lost.PrincipalNames[former.GetID(index)] = principal.Name
 	}
 	maps.DeleteFunc(lost.PrincipalNames, func(id uint32, _ string) bool { return d.Access.HasName(id) })
+	return lost
+}
+
+// FindLostRevocations returns only the revocations that d lacks of superseded, which is from an earlier epoch of the root or
+// has diverged from d. In the second case, both have given the same IDs to different nodes, principals and namespaces.
+func (d *Directory) FindLostRevocations(superseded *Directory) *LostChanges {
+	former := &superseded.Access
+	lost := &LostChanges{Revocations: make(map[string][]Grant), AccessVersion: former.Version}
 	if former.Epoch != superseded.Root.GetEpoch() {
 		// An earlier release has reused the versions, so they do not show which change is the later one.
 		return lost
+	}
+	if d.HasDivergedFrom(superseded) {
+		// Both have also used the same versions. The grants that d has set since its own recovery count as the later ones.
+		lost.AccessVersion = uint64(d.findFirstEpochMissingFrom(superseded)) * NumbersPerEpoch
 	}
 	formerGrants := former.indexGrants()
 	for _, principal := range d.Access.Principals {
 		for _, grant := range principal.Grants {
 			level, _ := findGrantLevel(formerGrants[principal.Name], grant.Prefix)
-			if level < grant.Level && d.Access.precedesVersion(grant, former.Version) {
+			if level < grant.Level && d.Access.precedesVersion(grant, lost.AccessVersion) {
 				revocation := Grant{Prefix: grant.Prefix, Level: level}
 				lost.Revocations[principal.Name] = append(lost.Revocations[principal.Name], revocation)
 			}

@@ -46,3 +46,9 @@ func (d *Directory) HasDivergedFrom(other *Directory) bool {
 	}
 	return false
 }
+
+// findFirstEpochMissingFrom returns the epoch of the first recovery of d that other lacks. d has diverged from other.
+func (d *Directory) findFirstEpochMissingFrom(other *Directory) Epoch {
+	index := slices.IndexFunc(d.RootRecoveryIDs, func(id RecoveryID) bool { return !slices.Contains(other.RootRecoveryIDs, id) })
+	return d.RootRecoveryIDs[index].getEpoch()
+}

@@ -199,16 +199,40 @@ func TestCellOnNodesOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
 	})
 }
 
-func TestKnownBugNodesOfSupersededRootReportNoRevocation(t *testing.T) {
+func TestNodesOfSupersededRootReportRevocations(t *testing.T) {
+	const write = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		revoking := s.ListRegionNodes(2)[0]
-		setGrant(s.Cluster, revoking, cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		revoking, unaware := s.ListRegionNodes(2)[0], s.ListRegionNodes(1)[0]
+		listPrefixes := func(checked *Node) (prefixes []string) {
+			for _, grant := range checked.GetRunning().GetDirectory().Access.GetPrincipal(directory.GetPrincipalID(0)).Grants {
+				prefixes = append(prefixes, string(grant.Prefix))
+			}
+			return prefixes
+		}
+		// Some nodes are down, so a change may have an unknown outcome. The directory shows its effect.
+		changeGrant := func(gateway *Node, prefix string, level cutlinev1.AccessLevel) {
+			_, err := requestGrant(s.Cluster, gateway, &cutlinev1.Grant{Principal: "dns", Prefix: []byte(prefix), Level: level})
+			s.require(slices.Contains(listPrefixes(gateway), prefix) == (level == write), "the change of %q has returned %v, and has no effect", prefix, err)
+		}
+		for _, prefix := range []string{"kept/", "regranted/", "revoked/"} {
+			changeGrant(revoking, prefix, write)
+		}
 		startOthers, _, _ := s.recoverRootTwice(0, func() {
-			_, err := requestGrant(s.Cluster, revoking, &cutlinev1.Grant{Principal: "dns"})
-			s.require(!hasGrant(revoking), "the revocation has returned %v, and has no effect", err)
+			// The version of the earlier recovery then exceeds that of each grant of the later one.
+			for _, prefix := range []string{"lost/a", "lost/b", "lost/c", "lost/d"} {
+				changeGrant(revoking, prefix, write)
+			}
+			changeGrant(revoking, "regranted/", cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+			changeGrant(revoking, "revoked/", cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
 		})
+		changeGrant(unaware, "added/", write)
+		changeGrant(unaware, "regranted/", write)
 		startOthers()
 		s.Scheduler.RunFor(8 * failoverTimeout)
-		s.require(revoking.AbandonCount > 0 && hasGrant(revoking), "the grant has not returned")
+		s.require(revoking.AbandonCount > 0, "%s has not joined again", revoking.Identity.Name)
+		for _, checked := range s.Nodes {
+			prefixes, expected := listPrefixes(checked), []string{"added/", "kept/", "regranted/"}
+			s.require(slices.Equal(prefixes, expected), "%s has the grants %q; expected %q", checked.Identity.Name, prefixes, expected)
+		}
 	})
 }
