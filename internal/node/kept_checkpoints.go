@@ -154,12 +154,7 @@ func (d *keptData) listPaths() (paths []string, _ error) {
 
 // openReplica opens the checkpoint at path. The caller must close its Store.
 func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) {
-	group, _ := parseStoreName(filepath.Base(path))
 	records, err := d.readRecords()
-	if err != nil {
-		return kept, err
-	}
-	replacedRecords, err := multiraft.ReadReplacedRecords(d.disk.config.FS, group, path)
 	if err != nil {
 		return kept, err
 	}
@@ -168,11 +163,9 @@ func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) 
 	}
 	version := kept.Store.Acquire()
 	defer version.Release()
+	group, _ := parseStoreName(filepath.Base(path))
 	var hasReplica bool
 	kept.Tail, hasReplica = multiraft.ReadLogTail(group, records[group], filepath.Base(path), version.Manifest.Metadata)
-	if !hasReplica {
-		kept.Tail, hasReplica = multiraft.ReadLogTail(group, replacedRecords, filepath.Base(path), version.Manifest.Metadata)
-	}
 	parent := filepath.Dir(path)
 	isFenced := !hasReplica && filepath.Base(parent) == multiraft.FencedDirectoryName
 	// The group of a diverged replica has gone on without it, possibly with other entries.

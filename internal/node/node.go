@@ -318,8 +318,6 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		Memory:               n.Replicas.GetArena(),
-		GetDirectory:         n.GetDirectory,
-		GetSplitChild:        getSplitChild,
 		ReadSplits:           replica.ReadSplits,
 		IsSplitEntry:         cell.IsSplitEntry,
 		CopyPlanner:          history.CopyPlanner{SkipsCompression: config.UsesTLS},

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -195,10 +194,4 @@ func (n *Node) acquireAncestorFiles(id directory.GroupID) *checkpoint.Version {
 		return nil
 	}
 	return n.Replicas.AcquireAncestorFiles(child)
-}
-
-// getSplitChild implements multiraft.Config.GetSplitChild. Apply reports an entry that does not decode.
-func getSplitChild(proposal []byte) directory.GroupID {
-	_, split, _ := cell.DecodeSplitEntry(proposal)
-	return split.Child
 }

@@ -1,31 +1,27 @@
 # A cell waits for the majority of a cell that has split off from it
 
-**Found by** independent testing of consensus at a6f3282a.
+**Open.** Found by independent testing of consensus at a6f3282a.
 
 **Symptom.** A node missed three splits and a move, and returned during a partition. It and one other node were a majority of the parent, which accepted no write for 40 s.
 
-**Cause.** `awaitChildren` held a copy of the parent until each missed child was saved on that node. A child copies only once a majority of its own voters has admitted it.
+**Cause.** `awaitChildren` holds a copy of the parent until each missed child is saved on that node. A child copies only once a majority of its own voters has admitted it.
 
-**Fix.** The wait ends once the children have copied nothing for 3 s, if the parent has no live majority without this replica.
+**Options.**
 
-| The log of the replica | What it does |
+- Installing the copy at once deletes the earlier checkpoint of the parent. That is this node's only copy of the keys of the child, and a recovery of the child may need it.
+- Keeping that checkpoint beside the new one needs a durable record of it, because a start deletes every store that the WAL does not name. Recovery would also have to find it.
+- Moving it to `fenced/`, where a recovery now looks, omits the log after it. A fence applies that log first, which a running replica cannot do with entries that may be uncommitted.
+  If this node has the split in its log, it may also be one of the majority that holds the first state of the child.
+
+**Failed attempt.** Commit 87e5281c ended the wait once the children had copied nothing for 3 s, if the parent had no live majority without this replica.
+
+| The replica | What it did |
 | --- | --- |
-| Lacks the split | A majority without it holds the first state of the child. It saves its log in a file, installs the copy, and moves its checkpoint to `fenced/`. A recovery of the child reads both. |
-| Has the split, uncommitted | The copy names the random ID of the child, which proves that entry committed. The replica applies it, and derives the child. |
+| Its log lacked the split | It saved its log in a file, installed the copy, and moved its checkpoint to `fenced/`, where a recovery of the child read both. |
+| Its log had the split, uncommitted | The copy names the random ID of the child, which proves that entry committed. It applied the entry, and derived the child. |
+| It was a child without a checkpoint | It installed the copy without its own children, and counted as unsaved until they were saved, so that its ancestor kept their keys. |
 
-A child without a checkpoint goes on in the same way without its own children. It then counts as unsaved until they are saved, so that its ancestor keeps their keys.
+That ended the outage, but [a recovery then lost writes](early-copy-of-child-hides-keys-of-grandchild.md) in the first and third case, so it was undone. No loss is known in the second.
+It also left a replica waiting if its checkpoint was damaged or an unrecovered copy, or if it had acknowledged the split without one.
 
-**Rejected.** Installing the copy alone deletes this node's only copy of the keys of the child. Keeping only the checkpoint omits the writes in the log after it.
-
-**Cost.** The parent is unavailable for those 3 s. The child later copies all its files, instead of building on those of the parent. The old checkpoint takes space until then, and until an operator
-deletes it if any recovery has run meanwhile, or the node has abandoned that disk ID. A recovery prefers a running ancestor, such as a mirror that has missed the split too, even if the kept checkpoint is more recent.
-The fix needs the feature level of 0.5, below which a recovery reads no kept checkpoint.
-
-**Tests.** `missed_children_test.go` of the simulation, with a power loss at each disk operation of the replacement. The invariant `checkSavedChildren` accepts a log file with its store in place of a saved child.
-
-## Open
-
-- A replica that has acknowledged the split while it had no checkpoint must wait. It is one of the majority that holds the first state of the child, and cannot derive that. If it dropped the entry,
-  the loss of one other disk could lose the child.
-- A replica on a copied directory waits, because only the checkpoint of a child proves that the child has recovered what the disk has lost.
-- A replica with a damaged checkpoint waits too. Its log may hold splits whose children it has applied and not saved. No fix was attempted.
+**Tests.** `TestKnownBugParentWaitsForMajorityOfMissedChild`, and the script of this name in `tests/knownbugs/testdata`.

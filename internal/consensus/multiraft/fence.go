@@ -177,11 +177,7 @@ func (f *fence) moveCheckpoint() {
 	g.recovery.closeMachine()
 	path := g.host.getStorePath(g.id, g.storeNumber)
 	g.host.config.Workers.Post(func() {
-		// With the log file of a copy that was never installed, the checkpoint would count as a replaced store.
-		fencedPath, err := "", g.host.removeReplacedLog(filepath.Base(path))
-		if err == nil {
-			fencedPath, err = MoveToFencedDirectory(g.host.config.FS, path)
-		}
+		fencedPath, err := MoveToFencedDirectory(g.host.config.FS, path)
 		if err == nil {
 			g.logger.Warn("kept the data of the fenced replica", "path", fencedPath)
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -195,12 +191,8 @@ func (f *fence) moveCheckpoint() {
 
 // MoveToFencedDirectory moves the checkpoint at path to FencedDirectoryName, beside its parent directory.
 func MoveToFencedDirectory(fileSystem filesystem.FS, path string) (fencedPath string, _ error) {
-	fencedPath = getFencedStorePath(path)
+	fencedPath = filepath.Join(filepath.Dir(filepath.Dir(path)), FencedDirectoryName, filepath.Base(path))
 	return fencedPath, moveDirectory(fileSystem, path, fencedPath)
-}
-
-func getFencedStorePath(path string) string {
-	return filepath.Join(filepath.Dir(filepath.Dir(path)), FencedDirectoryName, filepath.Base(path))
 }
 
 // moveDirectory renames path to newPath durably.

@@ -42,14 +42,10 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
-	// GetDirectory returns the directory of the node. It and IsRecoveryPending are required if a Machine is a Splitter.
-	GetDirectory func() *directory.Directory
 	// ReadSplits returns the splits in the checkpoint of a Splitter, without loading it. It runs on a worker.
 	ReadSplits func(store *checkpoint.Store) ([]directory.Split, error)
 	// IsSplitEntry reports whether a proposal of a PausableMachine may create a child.
 	IsSplitEntry func(proposal []byte) bool
-	// GetSplitChild returns the child that such a proposal creates, or 0. It is required like GetDirectory.
-	GetSplitChild func(proposal []byte) directory.GroupID
 	// CopyPlanner, if set, lets the copy for a Splitter build on the files that the node has.
 	CopyPlanner checkpoint.CopyPlanner
 	// AcquireAncestorFiles returns the checkpoint of a local replica from before the split that has led to child, or
@@ -151,9 +147,6 @@ type Host struct {
 	backlogCount    atomic.Int64
 	shedCount       atomic.Uint64
 	branchCount     atomic.Uint64
-	// keptChildren has the directory.GroupID of each child in a replacedLog. childrenInAncestor maps the group of each
-	// replacedLog without a store to its children.
-	keptChildren, childrenInAncestor sync.Map
 	// firstLoadCount counts the replicas that are reading their checkpoints for the first time since the start.
 	firstLoadCount atomic.Int64
 	_              cpu.CacheLinePad
@@ -223,9 +216,6 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 		}
 		h.getLoop(id).addGroup(id, image)
 		usedStores[getStoreName(id, image.storeNumber)] = true
-	}
-	if err := h.adoptReplacedStores(usedStores); err != nil {
-		return nil, err
 	}
 	if err := h.removeUnusedStores(usedStores); err != nil {
 		return nil, err

@@ -346,8 +346,6 @@ type loadedMachine struct {
 	hasLocalFiles bool
 	// isFirstLoad is set if Host.firstLoadCount counts this load.
 	isFirstLoad bool
-	// replaced is set if children of the checkpoint are unsaved.
-	replaced *replacedLog
 }
 
 // readCheckpoint sets l.metadata and l.machine from l.store, and returns the splits in that checkpoint.
@@ -383,10 +381,7 @@ func (r *recovery) loadMachine(g *Group, loaded loadedMachine, err error) {
 		if err != nil {
 			r.handleFailure(loaded.storeNumber, err)
 		} else {
-			g.splits.awaitChildren(children, childProgress{}, func(replaced *replacedLog) {
-				loaded.replaced = replaced
-				r.finishAttempt(loaded)
-			})
+			g.splits.awaitChildren(children, func() { r.finishAttempt(loaded) })
 		}
 		if loaded.isFirstLoad {
 			g.host.firstLoadCount.Add(-1)
@@ -480,14 +475,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 	if previousNumber := g.storeNumber; loaded.storeNumber != previousNumber {
 		g.logger.Info("installed a copied checkpoint", "index", loaded.metadata.Index)
 		g.storeNumber = loaded.storeNumber
-		if replaced := loaded.replaced; replaced == nil {
-			g.writeBase(func() { r.removeStore(previousNumber) })
-		} else {
-			g.host.recordKeptChildren(replaced)
-			g.writeBase(func() {
-				g.host.config.Workers.Post(func() { g.host.keepReplacedStore(getStoreName(g.id, previousNumber), replaced) })
-			})
-		}
+		g.writeBase(func() { r.removeStore(previousNumber) })
 		// This makes the leader probe now. By its next heartbeat it may have dropped the entries after the copy.
 		if leader != 0 && leader != g.replicaID && g.IsAdmitted() {
 			g.sendHeartbeatReply(leader, leaderTerm, false)

@@ -38,7 +38,6 @@ type Splitter interface {
 //   - Until its children are saved, a replica neither writes a checkpoint nor installs a copy
 //     from after the split. Such a checkpoint lacks the keys of the child, so a power loss on all voters would
 //     leave those keys on no disk. With the older checkpoint, a restart derives the children again.
-//     replaced_stores.go has the exception.
 //   - Only the replica that applies the split as the leader of the entry's term leads the first
 //     term of the child. A term has one leader, and a restarted replica never leads in an earlier term
 //     again, so that happens at most once and needs no election.
@@ -186,7 +185,7 @@ func (h *Host) IsChildSaved(split directory.Split) bool {
 		return true
 	}
 	child := h.GetGroup(split.Child)
-	return child != nil && (child.replicaID != id || child.isSaved.Load() && !h.needsAncestorStore(child.id))
+	return child != nil && (child.replicaID != id || child.isSaved.Load())
 }
 
 // postToChild runs task on the loop of the child of split, with the first replica of that on
@@ -308,17 +307,12 @@ func (s *splits) hasUnsavedChildren() bool {
 }
 
 // awaitChildren calls done on the loop once the children of a checkpoint, which is not yet
-// installed, are saved. If the replica has skipped their splits, they fetch checkpoints. done gets nil, unless the
-// present store must become a replaced store.
-func (s *splits) awaitChildren(children []directory.Split, progress childProgress, done func(*replacedLog)) {
+// installed, are saved. If the replica has skipped their splits, they fetch checkpoints.
+func (s *splits) awaitChildren(children []directory.Split, done func()) {
 	g := s.group
 	unsaved := slices.DeleteFunc(slices.Clone(children), g.host.IsChildSaved)
-	// On a restored disk, only a checkpoint proves that a child has recovered its losses.
-	if !g.admission.isSuspect || g.IsRecovered() {
-		unsaved = slices.DeleteFunc(unsaved, g.host.isChildKept)
-	}
 	if len(unsaved) == 0 {
-		done(nil)
+		done()
 		return
 	}
 	// A replica that has recovered its own losses has created every child that this disk ever had from it.
@@ -330,50 +324,5 @@ func (s *splits) awaitChildren(children []directory.Split, progress childProgres
 			child.admission.isSuspect = child.admission.isSuspect && !isIntact
 		})
 	}
-	isStalled := progress.updateProgress(g.host, unsaved, g.loop.getNow())
-	if isStalled {
-		s.commitSplits(unsaved)
-	}
-	if !isStalled || !s.mayReplaceStore(unsaved) {
-		g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(children, progress, done) })
-		return
-	}
-	s.saveReplacedLog(unsaved, func(stored *replacedLog) {
-		if stored != nil {
-			done(stored)
-		} else {
-			s.awaitChildren(children, childProgress{}, done)
-		}
-	})
-}
-
-// findLastSplitIndex returns the index of the last unapplied entry that creates a child of committed, or 0.
-func (s *splits) findLastSplitIndex(committed []directory.Split) uint64 {
-	g := s.group
-	for _, entry := range slices.Backward(g.listEntries(g.applied.index+1, g.getLastEntry().index+1)) {
-		if entry.Type != raftpb.EntryNormal || !g.host.config.IsSplitEntry(entry.Data) {
-			continue
-		}
-		child := g.host.config.GetSplitChild(entry.Data)
-		if slices.ContainsFunc(committed, func(split directory.Split) bool { return split.Child == child }) {
-			return entry.Index
-		}
-	}
-	return 0
-}
-
-// commitSplits commits the log through the entries of committed, so that the Machine derives their children. Each proposal
-// has a new child ID, and only a recovery repeats one, in a later epoch. An entry with that ID is thus the committed one.
-func (s *splits) commitSplits(committed []directory.Split) {
-	g := s.group
-	if g.machine == nil || !g.IsAdmitted() || g.IsLeader() {
-		return
-	}
-	g.drainUntilApplyPauses()
-	isRepeated := func(split directory.Split) bool { return split.Membership.GetEpoch() != g.GetMembership().GetEpoch() }
-	if index := s.findLastSplitIndex(slices.DeleteFunc(slices.Clone(committed), isRepeated)); index > g.hardState.Commit {
-		// A heartbeat without a sender names no leader.
-		g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term, Commit: index})
-		g.drainUntilApplyPauses()
-	}
+	g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(children, done) })
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -91,28 +90,14 @@ func (i *invariants) applyRootEntry(data []byte) {
 	}
 }
 
-// hasReplacedStore reports whether the disk has a log file of group in its fenced directory, and the manifest of that store.
-// The number 0 names no store.
-func (n *Node) hasReplacedStore(group directory.GroupID) bool {
-	files := n.Machine.GetDisk().ListFiles()
-	return slices.ContainsFunc(files, func(logFile environment.FileEntry) bool {
-		_, number, isLog := strings.Cut(logFile.Path, fmt.Sprintf("/fenced/log-%d-", group))
-		return isLog && (number == "0" || slices.ContainsFunc(files, func(file environment.FileEntry) bool {
-			return strings.HasSuffix(file.Path, fmt.Sprintf("/%d-%s/manifest", group, number))
-		}))
-	})
-}
-
-// checkSavedChildren requires that a replica whose checkpoint is from after a split holds the child, or keeps the
-// checkpoint that it has replaced.
+// checkSavedChildren requires that a replica whose checkpoint is from after a split holds the child.
 func (i *invariants) checkSavedChildren(applier *Node, group directory.GroupID) {
 	log, running, replica := i.groups[group], applier.GetRunning(), applier.GetGroup(group)
 	if replica == nil {
 		return
 	}
 	for number, splitIndex := range log.splitIndexes {
-		if split := log.cell.ListSplits()[number]; splitIndex <= replica.GetCheckpointIndex() && !running.Host.IsChildSaved(split) &&
-			!applier.hasReplacedStore(group) {
+		if split := log.cell.ListSplits()[number]; splitIndex <= replica.GetCheckpointIndex() && !running.Host.IsChildSaved(split) {
 			i.cluster.Failf("%s has given up the keys of child %d, of which it has no checkpoint", applier.Identity.Name, split.Child)
 		}
 	}
