@@ -133,9 +133,8 @@ func (r *rowRestorer) omitReservedRow(row *cutlinev1.Row, err error) (isOmitted 
 
 // prepareRow makes row acceptable to the cluster, or counts it and reports false.
 func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
-	if r.suspendsLeases && cutlinev1.IsNamespaceKey(row.Key) && namespace.IsLeaseKey(row.Key) {
-		row.Value = namespace.SuspendLease(row.Key, row.Value, row.ExpiresAt, r.snapshotTime).EncodeValue()
-		row.ExpiresAt = 0
+	if cutlinev1.IsNamespaceKey(row.Key) && namespace.IsLeaseKey(row.Key) {
+		r.convertNamespaceLease(row)
 	}
 	switch {
 	case r.isExpired(row):
@@ -148,9 +147,24 @@ func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
 	return true
 }
 
+// convertNamespaceLease gives row, a lease of an etcd namespace, the form that the target cluster supports.
+func (r *rowRestorer) convertNamespaceLease(row *cutlinev1.Row) {
+	lease := namespace.SuspendLease(row.Key, row.Value, row.ExpiresAt, r.snapshotTime)
+	if r.suspendsLeases {
+		row.Value, row.ExpiresAt = lease.EncodeValue(), 0
+	} else if row.ExpiresAt == 0 {
+		// The lease was suspended in the source, and a node of release 0.4 would never give it a deadline.
+		row.Value, row.ExpiresAt = lease.EncodeResumedValue(), r.estimateClusterTime()+lease.RemainingMicroseconds
+	}
+}
+
+func (r *rowRestorer) estimateClusterTime() int64 {
+	return r.startTime + time.Since(r.startedAt).Microseconds()
+}
+
 // isExpired reports whether the deadline of row has passed. Writing such a row would delete an existing key.
 func (r *rowRestorer) isExpired(row *cutlinev1.Row) bool {
-	return row.ExpiresAt != 0 && row.ExpiresAt <= r.startTime+time.Since(r.startedAt).Microseconds()
+	return row.ExpiresAt != 0 && row.ExpiresAt <= r.estimateClusterTime()
 }
 
 func (r *rowRestorer) countExpiredRow(row *cutlinev1.Row) {

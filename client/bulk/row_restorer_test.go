@@ -91,3 +91,25 @@ func TestExpiredLeaseOfNamespaceIsSuspendedOrReported(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspendedLeaseGetsDeadlineUnlessTargetSuspendsLeases(t *testing.T) {
+	const startTime = 2_000_000_000
+	lease := namespace.SuspendedLease{TTLSeconds: 2000, RemainingMicroseconds: 700_000_000}
+	key := append(keyspace.BuildNamespacePrefix("r00", 7), "l/12345678"...)
+	for suspendsLeases, expectedValue := range map[bool][]byte{true: lease.EncodeValue(), false: codec.AppendInt(nil, lease.TTLSeconds)} {
+		restorer := rowRestorer{
+			deviations: new(deviationList), startedAt: time.Now(), startTime: startTime, snapshotTime: 1, suspendsLeases: suspendsLeases,
+		}
+		row := &cutlinev1.Row{Key: key, Value: lease.EncodeValue()}
+		isWritten := restorer.prepareRow(row)
+		var minDeadline, maxDeadline int64
+		if !suspendsLeases {
+			minDeadline = startTime + lease.RemainingMicroseconds
+			maxDeadline = minDeadline + time.Since(restorer.startedAt).Microseconds()
+		}
+		if !isWritten || string(row.Value) != string(expectedValue) || row.ExpiresAt < minDeadline || row.ExpiresAt > maxDeadline {
+			t.Errorf("with suspendsLeases %t, isWritten is %t and the row {%v}; expected a deadline from %d to %d",
+				suspendsLeases, isWritten, row, minDeadline, maxDeadline)
+		}
+	}
+}

@@ -83,8 +83,11 @@ func SuspendLease(key, value []byte, expiresAt, snapshotTime int64) SuspendedLea
 
 // EncodeValue returns the value of the row of l, which needs directory.FeatureLevelCorrectedApply.
 func (l SuspendedLease) EncodeValue() []byte {
-	return codec.AppendInt(codec.AppendInt(nil, l.TTLSeconds), l.RemainingMicroseconds)
+	return codec.AppendInt(l.EncodeResumedValue(), l.RemainingMicroseconds)
 }
+
+// EncodeResumedValue returns the value of the row of l once that has a deadline.
+func (l SuspendedLease) EncodeResumedValue() []byte { return codec.AppendInt(nil, l.TTLSeconds) }
 
 func isSuspendedLease(row *record.Record) bool {
 	return row.Expiry.ExpiresAt == 0 && IsLeaseKey(row.Key)
