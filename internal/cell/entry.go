@@ -162,6 +162,18 @@ func EnableCorrectedRules(encodedCommand []byte) {
 	encodedCommand[flagsIndex] |= hasCorrectedRules
 }
 
+// ListOperations returns the type, the key and the value of each command of the valid entry in data, which they may alias.
+func ListOperations(data []byte) (operations []*cutlinev1.Operation) {
+	if IsCompressedEntry(data) {
+		data, _ = compression.AppendDecompressed(nil, data[1:], maxCompressibleEntryBytes)
+	}
+	_, commands, _ := decodeEntry(data, nil)
+	for _, decoded := range commands {
+		operations = append(operations, &cutlinev1.Operation{Type: decoded.operationType, Key: decoded.key, Value: decoded.value})
+	}
+	return operations
+}
+
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if IsCompressedEntry(data) {

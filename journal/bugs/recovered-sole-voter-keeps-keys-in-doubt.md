@@ -18,4 +18,4 @@
 **Cost.** The home repeats its Resolve until the part has a second voter.
 
 **Test.** `TestSoleVotersServeKeysOfInterruptedTxn` and `TestHomeKeepsDecisionThatOnlySoleVoterHasResolved`. The invariant that a sole voter commits no write now exempts versions
-at or below the end of its lost interval, which only a Resolve can write.
+at or below the end of its lost interval, for the keys that an intent has locked for writing, in the entry that resolves it.

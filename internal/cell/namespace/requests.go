@@ -174,6 +174,11 @@ func (r *Request) BuildOperation(target *Target) *cutlinev1.Operation {
 	return &cutlinev1.Operation{Type: r.GetOperationType(), Key: target.Prefix, Value: buffer}
 }
 
+// IsPurge reports whether operation is a KindPurge.
+func IsPurge(operation *cutlinev1.Operation) bool {
+	return IsBackgroundStep(operation) && Kind(operation.Value[0]) == KindPurge
+}
+
 // IsBackgroundStep reports whether operation is one of the repeated steps of a deletion or a compaction.
 func IsBackgroundStep(operation *cutlinev1.Operation) bool {
 	if operation.Type != cutlinev1.OperationShrinkNamespace || len(operation.Value) == 0 {

@@ -17,6 +17,9 @@ import (
 //
 // A verdict acknowledges no write. It is either a decision of the earlier epoch, or an abort. The loss of the only disk
 // cannot turn that abort into a later commit, because the next recovery makes the votes stale.
+//
+// Neither does a namespace.KindPurge. It continues a deletion of the earlier epoch, which cannot fail after its first step,
+// reopens the namespace after the last step, or frees events from before that reopening.
 
 func (r *replica) isSoleVoter() bool { return len(r.group.GetMembership().Voters) == 1 }
 
@@ -31,12 +34,17 @@ func (r *replica) isNeededByReads(operation *cutlinev1.Operation) bool {
 		resolve, _ := twophase.DecodeResolve(operation.Value) // A malformed one has no intent.
 		return r.cell.GetCommitState().FindIntent(resolve.Attempt, operation.Key) != nil
 	}
+	if namespace.IsPurge(operation) {
+		// The first etcd call starts restored leases, whose holders could not renew them.
+		return r.cell.GetCommitState().FindNamespaceIntent(operation.Key) != nil ||
+			!r.cell.HasSuspendedLeases(&namespace.Target{Prefix: operation.Key})
+	}
 	return isAdvance(operation) || operation.Type == cutlinev1.OperationSettle
 }
 
 func isRefusedBySoleVoter(attempt Attempt) bool {
 	operation := attempt.Operation
-	return !isAdvance(operation) && operation.Type != cutlinev1.OperationSettle && !attempt.isUnconfirmedResolve
+	return !isAdvance(operation) && operation.Type != cutlinev1.OperationSettle && !attempt.isUnconfirmedResolve && !namespace.IsPurge(operation)
 }
 
 // proposeAttempts proposes entry, which holds attempts. A sole voter accepts it unless one of them is a write.

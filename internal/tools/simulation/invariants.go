@@ -26,7 +26,8 @@ const maxRevisionLead = 2 * time.Second
 //   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
-//   - A cell is absorbed only while it is frozen, and resumes only after an abort.
+//   - A cell is absorbed only while it is frozen. It resumes only if its merge never commits, and below
+//     FeatureLevelCorrectedApply only after an abort.
 //   - A recovered cell commits no write on a single disk.
 //   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.
@@ -60,6 +61,8 @@ type invariants struct {
 	onMessage func(*environment.Process, directory.NodeID)
 	onSplit   func(applier *Node, split directory.Split)
 	onMerge   func(applier *Node, entry cell.MergeEntry, isCommitted bool)
+	// freezeLevels has the feature level of the cluster at the freeze of each merge, by its ID.
+	freezeLevels map[uint64]directory.FeatureLevel
 	// mergedStarts lists the boundaries that merges have removed.
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
@@ -100,6 +103,7 @@ func newInvariants(cluster *Cluster) invariants {
 	created.runningTTLs = make(map[string]runningTTL)
 	created.proposalRegionCounts = make(map[membershipID]int)
 	created.termLeaders = make(map[groupTerm]string)
+	created.freezeLevels = make(map[uint64]directory.FeatureLevel)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
 	}
@@ -136,10 +140,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 			i.applyMergeEntry(applier, log, index, term, data)
 		} else if len(data) > 0 {
 			i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
-			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
-			if intervals := log.cell.ListLostIntervals(); len(intervals) > 0 {
-				observer.lostThrough = intervals[len(intervals)-1].Through
-			}
+			observer := i.newRedundancyObserver(group, term, data)
 			i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: i.runningTTLs})
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
@@ -160,25 +161,6 @@ type discardingObserver struct{}
 
 func (discardingObserver) HandleVersion(*record.Record)                 {}
 func (discardingObserver) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
-
-// redundancyObserver requires that a recovered cell commits no write while it has a single voter.
-type redundancyObserver struct {
-	discardingObserver
-	cluster *Cluster
-	group   directory.GroupID
-	// isRecoveredEntry is set for an entry that the earlier epoch has proposed.
-	isRecoveredEntry bool
-	// lostThrough is below the revision of each entry of the epoch. Only the part of a transaction that was prepared
-	// in the earlier epoch can have a version at or below it.
-	lostThrough int64
-}
-
-func (o redundancyObserver) HandleVersion(version *record.Record) {
-	membership := o.cluster.GetMembership(o.group)
-	if !o.isRecoveredEntry && version.Revision > o.lostThrough && len(membership.ListVoters()) < min(2, o.cluster.config.ReplicaCount) {
-		o.cluster.Failf("cell %d commits a write of %q under membership %v", o.group, version.Key, membership)
-	}
-}
 
 func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	header, reports, err := i.relayDecoder.Decode(message)
