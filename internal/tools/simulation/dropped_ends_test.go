@@ -84,7 +84,9 @@ func TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd(t *testing.T) {
 		s.StopLoad()
 		s.cell = s.Initial.Cells[0]
 		lost, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
-		ids, otherKey := map[string]int64{}, formatLeasedKey(s.Initial.Cells[s.config.CellsPerRegion], "other")
+		ids, otherKey := map[string]int64{"keyless": lost.requireLease(ttl)}, formatLeasedKey(s.Initial.Cells[s.config.CellsPerRegion], "other")
+		// Only an age above the class of the dropped ends exempts a lease without a key.
+		s.Scheduler.RunFor(270 * time.Second)
 		for _, name := range []string{"ended", "rewritten", "deleted"} {
 			ids[name] = lost.requireLease(ttl)
 			lost.requirePut(formatLeasedKey(s.cell, name), &cutlinev1.PutRequest{Lease: ids[name]})
@@ -112,12 +114,13 @@ func TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd(t *testing.T) {
 					return strings.Contains(err.Error(), "may have lost keys")
 				})
 			}
-			for _, name := range []string{"rewritten", "deleted"} {
+			for _, name := range []string{"keyless", "rewritten", "deleted"} {
 				s.WaitUntil(RecoveryTimeout, "the lease "+name+" is renewed", func() bool { return holder.RenewLease(ids[name]) == nil })
 			}
 			s.requireSuccess(holder.GetKey(otherKey))
 		}
 		checkRenewals()
+		holder.requirePut(formatLeasedKey(s.cell, "keyless"), &cutlinev1.PutRequest{Lease: ids["keyless"]})
 		holder.requirePut(formatLeasedKey(s.cell, "rewritten"), &cutlinev1.PutRequest{Lease: ids["rewritten"]})
 		holder.requirePut(formatLeasedKey(s.cell, "deleted"), &cutlinev1.PutRequest{})
 		splitKey := formatLeasedKey(s.cell, "f")
@@ -131,6 +134,38 @@ func TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd(t *testing.T) {
 			s.Scheduler.RunFor(2 * failoverTimeout)
 			checkRenewals()
 		}
+	})
+}
+
+// No lease ends in the lost interval. The data cell of the lost region stays unavailable, so the restart repeats the search.
+func TestKnownBugLeaseEndsAfterRecoveryCountAsLostEnds(t *testing.T) {
+	options := recoveryOptions
+	options.Tuning, options.seedCount = node.Tuning{FlushBytes: 1 << 20, Splits: replica.SplitPolicy{MinWriteRate: math.MaxInt32}}, 1
+	runSeeds(t, options, func(s *scenario) {
+		const ttl = 20 * time.Minute
+		s.MirrorPrefix("", "r01")
+		s.StopLoad()
+		s.cell = s.Initial.Cells[0]
+		holder := s.newRegionalLeaseStore(1)
+		id, key := holder.requireLease(ttl), formatLeasedKey(s.Initial.Cells[s.config.CellsPerRegion], "live")
+		holder.requirePut(key, &cutlinev1.PutRequest{Lease: id})
+		s.Scheduler.RunFor(time.Second)
+		cutPower(s.ListRegionNodes(2))
+		startLostVoters := cutPower(holder.nodes[1:])
+		for _, prefix := range []string{string(lease.BuildKey(id)), "r01"} {
+			s.RecoverGroups(newPrefixRecovery(prefix), holder.nodes[0])
+		}
+		startLostVoters()
+		s.Scheduler.RunFor(time.Minute)
+		s.revokeLeases(holder, s.grantLeasesWithKeys(holder, leasing.MaxReleasedLeaseCount+1, ttl))
+		restartNodes(holder.nodes...)
+		s.WaitUntil(RecoveryTimeout, "the lease is marked", func() bool {
+			err := holder.RenewLease(id)
+			s.require(err != nil, "the renewal is confirmed, so the bug no longer shows")
+			return strings.Contains(err.Error(), "may have lost keys")
+		})
+		s.requireSuccess(holder.GetKey(key))
+		s.RecoverGroups(newPrefixRecovery(""), holder.nodes...)
 	})
 }
 
