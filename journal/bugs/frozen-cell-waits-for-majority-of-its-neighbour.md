@@ -13,7 +13,7 @@ continues only on the replica whose own entry has frozen the cell. Earlier relea
 
 **Cost.** A merge is aborted and repeated if the leader of the right cell changes during the freeze step.
 
-**Tests.** `TestFrozenCellResumesWithoutMajorityOfLeftCell`, and the deliberate fault `resume_after_requested_commit`. The invariant of the simulation no longer requires an abort in the left cell before a resumption. It
+**Tests.** `TestFrozenCellResumesWithoutMajorityOfLeftCell`, and the deliberate fault `resume_after_requested_commit`. The invariant of the simulation requires an abort in the left cell before a resumption only below the level of 0.5 (`TestFrozenCellAwaitsAbortBeforeUpgradeIsComplete`). It
 requires that the merge has not committed then, and that each commit finds the right cell frozen by the same merge.
 
 ## Open: the commit
