@@ -277,7 +277,8 @@ func (f *FrontEnd) prepareWrite(c *call) *cutlinev1.Error {
 		f.callCount++
 		id := binary.LittleEndian.AppendUint64(c.copied.requestID[:0], f.requestIDPrefix)
 		operation.RequestId = binary.LittleEndian.AppendUint64(id, f.callCount)
-		operation.Deadline = now + (c.deadline - f.now).Microseconds() + 2*clock.MaxRevisionLead
+		timeout := max((c.deadline - f.now).Microseconds(), getMinDeadlineLead(operation.Type))
+		operation.Deadline = now + timeout + 2*clock.MaxRevisionLead
 	}
 	return nil
 }

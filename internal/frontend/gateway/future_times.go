@@ -21,6 +21,16 @@ func getMaxRevisionLead(operationType cutlinev1.OperationType) int64 {
 	return clock.MaxRevisionLead
 }
 
+// getMinDeadlineLead returns the lowest timeout, in microseconds, from which a node derives the deadline of a write.
+// Leaders release and repair leases with short timeouts, so those steps would otherwise have expired in each cell of a
+// region that is ahead. They are idempotent, and harmless up to the deadline of a call with cutlinev1.MaxTimeout.
+func getMinDeadlineLead(operationType cutlinev1.OperationType) int64 {
+	if operationType == cutlinev1.OperationReleaseKeys || operationType == cutlinev1.OperationAttachToLease {
+		return clock.MaxSkew
+	}
+	return 0
+}
+
 // selectFutureTimeCode returns the code for a time of a caller that is more than maxLead ahead of cluster time. Cluster time is behind
 // after a suspend until a peer answers, so that time is invalid only if it is also that far ahead of the wall clock.
 func (g *Gateway) selectFutureTimeCode(requested, maxLead int64) cutlinev1.ErrorCode {

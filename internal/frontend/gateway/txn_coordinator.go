@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/frontend/tracing"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -81,6 +83,8 @@ type coordinatedAttempt struct {
 	// lockedKeys has the key of each part that may hold an intent.
 	lockedKeys  [][]byte
 	highestVote int64
+	// lowestVote is 0 before the first vote.
+	lowestVote int64
 	// voteBytes is the size of coordinator.decide.Votes.
 	voteBytes int
 	// failure is why the attempt cannot commit, or nil. isFinal is set if another attempt should not follow.
@@ -291,6 +295,7 @@ func (t *coordinator) recordVote(partIndex int, result *cutlinev1.Result) {
 		return
 	}
 	attempt.highestVote = max(attempt.highestVote, vote.Revision)
+	attempt.lowestVote = min(cmp.Or(attempt.lowestVote, vote.Revision), vote.Revision)
 	t.storeVote(partIndex, result.Row.Value)
 }
 
@@ -462,7 +467,9 @@ func (t *coordinator) handleInquiryAnswer(answer *cutlinev1.Result) {
 
 func (t *coordinator) resolveIntents(resolve twophase.Resolve) {
 	decision := &twophase.Decision{Resolve: resolve, HomeKey: t.parts[0].key, PartKeys: t.attempt.lockedKeys}
-	t.front.resolveParts(decision, stepTimeout, nil)
+	// A Resolve waits for the time of the home, on this node and at its part.
+	wait := clock.GetRevisionWait(resolve.Revision, min(t.front.clusterTime, t.attempt.lowestVote))
+	t.front.resolveParts(decision, stepTimeout+wait, nil)
 }
 
 // scheduleRetry runs task after a delay, or returns false if the call has no time for that.

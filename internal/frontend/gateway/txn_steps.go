@@ -5,6 +5,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -174,7 +175,9 @@ func (g *Gateway) SettleIntent(intent *twophase.Intent, done func()) {
 			}
 			resolve := twophase.NewResolve(intent.Attempt, answer)
 			caller := Caller{Receiver: resultCallback(func(*cutlinev1.Result) { done() })}
-			f.deferTask(func() { f.startStep(resolve.BuildOperation(intent.Key), stepTimeout, caller) })
+			// Without a decision, the next Settle would return a revision that is just as far ahead of this leader.
+			timeout := stepTimeout + clock.GetRevisionWait(resolve.Revision, g.GetClusterTime())
+			f.deferTask(func() { f.startStep(resolve.BuildOperation(intent.Key), timeout, caller) })
 		})
 		f.startStep(intent.BuildSettle(), slowStepTimeout, Caller{Receiver: handleVerdict})
 	})

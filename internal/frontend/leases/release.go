@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 // releaseTimeout is short, because the leader starts a failed release again.
@@ -86,10 +88,10 @@ type release struct {
 	isRevocation bool
 
 	mutex sync.Mutex
-	// revision is the highest of the steps so far.
-	revision     int64
-	pendingCount int
-	err          error
+	// revision is the highest of the steps so far, and lowestRevision the lowest, or 0 before the first.
+	revision, lowestRevision int64
+	pendingCount             int
+	err                      error
 	// finishedParts have completed a round other than the fence round.
 	finishedParts []keyspace.Range
 	// hasProgress is set once such a round has completed a batch that the next release need not repeat.
@@ -131,7 +133,13 @@ func (r *release) releaseAllParts() {
 	ranges := ended.ListRanges()
 	deleteKeys := func() { r.startRound(ranges, false, r.removeLease) }
 	if ended.IsFence {
-		r.startRound(ranges, true, deleteKeys)
+		r.startRound(ranges, true, func() {
+			if !r.isRevocation {
+				// The fence round of the next release would return a revision that is just as far ahead.
+				r.deadline += clock.GetRevisionWait(r.revision, min(r.lowestRevision, r.service.config.Gateway.GetClusterTime()))
+			}
+			deleteKeys()
+		})
 	} else {
 		deleteKeys()
 	}
@@ -203,6 +211,7 @@ func (r *release) observeRevision(revision int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.revision = max(r.revision, revision)
+	r.lowestRevision = min(cmp.Or(r.lowestRevision, revision), revision)
 }
 
 func (r *release) recordBatch(isFence bool) {

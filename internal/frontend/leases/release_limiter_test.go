@@ -17,6 +17,8 @@ type blockingGateway struct {
 	successCounts [256]int
 }
 
+func (*blockingGateway) GetClusterTime() int64 { return 2 }
+
 func (*blockingGateway) FindCellRange(key []byte) keyspace.Range {
 	return keyspace.NewPrefixRange(key[:1])
 }

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 // RepairAttachments implements replica.ExpiryConfig.RepairAttachments.
@@ -75,7 +76,7 @@ func (s *Service) newAbsentLeaseRelease(
 	arguments := lease.Arguments{
 		ID: id, End: cellKeys.End, EndRevision: absentRevision, IsExpired: true, RecoveryVersion: recoveryVersion,
 	}
-	deadline := s.config.GetElapsed() + releaseTimeout
+	deadline := s.config.GetElapsed() + releaseTimeout + clock.GetRevisionWait(absentRevision, s.config.Gateway.GetClusterTime())
 	operation := s.newOperation(cutlinev1.OperationReleaseKeys, cellKeys.Start, &arguments, deadline)
 	operation.AfterRevision = absentRevision
 	return operation

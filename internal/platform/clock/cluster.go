@@ -27,6 +27,12 @@ const (
 	slewDivisor = 10
 )
 
+// GetRevisionWait returns how long a write with afterRevision waits on a node whose cluster time is now. An offset
+// above MaxSkew counts as MaxSkew.
+func GetRevisionWait(afterRevision, now int64) time.Duration {
+	return time.Duration(max(min(afterRevision-now, MaxSkew)-MaxRevisionLead, 0)) * time.Microsecond
+}
+
 // Trust ranks the clock of a node.
 type Trust uint8
 

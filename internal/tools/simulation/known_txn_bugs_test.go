@@ -69,7 +69,11 @@ func TestKnownBugPrepareOfSlowPartTimesOut(t *testing.T) {
 		const delay = 5 * time.Second
 		s.delayPartLinks(delay)
 		failure := s.executeUnrecorded(s.coordinator, buildIncrements(s.homeKey, s.partKey), 20*time.Second).Error
-		s.require(failure != nil, "the transaction has committed")
+		// The last attempt has timed out too, or has found the intent of an earlier one, whose cleanup is delayed as well.
+		message := failure.GetMessage()
+		isSlow := strings.Contains(message, "a cell did not answer in time") || failure.IsKeyLocked() && strings.Contains(message, s.partKey)
+		s.require(failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && isSlow,
+			"the transaction ended with %v; expected UNAVAILABLE for a timeout or a lock of key %q", failure, s.partKey)
 		s.delayPartLinks(-delay)
 	})
 }

@@ -101,3 +101,43 @@ func TestLostIntervalOfPartIncludesTxnOfHomeThatIsAhead(t *testing.T) {
 		}
 	})
 }
+
+// The part has no writes, so the home stores no decision, and each Settle returns a new revision.
+func TestKeysWithoutWritesAreUnlockedWhileHomeIsAhead(t *testing.T) {
+	for _, offset := range []time.Duration{2500 * time.Millisecond, 4700 * time.Millisecond} {
+		for gatewayRegion := range 3 {
+			t.Run(fmt.Sprint(offset, ",gateway=", gatewayRegion), func(t *testing.T) {
+				runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+					s.moveRegionTime(offset, s.homeNodes)
+					s.Scheduler.RunFor(time.Second)
+					txn := client.Txn{If: []client.Condition{client.KeyAbsent(s.partKey)}, Then: []client.Op{client.OpIncrement(s.homeKey, 1)}}
+					operation, _ := txn.BuildOperation()
+					committed := s.executeUnrecorded(s.ListRegionNodes(gatewayRegion)[0], operation, 10*time.Second)
+					s.require(committed.Error == nil, "the transaction ended with %v", committed.Error)
+					s.require(s.countIntents() == 1, "the part has %d intents; expected 1", s.countIntents())
+					put := buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_PUT, s.partKey)
+					written := s.executeUnrecorded(s.partNodes[0], put, offset-500*time.Millisecond)
+					s.require(written.Error == nil && written.Revision > committed.Revision,
+						"the put ended with {%v}; expected a revision above %d", written, committed.Revision)
+					s.waitForCleanup()
+				})
+			})
+		}
+	}
+}
+
+func TestKeysAreUnlockedAfterCoordinatorFailsWhileHomeIsAhead(t *testing.T) {
+	const offset = 4700 * time.Millisecond
+	for expected, isDecided := range map[string]bool{"": false, "1": true} {
+		t.Run(fmt.Sprint("decided=", isDecided), func(t *testing.T) {
+			runTwoPhaseScenario(t, func(s *twoPhaseScenario) {
+				s.moveRegionTime(offset, s.homeNodes)
+				s.Scheduler.RunFor(time.Second)
+				s.startTransfer(isDecided)
+				s.coordinator.Kill()
+				s.requireCounters(expected, offset+time.Second)
+				s.waitForCleanup()
+			})
+		})
+	}
+}
