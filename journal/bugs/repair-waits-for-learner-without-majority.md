@@ -7,8 +7,10 @@
 **Cause.** A learner that is to become a voter is ready only while it reaches a majority of the voters. It still answered heartbeats, so the leader waited for the timeout of a slow copy.
 Without the relay, such a learner was never admitted, and its silence cancelled the change, unless the link broke after its admission.
 
-**Fix.** It answers no heartbeat in that state, like a learner that blocks a sole voter. The leader cancels the change after 10 s, and the planner selects another node.
+**Fix.** From `FeatureLevelCorrectedApply`, its replies carry a flag for that state, and the leader counts them as silence. It cancels the change after 10 s, and the planner selects another node.
+
+**Failed attempt.** The learner first sent no reply at all. Independent testing restarted a new voter that had not saved its promotion, without the former voters. The leader probes a follower only after a reply, so it never caught up.
 
 **Cost.** A copy is discarded if its learner loses that majority for 10 s.
 
-**Test.** `TestRepairSelectsAnotherTargetAfterFailure`.
+**Tests.** `TestRepairSelectsAnotherTargetAfterFailure`, `TestNewVoterCatchesUpAfterRestartWithoutFormerVoters`.

@@ -33,6 +33,8 @@ type heartbeatReply struct {
 	isReadyToLead bool
 	// isCongested means that the links of the sender should not get the load of another leader.
 	isCongested bool
+	// lacksQuorum is the result of election.isJoiningWithoutQuorum. It is encoded only if it is set, which earlier releases reject.
+	lacksQuorum bool
 }
 
 // checkpointOffer replaces the MsgSnap of the library. The leader of term has dropped its log through entry.
@@ -114,7 +116,11 @@ func (m heartbeat) appendTo(buffer []byte) []byte {
 
 func (m heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = appendUints(buffer, m.term, uint64(m.generation))
-	return codec.AppendBool(codec.AppendBool(buffer, m.isReadyToLead), m.isCongested)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, m.isReadyToLead), m.isCongested)
+	if m.lacksQuorum {
+		return codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func (m checkpointOffer) appendTo(buffer []byte) []byte {
@@ -197,7 +203,7 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 	case kindHeartbeatReply:
 		return heartbeatReply{
 			term: readTerm(reader), generation: uint32(reader.ReadUint()),
-			isReadyToLead: reader.ReadBool(), isCongested: reader.ReadBool(),
+			isReadyToLead: reader.ReadBool(), isCongested: reader.ReadBool(), lacksQuorum: reader.HasMore() && reader.ReadBool(),
 		}
 	case kindCheckpointOffer:
 		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}

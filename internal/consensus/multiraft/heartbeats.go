@@ -134,7 +134,7 @@ func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, 
 // sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
 func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
 	// After joinSilenceTimeout, the leader then selects other nodes.
-	if g.recovery.isBlockingSoleVoter() || g.election.isJoiningWithoutQuorum() {
+	if g.recovery.isBlockingSoleVoter() {
 		return
 	}
 	g.sendControl(leader, heartbeatReply{
@@ -142,6 +142,7 @@ func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isRe
 		generation:    g.membership.Load().Generation,
 		isReadyToLead: isReadyToLead,
 		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
+		lacksQuorum:   g.election.isJoiningWithoutQuorum() && g.host.config.Endpoint.GetFeatureLevel() >= directory.FeatureLevelCorrectedApply,
 	})
 }
 

@@ -46,6 +46,8 @@ type readiness struct {
 	respondedAt  time.Duration
 	generation   uint32
 	isCongested  bool
+	// connectedAt is the time of the last reply without heartbeatReply.lacksQuorum.
+	connectedAt time.Duration
 }
 
 // handleTick runs on the leader.
@@ -188,14 +190,17 @@ func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbe
 		}
 	}
 	interval.respondedAt = now
+	if !reply.lacksQuorum {
+		interval.connectedAt = now
+	}
 	interval.generation = reply.generation
 	interval.isCongested = reply.isCongested
 	l.readiness[follower] = interval
 }
 
-// getLastReplyTime returns when follower last answered a heartbeat of this leader, or 0.
+// getLastReplyTime returns when follower last answered a heartbeat of this leader without lacksQuorum, or 0.
 func (l *leadership) getLastReplyTime(follower directory.ReplicaID) time.Duration {
-	return l.readiness[follower].respondedAt
+	return l.readiness[follower].connectedAt
 }
 
 func (l *leadership) forgetFollower(follower directory.ReplicaID) { delete(l.readiness, follower) }

@@ -174,6 +174,8 @@ func formatScriptMessage(m *message) string {
 	case logSegment:
 		return fmt.Sprintf("logSegment entry=%d/%d commit=%d entries=%d",
 			control.previous.term, control.previous.index, control.commitIndex, len(control.entries))
+	case heartbeatReply:
+		return strings.Replace(fmt.Sprintf("heartbeatReply%+v", control), " lacksQuorum:false", "", 1)
 	case admissionQuery:
 		return fmt.Sprintf("admissionQuery{startID:%d}", control.startID)
 	default:

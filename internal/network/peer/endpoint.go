@@ -147,7 +147,7 @@ func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
 	e.startVerification(e.lastTickAt)
 	local := transport.Local{ClusterID: e.directory.Load().ClusterID, ID: e.config.Self, Loops: e.config.Loops}
-	local.GetFeatureLevel = func() directory.FeatureLevel { return e.directory.Load().FeatureLevel }
+	local.GetFeatureLevel = e.GetFeatureLevel
 	local.GetRecoveryIDs = func() []directory.RecoveryID { return e.directory.Load().RootRecoveryIDs }
 	local.ObserveRecoveryIDs = func(ids []directory.RecoveryID) { e.config.OnDirectory(&directory.Directory{RootRecoveryIDs: ids}) }
 	e.config.Network.Start(local, e)
@@ -212,6 +212,9 @@ func (e *Endpoint) appendHeader(buffer []byte, to directory.NodeID, kindAndFlags
 func GetKind(header []byte) Kind {
 	return Kind(header[0] &^ (impairedFlag | portFlag | recoveryIDFlag))
 }
+
+// GetFeatureLevel returns the level that the cluster has enabled. It is safe for concurrent use.
+func (e *Endpoint) GetFeatureLevel() directory.FeatureLevel { return e.directory.Load().FeatureLevel }
 
 // HandleMessage implements transport.Handler.
 func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller executor.Loop) {

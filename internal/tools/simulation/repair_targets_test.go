@@ -80,3 +80,29 @@ func TestRepairSelectsAnotherTargetAfterFailure(t *testing.T) {
 		})
 	}
 }
+
+// The restarted voter still has the membership in which it is a learner, and reaches none of its voters.
+func TestNewVoterCatchesUpAfterRestartWithoutFormerVoters(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.StopLoad()
+		targets, victim := s.ListRegionNodes(1), (*Node)(nil)
+		s.ObserveMemberships(func(_ *Node, group directory.GroupID, membership directory.Membership) {
+			if group == s.cell.ID && membership.IsJoint() && victim == nil {
+				victim = s.findNode(membership.Voters[2].GetNode())
+				s.Scheduler.Schedule(0, victim.PowerLoss)
+			}
+		})
+		s.setPlacement("r02", "r01")
+		s.WaitUntil(RecoveryTimeout, "the move has ended", func() bool { return victim != nil && !s.GetMembership(s.cell.ID).IsChanging() })
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), targets...)
+		cutPower(s.ListRegionNodes(2))
+		victim.Start()
+		s.WaitUntil(10*time.Second, "the restarted voter has applied the move", func() bool {
+			if victim.GetRunning() == nil {
+				return false
+			}
+			group := victim.GetRunning().Host.GetGroup(s.cell.ID)
+			return group != nil && group.GetMembership().Generation == s.GetMembership(s.cell.ID).Generation
+		})
+	})
+}
