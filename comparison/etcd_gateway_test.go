@@ -67,6 +67,7 @@ func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 	reference := startEtcd(t, etcdPath, 1)[0]
 	requireValue(connectEtcdClient(t, c.GetAdminFiles(), reference).Get(c.ctx, "ready"))
 	const leader = `{"name": <e>, "key": <e/7>, "rev": 7, "lease": 7}`
+	lockCount := 0
 	for _, step := range []struct {
 		path, body   string
 		messageCount int
@@ -107,6 +108,10 @@ func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 			response := actual[1].(map[string]any)
 			key := requireValue(base64.StdEncoding.DecodeString(response["key"].(string)))
 			response["key"] = base64.StdEncoding.EncodeToString(acquisitionPattern.ReplaceAll(key, nil))
+			// A repeated call also puts that key again, which takes one revision.
+			if lockCount++; lockCount == 2 {
+				readMessages(t, reference, "/v3/kv/put", `{"key": <l/7>, "lease": 7}`, 1)
+			}
 		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s %s returned %v; expected %v", step.path, step.body, actual, expected)

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
 )
 
@@ -57,10 +58,16 @@ func (a *acquisitionKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...gr
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	// An abandoned put could commit after the withdrawal has found no key.
+	// The backend routes a canceled put until its timeout, so it could commit after the withdrawal has found no key.
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(withdrawalTimeout, cancel) })()
+	defer context.AfterFunc(a.service.stopping, cancel)()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cutlinev1.DefaultTimeout, cancel) })()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancelTimer context.CancelFunc
+		extended, cancelTimer = context.WithDeadline(extended, deadline)
+		defer cancelTimer()
+	}
 	response, err := a.localKV.Txn(extended, request)
 	a.hasWritten = a.hasWritten || response.GetSucceeded()
 	return response, err

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -374,4 +376,51 @@ func TestCanceledLockAwaitsPutOfItsKey(t *testing.T) {
 		}
 	}
 	requireNoKeys(t, service)
+}
+
+// The backend routes a put for as long as the deadline of its context permits.
+func TestAcquisitionKeepsDeadlineOfItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+		backend := service.backend.(*fakeBackend)
+		service.backend = partitionedBackend{backend, time.Now(), time.Now().Add(1500 * time.Millisecond)}
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		request := &v3electionpb.CampaignRequest{Name: []byte("n"), Lease: 1}
+		if _, err := (electionService{service: service}).Campaign(ctx, request); err == nil {
+			t.Error("the campaign has succeeded during the partition")
+		}
+		service.backend = backend
+		requireNoKeys(t, service)
+	})
+}
+
+func TestDeniedOwnerWhoseKeyRetryHasReturnedHasUnknownOutcome(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
+		resume := make(chan struct{})
+		results := startWaiter(t.Context(), t, service, acquire, resume)
+		revokeLease(t, service, 1)
+		if err := acquire(t.Context(), service, 2); err != nil {
+			t.Error(err)
+		}
+		backend := service.backend.(*fakeBackend)
+		backend.isRevoked.Store(true)
+		close(resume)
+		if err := <-results; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Errorf("the owner without a grant ended with %v", err)
+		}
+		backend.isRevoked.Store(false)
+		requireOnlyMatch(t, service, "n/2"+suffixPattern)
+	})
+}
+
+func TestCanceledRepetitionKeepsKeyOfHolder(t *testing.T) {
+	runForLockAndElection(t, func(t *testing.T, service *Service, acquire acquireFunc, suffixPattern string) {
+		ctx, cancel := context.WithCancel(t.Context())
+		service.backend = &slowCommitBackend{fakeBackend: service.backend.(*fakeBackend), cancel: cancel}
+		if err := acquire(ctx, service, 1); !errors.Is(err, context.Canceled) {
+			t.Errorf("the canceled call ended with %v", err)
+		}
+		requireOnlyMatch(t, service, "n/1"+suffixPattern)
+	})
 }
