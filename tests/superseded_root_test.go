@@ -77,16 +77,27 @@ func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 	}
 }
 
-// waitForSavedRevocation returns once the directory on the disk of the node with name revokes the certificates of a node.
-func (c *testCluster) waitForSavedRevocation(name string) {
+func TestNodesOfMissedRecoveryOfRootReturnTogether(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	earlierNames := c.recoverRootTwice(func() []string { return nil })
+	c.restartNodes(earlierNames...)
+	for _, returned := range earlierNames {
+		c.waitForLogRecord(returned, "the root was recovered again")
+		c.waitForKeyValue(returned, "later")
+	}
+}
+
+// waitForSavedDirectory returns once the directory on the disk of the node with name contains text.
+func (c *testCluster) waitForSavedDirectory(name, text string) {
 	c.t.Helper()
-	waitUntil(c.t, "node "+name+" has saved the revocation", func() error {
+	waitUntil(c.t, "node "+name+" has saved "+text, func() error {
 		paths, err := filepath.Glob(filepath.Join(c.getNode(name).DataDirectory, "data-*", "directory"))
 		if err != nil || len(paths) != 1 {
 			return fmt.Errorf("the saved directories are %q (error %w); expected one", paths, err)
 		}
-		if saved, err := os.ReadFile(paths[0]); !bytes.Contains(saved, []byte(`"revoked_at"`)) {
-			return fmt.Errorf("%s has no revoked_at (error %w)", paths[0], err)
+		if saved, err := os.ReadFile(paths[0]); !bytes.Contains(saved, []byte(text)) {
+			return fmt.Errorf("%s lacks it (error %w)", paths[0], err)
 		}
 		return nil
 	})
@@ -102,12 +113,37 @@ func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *tes
 		c.runCommand("node", "decommission", names[1]).requireExitCode(t, 0)
 		// A node that restarts without the revocation learns of the later recovery, and tells the others.
 		for _, name := range slices.Concat(names[:1], c.listNames()[len(names):]) {
-			c.waitForSavedRevocation(name)
+			c.waitForSavedDirectory(name, `"revoked_at"`)
 		}
 		return []string{replacement}
 	})
+	c.waitForKeyValue(names[1], "later")
+	// The certificate of the node that the later recovery has added is not revoked.
+	c.killNodes(c.listNames()[len(c.listNames())-1])
 	c.restartNodes(earlierNames...)
 	c.waitForLogRecord(names[0], "rejected peer handshake")
 	c.waitForKeyValue(names[0], "earlier")
-	c.waitForKeyValue(names[1], "later")
+}
+
+// The earlier nodes know no other node of the later recovery than its source.
+func TestEarlierRecoveryOfRootEndsWhileSourceOfLaterOneIsDown(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]devcluster.Config{"plain": {}, "tls": {UsesTLS: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, config)
+			names := c.listNames()
+			earlierNames := c.recoverRootTwice(func() []string {
+				added := c.addNode("z1")
+				// Without TLS, it hears of the later recovery only from a node that knows it.
+				c.waitForSavedDirectory(names[0], added)
+				return []string{added}
+			})
+			c.killNodes(names[1])
+			c.restartNodes(earlierNames...)
+			for _, returned := range earlierNames {
+				c.waitForLogRecord(returned, "the root was recovered again")
+			}
+		})
+	}
 }

@@ -134,7 +134,7 @@ func formatCheckpoints(groups []*cutlinev1.GroupRecovery) string {
 	if len(table) == 1 {
 		return ""
 	}
-	return "\n\nNo running replica has the keys of these cells, but a fenced or abandoned one has some; " +
+	return "\n\nFenced or abandoned replicas have keys of these cells, which no running replica may have; " +
 		"`cutline inspect` prints them:\n" + formatTable(table)
 }
 

@@ -50,7 +50,7 @@ func (n *Node) acceptDirectory(current *directory.Directory) {
 // setDirectory runs on controlLoop.
 func (n *Node) setDirectory(current *directory.Directory) {
 	if own := n.GetDirectory(); own.HasDivergedFrom(current) {
-		if own.GetRootRecoveryID().Precedes(current.GetRootRecoveryID()) {
+		if own.IsSupersededBy(current) {
 			n.leaveSupersededRecovery(current)
 		}
 		return

@@ -52,7 +52,7 @@ func (n *Node) startRecoveryService() {
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
 	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
 	n.kept.divergedDiskIDs = slices.Clone(n.config.Disk.identity.DivergedDiskIDs)
-	n.kept.exports = make(map[string]*cachedExport)
+	n.kept.exports, n.kept.verified = make(map[string]*cachedExport), make(map[string]error)
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
 	n.endpoint.SetRecoverySource(n.getRootRecoveryVersion)

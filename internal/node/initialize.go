@@ -49,7 +49,7 @@ func (d *Disk) Initialize(first *directory.Directory, tuning Tuning) error {
 		return fmt.Errorf("create the WAL: %w", err)
 	}
 	next := d.identity
-	next.FirstDirectory, next.JoinEndpoints = first.Encode(), nil
+	next.FirstDirectory, next.JoinEndpoints, next.SupersedingRecoveryIDs = first.Encode(), nil, nil
 	return d.saveIdentity(next)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
@@ -38,6 +39,8 @@ type keptCheckpoints struct {
 	// worker owns inspected, which holds the earlier results by path. It does all I/O on kept checkpoints.
 	worker    executor.Executor
 	inspected map[string]*recovery.KeptCheckpoint
+	// verified also belongs to worker. It holds each result of verifyCheckpoint that is nil or wraps codec.ErrCorrupt.
+	verified map[string]error
 	// exports also belongs to worker. It holds each result of exportKeptCheckpoint until exportTimeout after its last use.
 	exports map[string]*cachedExport
 	// divergedDiskIDs is that of the identity. A superseded recovery of the root may have added such a disk.
@@ -144,8 +147,14 @@ func (d *keptData) listPaths() (paths []string, _ error) {
 			return nil, err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			if group, isValid := parseStoreName(name); isValid && group != directory.RootGroupID {
-				paths = append(paths, filepath.Join(parent, name))
+			if group, isValid := parseStoreName(name); !isValid || group == directory.RootGroupID {
+				continue
+			}
+			path := filepath.Join(parent, name)
+			if info, err := d.disk.config.FS.Stat(path); err == nil && info.IsDir() {
+				paths = append(paths, path)
+			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
 			}
 		}
 	}
@@ -185,7 +194,7 @@ func (d *keptData) inspectCheckpoint(path string) (*recovery.KeptCheckpoint, err
 		return nil, err
 	}
 	described := &recovery.KeptCheckpoint{
-		Name: d.diskID + "/" + filepath.Base(path), Path: path, Keys: outline.Keys, Position: outline.Position,
+		Name: d.getCheckpointName(path), Path: path, Keys: outline.Keys, Position: outline.Position,
 		Epoch: kept.Tail.Epoch, LastTerm: kept.Tail.LastTerm, LastIndex: kept.Tail.LastIndex,
 	}
 	described.Group, _ = parseStoreName(filepath.Base(path))
@@ -195,12 +204,31 @@ func (d *keptData) inspectCheckpoint(path string) (*recovery.KeptCheckpoint, err
 	return described, nil
 }
 
-// inspectKeptCheckpoints is recovery.Config.InspectCheckpoints.
-func (n *Node) inspectKeptCheckpoints(done func([]*recovery.KeptCheckpoint, error)) {
-	n.kept.worker.Post(func() { done(n.readKeptCheckpoints()) })
+func (d *keptData) getCheckpointName(path string) string { return d.diskID + "/" + filepath.Base(path) }
+
+// verifyCheckpoint reads each file at path. A source has no peer from which it could repair one that it finds corrupt later.
+func (d *keptData) verifyCheckpoint(path string) error {
+	store, err := checkpoint.Open(d.disk.config.FS, path)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	version := store.Acquire()
+	defer version.Release()
+	for _, file := range version.Manifest.Files {
+		if err := version.VerifyFile(file.Number); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ error) {
+// inspectKeptCheckpoints is recovery.Config.InspectCheckpoints.
+func (n *Node) inspectKeptCheckpoints(keys []keyspace.Range, done func([]*recovery.KeptCheckpoint, error)) {
+	n.kept.worker.Post(func() { done(n.readKeptCheckpoints(keys)) })
+}
+
+func (n *Node) readKeptCheckpoints(keys []keyspace.Range) (described []*recovery.KeptCheckpoint, _ error) {
 	disk, corruptNames := n.config.Disk, n.listCorruptCheckpoints()
 	names, err := disk.config.FS.List(disk.config.Path)
 	if err != nil {
@@ -227,20 +255,40 @@ func (n *Node) readKeptCheckpoints() (described []*recovery.KeptCheckpoint, _ er
 			return nil, err
 		}
 		for _, path := range paths {
-			if n.kept.inspected[path] == nil {
-				if n.kept.inspected[path], err = data.inspectCheckpoint(path); err != nil {
-					n.config.Logger.Warn("could not read a kept checkpoint", "path", path, "error", err)
-				}
-				if err != nil && !errors.Is(err, codec.ErrCorrupt) {
-					return nil, err
-				}
+			if slices.Contains(corruptNames, data.getCheckpointName(path)) {
+				continue
 			}
-			if kept := n.kept.inspected[path]; kept != nil && !slices.Contains(corruptNames, kept.Name) {
+			switch kept, err := n.readKeptCheckpoint(data, path, keys); {
+			case errors.Is(err, codec.ErrCorrupt):
+				n.config.Logger.Warn("could not read a kept checkpoint", "path", path, "error", err)
+			case err != nil:
+				return nil, fmt.Errorf("%s: %w", path, err)
+			case kept != nil:
 				described = append(described, kept)
 			}
 		}
 	}
 	return described, nil
+}
+
+// readKeptCheckpoint returns nil unless the checkpoint at path has some of keys.
+func (n *Node) readKeptCheckpoint(data *keptData, path string, keys []keyspace.Range) (kept *recovery.KeptCheckpoint, err error) {
+	if kept = n.kept.inspected[path]; kept == nil {
+		if kept, err = data.inspectCheckpoint(path); kept == nil {
+			return nil, err
+		}
+		kept.IsDiverged, n.kept.inspected[path] = slices.Contains(n.kept.divergedDiskIDs, data.diskID), kept
+	}
+	if !slices.ContainsFunc(keys, kept.Keys.Overlaps) {
+		return nil, nil
+	}
+	err, isKnown := n.kept.verified[path]
+	if !isKnown {
+		if err = data.verifyCheckpoint(path); err == nil || errors.Is(err, codec.ErrCorrupt) {
+			n.kept.verified[path] = err
+		}
+	}
+	return kept, err
 }
 
 // deriveKeptSource is createSource for a cell whose recovery names a kept checkpoint.

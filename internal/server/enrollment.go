@@ -102,18 +102,21 @@ func (e *enrollment) newNotServingError() error {
 
 // Join implements grpcapi.ClusterBackend.
 func (e *enrollment) Join(
-	ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64,
+	ctx context.Context, request *cutlinev1.JoinRequest, certificateIssuedAt int64,
 ) ([]byte, error) {
 	running := e.running.Load()
 	if running == nil {
 		return nil, e.newNotServingError()
 	}
-	if identity == nil {
+	if request.Identity == nil {
 		return nil, newInvalid("identity is required")
+	}
+	if err := running.CheckSupersedingRecoveries(request.SupersedingRecoveryIds); err != nil {
+		return nil, err
 	}
 	var joined *directory.Directory
 	done := make(chan error, 1)
-	running.Join(identity, certificateIssuedAt, joinTimeout, func(current *directory.Directory, err error) {
+	running.Join(request.Identity, certificateIssuedAt, joinTimeout, func(current *directory.Directory, err error) {
 		joined = current
 		done <- err
 	})
@@ -195,6 +198,9 @@ func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string
 	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout+time.Second)
 	defer cancel()
-	response, err := cutlinev1.NewClusterClient(connection).Join(ctx, &cutlinev1.JoinRequest{Identity: e.getIdentity()}, grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
+	e.mutex.Lock()
+	request := &cutlinev1.JoinRequest{Identity: e.getIdentity(), SupersedingRecoveryIds: e.disk.GetSupersedingRecoveryIDs(clusterID)}
+	e.mutex.Unlock()
+	response, err := cutlinev1.NewClusterClient(connection).Join(ctx, request, grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
 	return response.GetDirectory(), errors.Join(err, connection.Close())
 }

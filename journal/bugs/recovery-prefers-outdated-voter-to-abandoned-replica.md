@@ -6,8 +6,12 @@
 
 **Cause.** Kept checkpoints were read only for a cell without any running replica.
 
-**Fix.** They are also read if a member of the cell is on a retired disk, and are used if its log there is more recent. That excludes a cell in an undecided merge, and a source that has missed a split.
+**Fix.** They are also read if a member of the cell is on a retired disk, and are used if its log there is more recent. A source that has missed splits is replaced if each of its cells has such a checkpoint.
+
+Independent testing of the first version found that it also [chose superseded checkpoints](superseded-checkpoint-displaces-running-replica.md) and [damaged ones](corrupt-kept-checkpoint-displaces-intact-replica.md).
+
+**Open.** The outdated voter remains the source if its cell is in an undecided merge, or if one of the cells that it has missed has no checkpoint of a member. The plan then lists the other checkpoints, except during a merge.
 
 **Cost.** One more survey for such a cell.
 
-**Test.** `TestRecoveryPrefersAbandonedReplicaToOutdatedVoter`.
+**Tests.** `TestRecoveryPrefersAbandonedReplicaToOutdatedVoter`, `TestRecoveryPrefersAbandonedReplicasToVoterThatMissedSplit`, `recovery.TestKnownBugOutdatedVoterOutranksCheckpointsOfSomeOfItsCells`.

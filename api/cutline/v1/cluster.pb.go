@@ -1086,10 +1086,12 @@ func (x *NodeAddresses) GetAddresses() []byte {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *NodeIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *NodeIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The recoveries of the root that have superseded the earlier data of the node. Opaque to clients.
+	SupersedingRecoveryIds []uint64 `protobuf:"varint,2,rep,packed,name=superseding_recovery_ids,json=supersedingRecoveryIds,proto3" json:"superseding_recovery_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -1125,6 +1127,13 @@ func (*JoinRequest) Descriptor() ([]byte, []int) {
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
 	if x != nil {
 		return x.Identity
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetSupersedingRecoveryIds() []uint64 {
+	if x != nil {
+		return x.SupersedingRecoveryIds
 	}
 	return nil
 }
@@ -1265,9 +1274,10 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x13\n" +
 	"\x11BootstrapResponse\"-\n" +
 	"\rNodeAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x01(\fR\taddresses\"C\n" +
+	"\taddresses\x18\x01 \x01(\fR\taddresses\"}\n" +
 	"\vJoinRequest\x124\n" +
-	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\",\n" +
+	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x128\n" +
+	"\x18superseding_recovery_ids\x18\x02 \x03(\x04R\x16supersedingRecoveryIds\",\n" +
 	"\fJoinResponse\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory*\xc1\x01\n" +
 	"\tCellState\x12\x1a\n" +

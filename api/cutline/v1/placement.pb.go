@@ -1071,8 +1071,8 @@ type GroupRecovery struct {
 	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// The intervals of the earlier recoveries of these keys, in order.
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
-	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica. The cell
-	// continues from the first source_checkpoint_count of them.
+	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica, or a member on
+	// an abandoned disk. The cell continues from the first source_checkpoint_count of them.
 	Checkpoints           []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	SourceCheckpointCount uint32   `protobuf:"varint,18,opt,name=source_checkpoint_count,json=sourceCheckpointCount,proto3" json:"source_checkpoint_count,omitempty"`
 	// Set once a cell is recovered, if only the keys in doubt have lost the revisions above lost_after through source_revision.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -24,8 +25,8 @@ type call struct {
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// ListPartsOf asks for a partReport. Releases up to 0.4 respond with a nodeReport.
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
-	// WithCheckpoints adds Checkpoints to it. Release 0.4 ignores it.
-	WithCheckpoints bool `json:"with_checkpoints,omitempty"`
+	// CheckpointKeys adds the Checkpoints that overlap them to a nodeReport. Release 0.4 ignores it.
+	CheckpointKeys []keyspace.Range `json:"checkpoint_keys,omitempty"`
 	// Export needs directory.FeatureLevelCorrectedApply.
 	Export *exportCall `json:"export,omitempty"`
 	// Commit names entries that the replicas on copied directories may commit.
@@ -163,13 +164,12 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 				switch {
 				case request.WithHeldPins:
 					s.addPins(report, func() { respond(json.Marshal(report)) })
-				case request.WithCheckpoints:
-					s.config.InspectCheckpoints(func(kept []*KeptCheckpoint, err error) {
+				case len(request.CheckpointKeys) > 0:
+					s.config.InspectCheckpoints(request.CheckpointKeys, func(kept []*KeptCheckpoint, err error) {
 						if report.Checkpoints = kept; err != nil {
-							respond(nil, err)
-						} else {
-							respond(json.Marshal(report))
+							report.CheckpointError = err.Error()
 						}
+						respond(json.Marshal(report))
 					})
 				default:
 					respond(json.Marshal(report))

@@ -21,6 +21,8 @@ type KeptCheckpoint struct {
 	Path  string            `json:"path"`
 	Group directory.GroupID `json:"group"`
 	Keys  keyspace.Range    `json:"keys"`
+	// IsDiverged is set if its disk was abandoned while it was intact. Its epoch and terms may then be of a superseded recovery.
+	IsDiverged bool `json:"is_diverged,omitempty"`
 	// Position is the revision of the checkpoint, and ResolvedRevision at most the start of the lost interval.
 	Position         int64 `json:"position"`
 	ResolvedRevision int64 `json:"resolved_revision,omitempty"`
@@ -73,8 +75,8 @@ func selectKeptParts(keys keyspace.Range, candidates []keptPart) (parts []keptPa
 	return parts
 }
 
-// selectCheckpoint gives lost, which has no source, the most recent kept checkpoint of each of its keys. It names those
-// in described, followed by each other one that has some of them.
+// selectCheckpoint gives lost the most recent kept checkpoint of each of its keys, unless it has a source that is not
+// outdated. It names those in described, followed by each other one that has some of them.
 func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
 	var candidates []keptPart
 	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
@@ -84,8 +86,8 @@ func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupReco
 			}
 		}
 	}
-	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
-		lost.keptParts = selectKeptParts(lost.Range, candidates)
+	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply && (lost.source == nil || lost.isOutdated) {
+		lost.keptParts = selectKeptParts(lost.Range, s.excludeSupersededParts(lost, candidates))
 	}
 	for index, part := range slices.Concat(lost.keptParts, candidates) {
 		if path := s.cluster.GetNode(part.Node).Name + ":" + part.checkpoint.Path; !slices.Contains(described.Checkpoints, path) {
@@ -109,10 +111,31 @@ func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupReco
 	lost.source.Membership.Generation = oldestEpoch.GetFirstGeneration()
 }
 
-// hasAbandonedMember reports whether lost has a replica on a retired disk ID, and a source that no other cell depends on.
+// excludeSupersededParts omits the diverged candidates of other disks or epochs than those of the members of lost, if a
+// replica or a checkpoint is known to have the history that prevails.
+func (s *survey) excludeSupersededParts(lost *lostCell, candidates []keptPart) []keptPart {
+	isPrevailing := func(part keptPart) bool {
+		return !part.checkpoint.IsDiverged && s.isMemberCheckpoint(lost, part.checkpoint)
+	}
+	if lost.source == nil && !slices.ContainsFunc(candidates, isPrevailing) {
+		return candidates
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(part keptPart) bool {
+		return part.checkpoint.IsDiverged && !s.isMemberCheckpoint(lost, part.checkpoint)
+	})
+}
+
+// isMemberCheckpoint reports whether kept has all keys of lost, and is that of a member in its newest epoch.
+func (s *survey) isMemberCheckpoint(lost *lostCell, kept *KeptCheckpoint) bool {
+	diskID, _, _ := strings.Cut(kept.Name, "/")
+	holder, membership := s.cluster.FindNodeByDisk(diskID), s.getNewestMembership(lost.ID, lost.Membership)
+	return kept.Group == lost.ID && kept.Keys.Includes(lost.Range) && kept.Epoch == membership.GetEpoch() &&
+		holder != nil && holder.Retired && membership.HasNode(holder.ID)
+}
+
+// hasAbandonedMember reports whether lost has a replica on a retired disk ID, and a source that no merge depends on.
 func (s *survey) hasAbandonedMember(lost *lostCell) bool {
-	source := lost.source
-	if source == nil || source.Group != lost.ID || source.hasAssumedKeys || !source.Keys.Equal(lost.Range) || s.findMergePartner(lost.ID) != 0 {
+	if lost.source == nil || lost.source.hasAssumedKeys || s.findMergePartner(lost.ID) != 0 {
 		return false
 	}
 	return slices.ContainsFunc(s.getNewestMembership(lost.ID, lost.Membership).ListReplicas(), func(member directory.ReplicaID) bool {
@@ -121,24 +144,49 @@ func (s *survey) hasAbandonedMember(lost *lostCell) bool {
 	})
 }
 
-// preferRecentCheckpoint is selectCheckpoint if a member of lost has kept a more recent log than its source. The checkpoint
-// of any other disk may be of a superseded recovery, whose terms are not comparable.
-func (s *survey) preferRecentCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
-	membership, source := s.getNewestMembership(lost.ID, lost.Membership), lost.source
+// hasMoreRecentCheckpoint reports whether a member of lost has kept a more recent log than its source.
+func (s *survey) hasMoreRecentCheckpoint(lost *lostCell) bool {
+	if !s.hasAbandonedMember(lost) {
+		return false
+	}
+	source := lost.source
 	running := &KeptCheckpoint{
 		Group: lost.ID, Epoch: source.Membership.GetEpoch(), LastTerm: source.LastTerm, LastIndex: source.LastIndex, Position: math.MaxInt64,
 	}
 	isMoreRecent := func(kept *KeptCheckpoint) bool {
-		diskID, _, _ := strings.Cut(kept.Name, "/")
-		holder := s.cluster.FindNodeByDisk(diskID)
-		return kept.Group == lost.ID && holder != nil && holder.Retired && membership.HasNode(holder.ID) && compareCheckpoints(kept, running) > 0
+		// The source of another group has missed the split that precedes each checkpoint of lost.
+		return s.isMemberCheckpoint(lost, kept) && (source.Group != lost.ID || compareCheckpoints(kept, running) > 0)
 	}
 	for _, report := range s.reports {
 		if slices.ContainsFunc(report.Checkpoints, isMoreRecent) {
-			s.selectCheckpoint(lost, described)
-			return
+			return true
 		}
 	}
+	return false
+}
+
+// markOutdatedSources sets lostCell.isOutdated. A source that repeats splits starts all its cells, so it is replaced
+// either in all of them or in none.
+func (s *survey) markOutdatedSources(lostCells []lostCell) {
+	isNeeded := make(map[*replicaReport]bool)
+	for index := range lostCells {
+		if lost := &lostCells[index]; !s.hasMoreRecentCheckpoint(lost) {
+			isNeeded[s.findOrigin(lost.source)] = true
+		}
+	}
+	for index := range lostCells {
+		lostCells[index].isOutdated = lostCells[index].source != nil && !isNeeded[s.findOrigin(lostCells[index].source)]
+	}
+}
+
+// addCheckpointKeys extends c.checkpointKeys, and reports whether it lacked any of ranges.
+func (c *command) addCheckpointKeys(ranges []keyspace.Range) (hasAdded bool) {
+	for _, keys := range ranges {
+		if !slices.ContainsFunc(c.checkpointKeys, keys.Equal) {
+			c.checkpointKeys, hasAdded = append(c.checkpointKeys, keys), true
+		}
+	}
+	return hasAdded
 }
 
 // canLoadCheckpoint is canDeriveSource for a cell whose recovery names a kept checkpoint.

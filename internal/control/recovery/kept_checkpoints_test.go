@@ -41,3 +41,50 @@ func TestKeptCheckpointsAreSourceOnlyWithAllKeys(t *testing.T) {
 		})
 	}
 }
+
+// The cell has its replicas on the retired disks "corrupt" and "member", and on one that may run.
+func TestCheckpointOfSupersededRecoveryIsNoSource(t *testing.T) {
+	const epoch = directory.Epoch(1)
+	keys, membership := keyspace.Range{Start: []byte("a"), End: []byte("z")}, epoch.NewMembership(directory.NewReplicaID(1, 1))
+	membership.Voters = append(membership.Voters, directory.NewReplicaID(2, 1), directory.NewReplicaID(3, 1))
+	prevailing := &KeptCheckpoint{Name: "corrupt/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 3, LastIndex: 20}
+	for name, superseded := range map[string]*KeptCheckpoint{
+		"higher_term":  {Name: "other/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 9, IsDiverged: true},
+		"higher_epoch": {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, IsDiverged: true},
+	} {
+		running := new(replicaReport)
+		running.Group, running.Keys, running.Membership, running.LastTerm, running.LastIndex = 2, keys, membership, 3, 10
+		for _, source := range []*replicaReport{nil, running} {
+			s := &survey{
+				cluster: &directory.Directory{FeatureLevel: directory.SupportedFeatureLevel, Nodes: []directory.Node{
+					{ID: 1, Name: "n1"}, {ID: 2, DiskID: "corrupt", Retired: true}, {ID: 3, DiskID: "member", Retired: true},
+					{ID: 4, DiskID: "other", Retired: true},
+				}},
+				reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: []*KeptCheckpoint{superseded, prevailing}}},
+			}
+			lostCells := []lostCell{{Cell: &directory.Cell{ID: 2, Range: keys, Membership: membership}, source: source}}
+			s.markOutdatedSources(lostCells)
+			s.selectCheckpoint(&lostCells[0], new(cutlinev1.GroupRecovery))
+			if parts := lostCells[0].keptParts; len(parts) != 1 || parts[0].checkpoint != prevailing {
+				t.Errorf("%s with the source %v has selected %+v; expected %s", name, source, parts, prevailing.Name)
+			}
+		}
+	}
+}
+
+func TestKnownBugOutdatedVoterOutranksCheckpointsOfSomeOfItsCells(t *testing.T) {
+	membership := directory.Membership{Generation: 1, Voters: []directory.ReplicaID{directory.NewReplicaID(1, 1), directory.NewReplicaID(2, 1)}}
+	parent := &directory.Cell{ID: 2, Range: keyspace.Range{Start: []byte("a"), End: []byte("m")}, Membership: membership}
+	child := &directory.Cell{ID: 3, Range: keyspace.Range{Start: []byte("m"), End: []byte("z")}, Membership: membership}
+	outdated := new(replicaReport)
+	outdated.Group, outdated.Keys, outdated.Membership, outdated.LastTerm = parent.ID, parent.Range.Extend(child.Range), membership, 1
+	s := &survey{
+		cluster: &directory.Directory{FeatureLevel: directory.SupportedFeatureLevel, Nodes: []directory.Node{{ID: 1}, {ID: 2, DiskID: "member", Retired: true}}},
+		reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: []*KeptCheckpoint{{Name: "member/2-1", Group: parent.ID, Keys: parent.Range, LastTerm: 2}}}},
+	}
+	lostCells := []lostCell{{Cell: parent, source: outdated}, {Cell: child, source: outdated}}
+	s.markOutdatedSources(lostCells)
+	if !s.hasMoreRecentCheckpoint(&lostCells[0]) || lostCells[0].isOutdated {
+		t.Error("the parent has no more recent checkpoint, or continues from it, so the bug no longer shows")
+	}
+}

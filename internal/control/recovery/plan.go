@@ -25,8 +25,8 @@ type plan struct {
 	// root is the first membership of a new epoch of the root, or nil.
 	root     *directory.Membership
 	response *cutlinev1.RecoverResponse
-	// lacksReplica is set if no running replica has the keys of a planned cell, or their most recent state.
-	lacksReplica bool
+	// checkpointKeys has the range of each planned cell whose keys, or their most recent state, may be in no running replica.
+	checkpointKeys []keyspace.Range
 }
 
 func (p *plan) hasWork() bool { return len(p.cells) > 0 || p.root != nil }

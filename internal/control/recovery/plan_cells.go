@@ -20,6 +20,8 @@ type lostCell struct {
 	source *replicaReport
 	// isDerived is set if source is a donor: it gives its keys to a new replica, and is not the source of its own cell.
 	isDerived bool
+	// isOutdated is set if a kept checkpoint replaces source.
+	isOutdated bool
 	// keptParts is set if source only stands for those kept checkpoints.
 	keptParts []keptPart
 	// mayGetSource is set if source is nil, but the next command may find one.
@@ -48,18 +50,16 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		}
 		epoch = max(epoch, unused)
 	}
+	s.markOutdatedSources(lostCells)
 	isListed, allowsCheckpoint := s.selectRecoveredCells(keys), true
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		described := &cutlinev1.GroupRecovery{Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End}
 		switch {
 		case len(lostCells) > 0 && lostCells[0].Cell == cell:
-			if lost := &lostCells[0]; lost.source == nil && !lost.mayGetSource && allowsCheckpoint {
-				planned.lacksReplica = true
+			if lost := &lostCells[0]; lost.source == nil && !lost.mayGetSource && allowsCheckpoint || s.hasAbandonedMember(lost) {
+				planned.checkpointKeys = append(planned.checkpointKeys, lost.Range)
 				s.selectCheckpoint(lost, described)
-			} else if s.hasAbandonedMember(lost) {
-				planned.lacksReplica = true
-				s.preferRecentCheckpoint(lost, described)
 			}
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty && !s.hasKeysInLostChild(cell))
 			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {

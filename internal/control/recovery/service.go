@@ -18,6 +18,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -54,8 +55,8 @@ type Config struct {
 	ListPending func() []Pending
 	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.
 	KnowsRootRecoveries func() bool
-	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node.
-	InspectCheckpoints func(done func([]*KeptCheckpoint, error))
+	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node that overlap keys.
+	InspectCheckpoints func(keys []keyspace.Range, done func([]*KeptCheckpoint, error))
 	// ExportCheckpoint calls done, on any goroutine, with the keys of part in a kept checkpoint of the node.
 	ExportCheckpoint func(part directory.CheckpointPart, recovery *directory.Recovery, done func(*KeptExport, error))
 	// ListCorruptCheckpoints returns nodeReport.CorruptCheckpoints.
@@ -102,8 +103,8 @@ type command struct {
 	firstSurveyAt time.Duration
 	// hasCommittedTails is set once commitTailsOfCopies has sent its call.
 	hasCommittedTails bool
-	// needsCheckpoints is set once a plan has had a cell without a source. Only then do the nodes read their kept checkpoints.
-	needsCheckpoints bool
+	// checkpointKeys holds plan.checkpointKeys of all plans so far. The nodes verify only the kept checkpoints of those keys.
+	checkpointKeys []keyspace.Range
 }
 
 // Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
@@ -159,8 +160,7 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 			c.sendRootConfirmation()
 			return
 		}
-		if err == nil && planned.lacksReplica && !c.needsCheckpoints {
-			c.needsCheckpoints = true
+		if err == nil && c.addCheckpointKeys(planned.checkpointKeys) {
 			c.surveyAndPlan(next)
 			return
 		}

@@ -39,6 +39,8 @@ type nodeReport struct {
 	// CorruptCheckpoints holds the names of the kept checkpoints from which the node could derive no source.
 	Checkpoints        []*KeptCheckpoint `json:"checkpoints,omitempty"`
 	CorruptCheckpoints []string          `json:"corrupt_checkpoints,omitempty"`
+	// CheckpointError is set if Checkpoints is incomplete.
+	CheckpointError string `json:"checkpoint_error,omitempty"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -184,7 +186,7 @@ func (c *command) surveyNodes(done func()) {
 			asked = append(asked, node.ID)
 		}
 	}
-	request := &call{WithHeldPins: c.request.GetRoot(), WithCheckpoints: c.needsCheckpoints}
+	request := &call{WithHeldPins: c.request.GetRoot(), CheckpointKeys: c.checkpointKeys}
 	c.callNodes(asked, request, func(responses map[directory.NodeID][]byte) {
 		newestNode, newestVersion := directory.NodeID(0), cluster.Version
 		for _, node := range asked {
@@ -193,6 +195,11 @@ func (c *command) surveyNodes(done func()) {
 				c.survey.reports[node] = report
 			} else if c.config.Endpoint.IsResponsive(node) {
 				c.done(nil, newUnavailableError("the running node %s has sent no report", cluster.GetNode(node).Name))
+				return
+			}
+			if report.CheckpointError != "" {
+				c.done(nil, newUnavailableError("node %s cannot read a kept checkpoint: %s; repair it, or move it out of the data directory",
+					cluster.GetNode(node).Name, report.CheckpointError))
 				return
 			}
 			if report.DirectoryVersion > newestVersion {

@@ -18,7 +18,7 @@ import (
 type ClusterBackend interface {
 	DescribeNode() *cutlinev1.DescribeNodeResponse
 	Bootstrap(directory []byte) error
-	Join(ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64) (directory []byte, err error)
+	Join(ctx context.Context, request *cutlinev1.JoinRequest, certificateIssuedAt int64) (directory []byte, err error)
 	// ExchangeAddresses takes and returns the content of cutlinev1.NodeAddresses.
 	ExchangeAddresses(addresses []byte) ([]byte, error)
 }

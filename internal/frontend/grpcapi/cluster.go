@@ -39,7 +39,7 @@ func (c *clusterService) Join(ctx context.Context, request *cutlinev1.JoinReques
 	if request.Identity == nil {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the join request has no identity")
 	}
-	directory, err := c.backend.Join(ctx, request.Identity, c.server.getCaller(ctx).GetIssueTime())
+	directory, err := c.backend.Join(ctx, request, c.server.getCaller(ctx).GetIssueTime())
 	if err != nil {
 		return nil, cutlinev1.ConvertError(err)
 	}

@@ -139,8 +139,8 @@ func (f *fakeBackend) Bootstrap([]byte) error { return errors.New("disk failure"
 
 func (f *fakeBackend) ExchangeAddresses(addresses []byte) ([]byte, error) { return addresses, nil }
 
-func (f *fakeBackend) Join(_ context.Context, identity *cutlinev1.NodeIdentity, _ int64) ([]byte, error) {
-	return []byte(identity.Name), nil
+func (f *fakeBackend) Join(_ context.Context, request *cutlinev1.JoinRequest, _ int64) ([]byte, error) {
+	return []byte(request.Identity.Name), nil
 }
 
 type fakeScan struct{ pages []*replica.Page }

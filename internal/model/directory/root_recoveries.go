@@ -52,3 +52,8 @@ func (d *Directory) findFirstEpochMissingFrom(other *Directory) Epoch {
 	index := slices.IndexFunc(d.RootRecoveryIDs, func(id RecoveryID) bool { return !slices.Contains(other.RootRecoveryIDs, id) })
 	return d.RootRecoveryIDs[index].getEpoch()
 }
+
+// IsSupersededBy reports whether d has diverged from other, and the last recovery of other is the later one.
+func (d *Directory) IsSupersededBy(other *Directory) bool {
+	return d.HasDivergedFrom(other) && d.GetRootRecoveryID().Precedes(other.GetRootRecoveryID())
+}

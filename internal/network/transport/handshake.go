@@ -137,7 +137,7 @@ func offerHandshake(connection net.Conn, local Local, offer Hello) error {
 		return fmt.Errorf("read handshake response: %w", err)
 	}
 	if len(reason) > 0 {
-		return local.handleRejection(reason)
+		return local.handleRejection(connection, reason)
 	}
 	if err := local.checkRelease(header, offer.Destination); err != nil {
 		return err
@@ -147,7 +147,7 @@ func offerHandshake(connection net.Conn, local Local, offer Hello) error {
 
 // acceptHandshake performs the acceptor's part of the handshake. It accepts any
 // source node of the cluster that checkSource does, because a node that has just joined is
-// not yet in every copy of the directory.
+// not yet in every copy of the directory. For the source 0, checkSource accepts any node that is not revoked.
 func acceptHandshake(connection net.Conn, local Local, checkSource func(directory.NodeID) error) (Hello, error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return Hello{}, err
@@ -158,8 +158,7 @@ func acceptHandshake(connection net.Conn, local Local, checkSource func(director
 		err = cmp.Or(offer.CheckDestination(local), checkSource(offer.Source), local.checkRelease(header, offer.Source))
 	}
 	if err != nil {
-		// The dialer repeats its offer, so a failure to send the reason is ignored.
-		_, _ = connection.Write(handshakeHeader.finishFrame(local.appendRejection(startFrame(nil), offer, err)))
+		local.rejectOffer(connection, offer, err, checkSource(0) == nil)
 		return Hello{}, err
 	}
 	_, err = connection.Write(handshakeHeader.finishFrame(startFrame(nil)))

@@ -143,26 +143,55 @@ func TestRecoveryContinuesFromReplicaWithCorruptWAL(t *testing.T) {
 	})
 }
 
+// recoverBesideOutdatedVoter runs missChanges while one voter of s.cell is down. It then loses another, abandons the disk of
+// the third, and requires that the recovery keeps the writes that missChanges has returned.
+func (s *scenario) recoverBesideOutdatedVoter(missChanges func(running []*Node) []*checker.Operation) {
+	s.StopLoad()
+	nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
+	damaged, formerID := nodes[0], nodes[0].GetID()
+	startOutdated := cutPower(nodes[2:])
+	writes := missChanges(nodes[:2])
+	s.Scheduler.RunFor(2 * time.Second)
+	var groups []directory.GroupID
+	for _, cell := range s.GetDirectory().Cells {
+		if cell.Range.Overlaps(s.cell.Range) {
+			groups = append(groups, cell.ID)
+		}
+	}
+	damaged.GetRunning().Host.ReleaseLog(groups)
+	s.Scheduler.RunFor(2 * time.Second)
+	stopNodes(nodes[:2]...)
+	damaged.MayLoseData = true
+	s.damageFiles(damaged, `/wal/manifest$`, flipBits)
+	damaged.Start()
+	startOutdated()
+	s.WaitUntil(RecoveryTimeout, "the node has joined as a new one", func() bool {
+		return damaged.GetRunning() != nil && damaged.GetID() != formerID
+	})
+	s.RecoverGroups(newPrefixRecovery(string(s.cell.Range.Start)), survivors...)
+	for _, write := range writes {
+		s.requireValue(write, survivors...)
+	}
+}
+
 func TestRecoveryPrefersAbandonedReplicaToOutdatedVoter(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		s.StopLoad()
-		nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
-		damaged, formerID := nodes[0], nodes[0].GetID()
-		startOutdated := cutPower(nodes[2:])
-		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), nodes[:2]...)
-		s.Scheduler.RunFor(2 * time.Second)
-		damaged.GetRunning().Host.ReleaseLog([]directory.GroupID{s.cell.ID})
-		s.Scheduler.RunFor(2 * time.Second)
-		stopNodes(nodes[:2]...)
-		damaged.MayLoseData = true
-		s.damageFiles(damaged, `/wal/manifest$`, flipBits)
-		damaged.Start()
-		startOutdated()
-		s.WaitUntil(RecoveryTimeout, "the node has joined as a new one", func() bool {
-			return damaged.GetRunning() != nil && damaged.GetID() != formerID
+		s.recoverBesideOutdatedVoter(func(running []*Node) []*checker.Operation {
+			return []*checker.Operation{s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), running...)}
 		})
-		s.RecoverGroups(newPrefixRecovery(string(s.cell.Range.Start)), survivors...)
-		s.requireValue(write, survivors...)
+	})
+}
+
+func TestRecoveryPrefersAbandonedReplicasToVoterThatMissedSplit(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.recoverBesideOutdatedVoter(func(running []*Node) []*checker.Operation {
+			s.waitForPut(failoverTimeout, formatKey(s.cell, "early"), running...)
+			s.splitAt(formatKey(s.cell, "m"), running[0])
+			return []*checker.Operation{
+				s.waitForPut(failoverTimeout, formatKey(s.cell, "a"), running...),
+				s.waitForPut(failoverTimeout, formatKey(s.cell, "z"), running...),
+			}
+		})
 	})
 }
 
