@@ -139,8 +139,14 @@ func TestEarlierRecoveryOfRootEndsWhileSourceOfLaterOneIsDown(t *testing.T) {
 				c.waitForSavedDirectory(names[0], added)
 				return []string{added}
 			})
-			c.killNodes(names[1])
+			laterName := c.listNames()[len(c.listNames())-1]
+			c.killNodes(names[1], laterName)
 			c.restartNodes(earlierNames...)
+			// Under TLS, a node that has reached no peer since its start refuses all calls, also a join.
+			for _, returned := range earlierNames {
+				c.waitForKeyValue(returned, "earlier")
+			}
+			c.restartNodes(laterName)
 			for _, returned := range earlierNames {
 				c.waitForLogRecord(returned, "the root was recovered again")
 			}

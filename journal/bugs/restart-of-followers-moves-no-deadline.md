@@ -13,3 +13,8 @@
 **Cost.** None measured.
 
 **Test.** `TestRestartOfFollowersMovesDeadlinesIfTheyAreMajority`.
+
+## Open
+
+Independent testing at 96d686ec interrupted a majority of real nodes 283 times. In two runs, one or two cells moved no deadline while the others did, and the surviving node led those cells before and after.
+One run had killed both followers for 1 s, and the other had paused them. No script repeats it, and the cause is unknown.
