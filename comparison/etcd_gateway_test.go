@@ -66,7 +66,7 @@ func TestEtcdGatewayMatchesEtcd(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	reference := startEtcd(t, etcdPath, 1)[0]
 	requireValue(connectEtcdClient(t, c.GetAdminFiles(), reference).Get(c.ctx, "ready"))
-	const leader = `{"name": <e>, "key": <e/7>, "rev": 7, "lease": 7}`
+	const leader = `{"name": <e>, "key": <e/7>, "rev": 8, "lease": 7}`
 	lockCount := 0
 	for _, step := range []struct {
 		path, body   string

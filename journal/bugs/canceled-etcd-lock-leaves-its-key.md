@@ -9,7 +9,7 @@ And a key that had become the owner always remained, because a retry might have 
 
 **Fix.** A put is awaited until its own timeout, also after the cancellation. A call that returns the unique key of another call first raises its version, so the creator can delete a key of version 1 even as the owner.
 
-**Failed attempt.** The first version waited for 2 s, and dropped the deadline of the call. Independent testing showed that a cut-off node then routed the put of a call of 0.5 s for 10 s, and committed it after the partition.
+**Failed attempt.** The first version waited for 2 s, and dropped the deadline of the call. Independent testing showed that a cut-off node then routed the put of a call of 0.5 s for 10 s, and committed it after the partition. The second kept the deadline, but waited for only 10 s of a longer one.
 
 **Limit.** As in etcd, a delayed `Lock` that completes before its node sees the cancellation takes the lock. A `Campaign` that leads keeps its key, because `concurrency.Election` shares that without a write.
 

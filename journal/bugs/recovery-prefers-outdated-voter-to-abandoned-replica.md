@@ -10,7 +10,7 @@
 
 Independent testing of the first version found that it also [chose superseded checkpoints](superseded-checkpoint-displaces-running-replica.md) and [damaged ones](corrupt-kept-checkpoint-displaces-intact-replica.md).
 
-**Open.** The outdated voter remains the source if its cell is in an undecided merge, or if one of the cells that it has missed has no checkpoint of a member. The plan then lists the other checkpoints, except during a merge.
+**Open.** The outdated voter remains the source if its cell is in an undecided merge, or if one of the cells that it has missed has no later checkpoint. The plan then lists the other checkpoints, except during a merge.
 
 **Cost.** One more survey for such a cell.
 

@@ -78,18 +78,10 @@ func selectKeptParts(keys keyspace.Range, candidates []keptPart) (parts []keptPa
 // selectCheckpoint gives lost the most recent kept checkpoint of each of its keys, unless it has a source that is not
 // outdated. It names those in described, followed by each other one that has some of them.
 func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
-	var candidates []keptPart
-	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
-		for _, kept := range s.reports[node].Checkpoints {
-			if kept.Keys.Overlaps(lost.Range) {
-				candidates = append(candidates, keptPart{directory.CheckpointPart{Node: node, Name: kept.Name, Keys: kept.Keys}, kept})
-			}
-		}
-	}
 	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply && (lost.source == nil || lost.isOutdated) {
-		lost.keptParts = selectKeptParts(lost.Range, s.excludeSupersededParts(lost, candidates))
+		lost.keptParts = selectKeptParts(lost.Range, s.listPrevailingParts(lost))
 	}
-	for index, part := range slices.Concat(lost.keptParts, candidates) {
+	for index, part := range slices.Concat(lost.keptParts, s.listKeptParts(lost)) {
 		if path := s.cluster.GetNode(part.Node).Name + ":" + part.checkpoint.Path; !slices.Contains(described.Checkpoints, path) {
 			described.Checkpoints = append(described.Checkpoints, path)
 		}
@@ -111,26 +103,48 @@ func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupReco
 	lost.source.Membership.Generation = oldestEpoch.GetFirstGeneration()
 }
 
-// excludeSupersededParts omits the diverged candidates of other disks or epochs than those of the members of lost, if a
-// replica or a checkpoint is known to have the history that prevails.
-func (s *survey) excludeSupersededParts(lost *lostCell, candidates []keptPart) []keptPart {
-	isPrevailing := func(part keptPart) bool {
-		return !part.checkpoint.IsDiverged && s.isMemberCheckpoint(lost, part.checkpoint)
+// listKeptParts returns each kept checkpoint with keys of lost.
+func (s *survey) listKeptParts(lost *lostCell) (candidates []keptPart) {
+	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, kept := range s.reports[node].Checkpoints {
+			if kept.Keys.Overlaps(lost.Range) {
+				candidates = append(candidates, keptPart{directory.CheckpointPart{Node: node, Name: kept.Name, Keys: kept.Keys}, kept})
+			}
+		}
 	}
-	if lost.source == nil && !slices.ContainsFunc(candidates, isPrevailing) {
+	return candidates
+}
+
+// listPrevailingParts is listKeptParts without those that may be of a superseded history, if a replica or a checkpoint is
+// known to have the one that prevails. A diverged checkpoint then remains only if it is that of a member, or if only its own
+// history has recovered lost, and the prevailing one shows no later revision.
+func (s *survey) listPrevailingParts(lost *lostCell) []keptPart {
+	candidates := s.listKeptParts(lost)
+	var positions []int64
+	if lost.source != nil {
+		positions = append(positions, lost.source.Position)
+	}
+	for _, part := range candidates {
+		if !part.checkpoint.IsDiverged && s.isMemberCheckpoint(lost, part.checkpoint) {
+			positions = append(positions, part.checkpoint.Position)
+		}
+	}
+	if len(positions) == 0 {
 		return candidates
 	}
-	return slices.DeleteFunc(slices.Clone(candidates), func(part keptPart) bool {
-		return part.checkpoint.IsDiverged && !s.isMemberCheckpoint(lost, part.checkpoint)
+	epoch := s.getNewestMembership(lost.ID, lost.Membership).GetEpoch()
+	return slices.DeleteFunc(candidates, func(part keptPart) bool {
+		kept := part.checkpoint
+		isContinuation := kept.Epoch > epoch && kept.Position > slices.Max(positions)
+		return kept.IsDiverged && !isContinuation && !s.isMemberCheckpoint(lost, kept)
 	})
 }
 
-// isMemberCheckpoint reports whether kept has all keys of lost, and is that of a member in its newest epoch.
+// isMemberCheckpoint reports whether kept is of the newest epoch of lost, and on the retired disk of one of its members.
 func (s *survey) isMemberCheckpoint(lost *lostCell, kept *KeptCheckpoint) bool {
 	diskID, _, _ := strings.Cut(kept.Name, "/")
 	holder, membership := s.cluster.FindNodeByDisk(diskID), s.getNewestMembership(lost.ID, lost.Membership)
-	return kept.Group == lost.ID && kept.Keys.Includes(lost.Range) && kept.Epoch == membership.GetEpoch() &&
-		holder != nil && holder.Retired && membership.HasNode(holder.ID)
+	return kept.Epoch == membership.GetEpoch() && holder != nil && holder.Retired && membership.HasNode(holder.ID)
 }
 
 // hasAbandonedMember reports whether lost has a replica on a retired disk ID, and a source that no merge depends on.
@@ -144,25 +158,25 @@ func (s *survey) hasAbandonedMember(lost *lostCell) bool {
 	})
 }
 
-// hasMoreRecentCheckpoint reports whether a member of lost has kept a more recent log than its source.
+// hasMoreRecentCheckpoint reports whether lost has an abandoned member, and selectCheckpoint would continue each of its
+// keys from a more recent state than its source.
 func (s *survey) hasMoreRecentCheckpoint(lost *lostCell) bool {
 	if !s.hasAbandonedMember(lost) {
 		return false
 	}
 	source := lost.source
 	running := &KeptCheckpoint{
-		Group: lost.ID, Epoch: source.Membership.GetEpoch(), LastTerm: source.LastTerm, LastIndex: source.LastIndex, Position: math.MaxInt64,
+		Group: source.Group, Epoch: source.Membership.GetEpoch(), LastTerm: source.LastTerm, LastIndex: source.LastIndex, Position: math.MaxInt64,
 	}
-	isMoreRecent := func(kept *KeptCheckpoint) bool {
-		// The source of another group has missed the split that precedes each checkpoint of lost.
-		return s.isMemberCheckpoint(lost, kept) && (source.Group != lost.ID || compareCheckpoints(kept, running) > 0)
-	}
-	for _, report := range s.reports {
-		if slices.ContainsFunc(report.Checkpoints, isMoreRecent) {
-			return true
+	isOlder := func(part keptPart) bool {
+		if kept := part.checkpoint; kept.Group != running.Group || kept.Epoch != running.Epoch {
+			// The logs of different groups or epochs are not comparable.
+			return kept.Epoch < running.Epoch || kept.Position < source.Position
 		}
+		return compareCheckpoints(part.checkpoint, running) < 0
 	}
-	return false
+	parts := selectKeptParts(lost.Range, s.listPrevailingParts(lost))
+	return len(parts) > 0 && !slices.ContainsFunc(parts, isOlder)
 }
 
 // markOutdatedSources sets lostCell.isOutdated. A source that repeats splits starts all its cells, so it is replaced

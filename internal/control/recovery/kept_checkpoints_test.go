@@ -47,10 +47,10 @@ func TestCheckpointOfSupersededRecoveryIsNoSource(t *testing.T) {
 	const epoch = directory.Epoch(1)
 	keys, membership := keyspace.Range{Start: []byte("a"), End: []byte("z")}, epoch.NewMembership(directory.NewReplicaID(1, 1))
 	membership.Voters = append(membership.Voters, directory.NewReplicaID(2, 1), directory.NewReplicaID(3, 1))
-	prevailing := &KeptCheckpoint{Name: "corrupt/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 3, LastIndex: 20}
+	prevailing := &KeptCheckpoint{Name: "corrupt/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 3, LastIndex: 20, Position: 50}
 	for name, superseded := range map[string]*KeptCheckpoint{
-		"higher_term":  {Name: "other/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 9, IsDiverged: true},
-		"higher_epoch": {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, IsDiverged: true},
+		"higher_term":  {Name: "other/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 9, Position: 60, IsDiverged: true},
+		"higher_epoch": {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, Position: 40, IsDiverged: true},
 	} {
 		running := new(replicaReport)
 		running.Group, running.Keys, running.Membership, running.LastTerm, running.LastIndex = 2, keys, membership, 3, 10
@@ -86,5 +86,37 @@ func TestKnownBugOutdatedVoterOutranksCheckpointsOfSomeOfItsCells(t *testing.T) 
 	s.markOutdatedSources(lostCells)
 	if !s.hasMoreRecentCheckpoint(&lostCells[0]) || lostCells[0].isOutdated {
 		t.Error("the parent has no more recent checkpoint, or continues from it, so the bug no longer shows")
+	}
+}
+
+// The running source has the position 20, and the other member of the cell is on the retired disk "member".
+func TestKeptCheckpointsReplaceOnlyOlderSource(t *testing.T) {
+	newRange := func(start, end string) keyspace.Range { return keyspace.Range{Start: []byte(start), End: []byte(end)} }
+	keys := newRange("a", "z")
+	membership := directory.Membership{Generation: 1, Voters: []directory.ReplicaID{directory.NewReplicaID(1, 1), directory.NewReplicaID(2, 1)}}
+	lower := &KeptCheckpoint{Name: "member/2-1", Group: 2, Keys: newRange("a", "m"), LastTerm: 2, Position: 30}
+	upper := &KeptCheckpoint{Name: "member/3-1", Group: 3, Keys: newRange("m", "z"), LastTerm: 1, Position: 30}
+	older := &KeptCheckpoint{Name: "other/4-1", Group: 4, Keys: keys, LastTerm: 7, Position: 10}
+	fenced := &KeptCheckpoint{Name: "member/2-2", Group: 2, Keys: keys, LastTerm: 2, Position: 25, IsDiverged: true}
+	recovered := &KeptCheckpoint{Name: "other/2-1", Group: 2, Keys: keys, Epoch: 1, Position: 40, IsDiverged: true}
+	for name, test := range map[string]struct{ kept, expected []*KeptCheckpoint }{
+		"split_that_root_has_lost": {[]*KeptCheckpoint{lower, upper, older}, []*KeptCheckpoint{lower, upper}},
+		"older_part":               {[]*KeptCheckpoint{lower, older}, nil},
+		"missing_part":             {[]*KeptCheckpoint{lower}, nil},
+		"epoch_of_superseded_root": {[]*KeptCheckpoint{fenced, recovered}, []*KeptCheckpoint{recovered}},
+	} {
+		running := new(replicaReport)
+		running.Group, running.Keys, running.Membership, running.LastTerm, running.Position = 2, keys, membership, 1, 20
+		s := &survey{
+			cluster: &directory.Directory{FeatureLevel: directory.SupportedFeatureLevel, Nodes: []directory.Node{{ID: 1}, {ID: 2, DiskID: "member", Retired: true}}},
+			reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: test.kept}},
+		}
+		lostCells := []lostCell{{Cell: &directory.Cell{ID: 2, Range: keys, Membership: membership}, source: running}}
+		s.markOutdatedSources(lostCells)
+		s.selectCheckpoint(&lostCells[0], new(cutlinev1.GroupRecovery))
+		isExpected := func(part keptPart, expected *KeptCheckpoint) bool { return part.checkpoint == expected }
+		if !slices.EqualFunc(lostCells[0].keptParts, test.expected, isExpected) || (lostCells[0].source == running) != (test.expected == nil) {
+			t.Errorf("%s has selected %+v; expected %+v", name, lostCells[0].keptParts, test.expected)
+		}
 	}
 }

@@ -62,11 +62,12 @@ func (a *acquisitionKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...gr
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(a.service.stopping, cancel)()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(cutlinev1.DefaultTimeout, cancel) })()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancelTimer context.CancelFunc
 		extended, cancelTimer = context.WithDeadline(extended, deadline)
 		defer cancelTimer()
+	} else {
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(cutlinev1.DefaultTimeout, cancel) })()
 	}
 	response, err := a.localKV.Txn(extended, request)
 	a.hasWritten = a.hasWritten || response.GetSucceeded()

@@ -424,3 +424,18 @@ func TestCanceledRepetitionKeepsKeyOfHolder(t *testing.T) {
 		requireOnlyMatch(t, service, "n/1"+suffixPattern)
 	})
 }
+
+func TestCanceledLockAwaitsItsPutUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+		backend, healsAt := service.backend.(*fakeBackend), time.Now().Add(30*time.Second)
+		service.backend = partitionedBackend{backend, time.Now(), healsAt}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		time.AfterFunc(time.Second, cancel)
+		_, err := lockService{service: service}.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("n"), Lease: 1})
+		if err == nil || time.Now().Before(healsAt) {
+			t.Errorf("the call has ended with %v, %v before its put could commit", err, time.Until(healsAt))
+		}
+		requireNoKeys(t, service)
+	})
+}
