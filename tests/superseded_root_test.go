@@ -2,12 +2,14 @@ package tests
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -150,6 +152,26 @@ func TestEarlierRecoveryOfRootEndsWhileSourceOfLaterOneIsDown(t *testing.T) {
 			for _, returned := range earlierNames {
 				c.waitForLogRecord(returned, "the root was recovered again")
 			}
+		})
+	}
+}
+
+func TestEarlierRecoveryOfRootReturnsWhileSourceOfLaterOneIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	names := c.listNames()
+	earlierNames := c.recoverRootTwice(func() []string { return []string{c.addNode("z1")} })
+	c.killNodes(names[1])
+	c.restartNodes(earlierNames...)
+	c.waitForLogRecord(names[0], "the root was recovered again")
+	for _, returned := range earlierNames {
+		waitUntil(t, "node "+returned+" no longer serves the earlier value", func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if row, err := c.newClient(returned).Get(ctx, "key"); err == nil {
+				return fmt.Errorf("the value is %q", row.Value)
+			}
+			return nil
 		})
 	}
 }

@@ -93,7 +93,9 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next direct
 		largestCount = max(largestCount, countsByRegion[region])
 	}
 	validCounts := []int{c.config.ReplicaCount}
-	mayHaveRule := c.mayHaveVoterRule(cell)
+	// A child that a split has cut off at the end of a rule keeps the voters of that rule until it has moved.
+	mayBeInherited := cell >= directory.FirstChildID && len(c.voterRuleRanges) > 0 && slices.Equal(next.Voters, previous.Voters)
+	mayHaveRule := c.mayHaveVoterRule(cell) || mayBeInherited
 	if mayHaveRule {
 		validCounts = []int{directory.MinVoterCount, directory.MaxVoterCount}
 	}
