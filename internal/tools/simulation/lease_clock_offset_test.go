@@ -8,7 +8,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // acquireLockAtOffset advances region 1 by offset, and returns a lock in region 0 with a fenced write in region 1.
@@ -82,6 +84,98 @@ func TestKeyExpiresAfterItsDeletionIsLostWhileLeaseIsAhead(t *testing.T) {
 				})
 				s.Scheduler.RunFor(10 * time.Second)
 				s.require(s.newLeaseStore(s.ListRegionNodes(1)...).isAbsent(key), "key %q remains after the recovery", key)
+			})
+		})
+	}
+}
+
+// acquireWithDefaultTimeout puts lock if it is absent, in the attempts that the Go client makes within its default timeout.
+func (s *scenario) acquireWithDefaultTimeout(store *leaseStore, id int64, lock string) (token lease.Token, err error) {
+	put := &cutlinev1.PutRequest{Key: []byte(lock), Lease: id, IfRevision: new(int64(0))}
+	operation, failure := put.BuildTxn().BuildOperation()
+	s.require(failure == nil, "the put is invalid: %v", failure)
+	store.prepareOperation(operation)
+	operation.Deadline = s.GetTrueTime() + cutlinev1.DefaultTimeout.Microseconds()
+	for _, timeoutMs := range []uint32{1000, 1000, 2000, 2000, 3500} {
+		attempt := operation.CloneVT()
+		attempt.TimeoutMs = timeoutMs
+		var result *cutlinev1.Result
+		store.await(func(done func()) {
+			Request(store.nodes[0], cutlinev1.DefaultTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
+				running.Leases.ExecuteTxn(attempt, lease.Token{}, func(received *cutlinev1.Result) { respond(received.Clone(), nil) })
+			}, func(received *cutlinev1.Result, receivedErr error) {
+				result, err = received, receivedErr
+				done()
+			})
+		})
+		s.requireSuccess(err)
+		if result.Error == nil {
+			response, decodeErr := result.DecodeTxn()
+			s.require(response.GetSucceeded(), "the acquisition of %q has the response {%v} and the error %v", lock, response, decodeErr)
+			return lease.Token{Key: put.Key, Revision: result.Revision}, nil
+		}
+		err = result.Error
+	}
+	return lease.Token{}, err
+}
+
+// Each attempt closes the fences of the former holder with a new fence round, and so starts the wait anew.
+func TestKnownBugDeletedLockIsNotAcquiredWhileRegionIsAhead(t *testing.T) {
+	// The offset 0 is the control.
+	for _, offset := range []time.Duration{0, 4700 * time.Millisecond} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runSeeds(t, newClockOptions(2), func(s *scenario) {
+				store := s.newRegionalLeaseStore(0)
+				s.moveRegionTime(offset, s.ListRegionNodes(1))
+				s.Scheduler.RunFor(failoverTimeout)
+				id, lock := store.requireLease(time.Hour), formatLeasedKey(s.Initial.Cells[0], "lock")
+				store.requirePut(lock, &cutlinev1.PutRequest{Lease: id, IfRevision: new(int64(0))})
+				store.requirePut(formatLeasedKey(s.cell, "remote"), &cutlinev1.PutRequest{FenceLease: id})
+				store.deleteLockKey(lock)
+				_, err := s.acquireWithDefaultTimeout(store, store.requireLease(time.Hour), lock)
+				if offset == 0 {
+					s.requireSuccess(err)
+					return
+				}
+				isUnknown := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+				s.require(isUnknown && strings.Contains(err.Error(), "is ahead of cluster time"), "the acquisition has the error %v", err)
+				s.require(store.isAbsent(lock), "the lock exists after the failed acquisition")
+			})
+		})
+	}
+}
+
+// The lease attaches its first key at a revision within the lost interval, although the recovery is complete.
+func TestKnownBugLockAfterRecoveryOfRegionThatWasAheadHasInvalidToken(t *testing.T) {
+	// The offset 0 is the control.
+	for _, offset := range []time.Duration{0, 4700 * time.Millisecond} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runSeeds(t, recoveryOptions, func(s *scenario) {
+				s.MirrorPrefix("", "r01")
+				store := s.newRegionalLeaseStore(0)
+				s.moveRegionTime(offset, s.ListRegionNodes(2))
+				// The recovery moves the revisions with this offset to another region.
+				s.invariants.leadingRegion = ""
+				s.Scheduler.RunFor(failoverTimeout)
+				for _, victim := range s.ListRegionNodes(2) {
+					victim.Destroy()
+				}
+				s.RecoverGroups(newPrefixRecovery(""), s.ListRegionNodes(1)...)
+				id := store.requireLease(time.Hour)
+				token, err := s.acquireWithDefaultTimeout(store, id, formatLeasedKey(s.cell, "lock"))
+				s.requireSuccess(err)
+				expected := checker.OutcomeConditionFailed
+				if offset == 0 {
+					expected = checker.OutcomeOK
+				}
+				put := &cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.Initial.Cells[0], "fenced")), FenceLease: id}
+				for range 2 {
+					s.Scheduler.RunFor(10 * time.Second)
+					s.requireSuccess(store.RenewLease(id))
+					s.requireSuccess(store.GetKey(string(token.Key)))
+					_, err = store.PutFencedKey(put, string(token.Key), token.Revision)
+					s.require(checker.ClassifyError(err) == expected, "the fenced put has the error %v; expected the outcome %v", err, expected)
+				}
 			})
 		})
 	}
