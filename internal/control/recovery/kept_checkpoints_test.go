@@ -49,8 +49,9 @@ func TestCheckpointOfSupersededRecoveryIsNoSource(t *testing.T) {
 	membership.Voters = append(membership.Voters, directory.NewReplicaID(2, 1), directory.NewReplicaID(3, 1))
 	prevailing := &KeptCheckpoint{Name: "corrupt/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 3, LastIndex: 20, Position: 50}
 	for name, superseded := range map[string]*KeptCheckpoint{
-		"higher_term":  {Name: "other/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 9, Position: 60, IsDiverged: true},
-		"higher_epoch": {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, Position: 40, IsDiverged: true},
+		"higher_term":   {Name: "other/2-1", Group: 2, Keys: keys, Epoch: epoch, LastTerm: 9, Position: 60, IsDiverged: true},
+		"higher_epoch":  {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, Position: 40, IsDiverged: true},
+		"same_position": {Name: "member/2-1", Group: 2, Keys: keys, Epoch: epoch + 1, Position: 50, IsDiverged: true},
 	} {
 		running := new(replicaReport)
 		running.Group, running.Keys, running.Membership, running.LastTerm, running.LastIndex = 2, keys, membership, 3, 10
