@@ -136,3 +136,19 @@ a feed that is over a minute behind, and `revert`. These clauses are variants of
 - the size of floors and pins with many cross-cell prefixes
 
 The entries with † still have none.
+
+## A fourth review
+
+It covers the changes after 4de92270. No reviewer wrote the check that it read.
+
+| Check | Finding | State |
+| --- | --- | --- |
+| `tests/superseded_root_test.go` | It had lost the case without TLS, the simultaneous return, and the return while the later source is down. | Restored as separate tests. The known bug no longer shows both histories serving at once, because a running later majority now ends the earlier one. |
+| `checkSavedChildren` | Any replaced store excused an unsaved child. | Restored with the [undone fix](bugs/early-copy-of-child-hides-keys-of-grandchild.md), whose tests of availability went with it. |
+| The invariant of resumed cells | It no longer required the abort of the left cell. | Restored below the level of 0.5. |
+| `redundancyObserver` | It exempted each version up to `lostThrough`. | Limited to resolved intents. **Still looser** for the rows of a namespace that an entry only purges. |
+| `TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd` | It had dropped a lease without keys. | **Still looser:** that lease is back, but older than the others, because a younger one is a known issue. |
+| The script of the frozen cell | It was deleted with its fix. | Only simulations replace it. |
+| `TestKnownBugPrepareOfSlowPartTimesOut` | It accepted any error. | It names two. |
+| `TestDeniedOwnerHasUnknownOutcome` | A withdrawn key is now a denial, so nothing tested a unique key that remains. | Two further tests do. |
+| `TestEtcdGatewayMatchesEtcd` | The reference gets one more put for a repeated `Lock`, after which the revision of the leader key was outdated. | Corrected. |
