@@ -152,3 +152,4 @@ It covers the changes after 4de92270. No reviewer wrote the check that it read.
 | `TestKnownBugPrepareOfSlowPartTimesOut` | It accepted any error. | It names two. |
 | `TestDeniedOwnerHasUnknownOutcome` | A withdrawn key is now a denial, so nothing tested a unique key that remains. | Two further tests do. |
 | `TestEtcdGatewayMatchesEtcd` | The reference gets one more put for a repeated `Lock`, after which the revision of the leader key was outdated. | Corrected. |
+| `checkVoterLayout` | Seed 1200253 of `TestRandomFaults` at 94544283 failed on a child beyond the end of a rule, whose first step of a move still had the five voters of its parent. The former check was wrong. The first replacement exempted any child. | It exempts only the voters that a child has inherited from its parent. |

@@ -77,6 +77,8 @@ type invariants struct {
 }
 
 type referenceLog struct {
+	// inheritedVoters is set if a split has created the group on the nodes of the voters of its parent.
+	inheritedVoters []directory.ReplicaID
 	epochLog
 	// memberships has consecutive generations.
 	memberships []directory.Membership

@@ -38,6 +38,9 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 		child := &referenceLog{
 			cell: divided, origin: i.getOrigin(split.Parent), memberships: []directory.Membership{split.Membership},
 		}
+		if slices.Equal(directory.ListNodes(split.Membership.Voters), directory.ListNodes(parent.memberships[len(parent.memberships)-1].Voters)) {
+			child.inheritedVoters = split.Membership.Voters
+		}
 		child.newCell = func() *cell.Cell {
 			_, replayed := i.divideCell(i.replayCell(parent, int(index-2)), parent.proposals[index-2])
 			return replayed

@@ -94,8 +94,8 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next direct
 	}
 	validCounts := []int{c.config.ReplicaCount}
 	// A child that a split has cut off at the end of a rule keeps the voters of that rule until it has moved.
-	mayBeInherited := cell >= directory.FirstChildID && len(c.voterRuleRanges) > 0 && slices.Equal(next.Voters, previous.Voters)
-	mayHaveRule := c.mayHaveVoterRule(cell) || mayBeInherited
+	isInherited := len(c.voterRuleRanges) > 0 && slices.Equal(next.Voters, c.invariants.groups[cell].inheritedVoters)
+	mayHaveRule := c.mayHaveVoterRule(cell) || isInherited
 	if mayHaveRule {
 		validCounts = []int{directory.MinVoterCount, directory.MaxVoterCount}
 	}
