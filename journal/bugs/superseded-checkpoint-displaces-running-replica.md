@@ -6,12 +6,19 @@
 
 **Cause.** Both histories had one epoch, and the checkpoint of the superseded one had the higher term.
 
-**Fix.** A node reports whether it has abandoned a disk as diverged. Such a checkpoint counts only if it is that of a member in the current epoch, if only its own history has recovered the cell and the prevailing one shows no later revision,
-or if no replica or checkpoint is known to have the prevailing history.
+**Fix.** Only the checkpoints of the cell's members, in its current epoch, can replace a running replica. A node also reports whether it has abandoned a disk as diverged.
+Without a running replica, such a checkpoint of another disk or epoch counts only if no member has one that is not diverged.
 
-**Failed attempt.** The first rule accepted only a member's checkpoint with all keys of the cell, in its current epoch. Independent testing showed two losses that this caused: it passed over both halves of a split that the root had lost,
-and the checkpoints of a cell that only the superseded recovery had recovered.
+**Failed attempts.** Independent testing showed a loss in each.
 
-**Cost.** The later writes on a diverged disk that the cell has already replaced are then not used. The plan lists its path.
+| Rule | Result |
+| --- | --- |
+| A member's checkpoint must have all keys of the cell. | It passed over both halves of a split that the root had lost. |
+| A higher epoch counts if the prevailing history shows no later revision. | Revisions follow the clock in both histories. A running voter with every write was displaced, and its put was outside all lost intervals. |
 
-**Tests.** `recovery.TestCheckpointOfSupersededRecoveryIsNoSource`, `recovery.TestKeptCheckpointsReplaceOnlyOlderSource`.
+**Open.** If only the superseded recovery has recovered a cell, and an outdated replica of the earlier epoch runs, the writes of that recovery are dropped. They are in the lost interval, and the plan lists their checkpoints.
+The reports do not show whether the earlier epoch has acknowledged writes since. Without a running replica, a superseded disk with a corrupt WAL is not known to be diverged, so its higher epoch or term still wins. That case is from the code, and has no test.
+
+**Cost.** The later writes on a disk that the cell has already replaced are not used while a replica runs.
+
+**Tests.** `recovery.TestCheckpointOfSupersededRecoveryIsNoSource`, `recovery.TestKeptCheckpointsReplaceOnlyOlderSource`, `recovery.TestKnownBugOutdatedReplicaOutranksEpochOfSupersededRoot`.

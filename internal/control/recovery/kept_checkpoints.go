@@ -115,28 +115,15 @@ func (s *survey) listKeptParts(lost *lostCell) (candidates []keptPart) {
 	return candidates
 }
 
-// listPrevailingParts is listKeptParts without those that may be of a superseded history, if a replica or a checkpoint is
-// known to have the one that prevails. A diverged checkpoint then remains only if it is that of a member, or if only its own
-// history has recovered lost, and the prevailing one shows no later revision.
+// listPrevailingParts is listKeptParts without those that may be of a superseded history, whose epochs, terms and revisions
+// prove nothing about the one that prevails. Only the checkpoints of members may replace a running source.
 func (s *survey) listPrevailingParts(lost *lostCell) []keptPart {
 	candidates := s.listKeptParts(lost)
-	var positions []int64
-	if lost.source != nil {
-		positions = append(positions, lost.source.Position)
-	}
-	for _, part := range candidates {
-		if !part.checkpoint.IsDiverged && s.isMemberCheckpoint(lost, part.checkpoint) {
-			positions = append(positions, part.checkpoint.Position)
-		}
-	}
-	if len(positions) == 0 {
-		return candidates
-	}
-	epoch := s.getNewestMembership(lost.ID, lost.Membership).GetEpoch()
+	hasPrevailingPart := slices.ContainsFunc(candidates, func(part keptPart) bool {
+		return !part.checkpoint.IsDiverged && s.isMemberCheckpoint(lost, part.checkpoint)
+	})
 	return slices.DeleteFunc(candidates, func(part keptPart) bool {
-		kept := part.checkpoint
-		isContinuation := kept.Epoch > epoch && kept.Position > slices.Max(positions)
-		return kept.IsDiverged && !isContinuation && !s.isMemberCheckpoint(lost, kept)
+		return !s.isMemberCheckpoint(lost, part.checkpoint) && (lost.source != nil || hasPrevailingPart && part.checkpoint.IsDiverged)
 	})
 }
 
@@ -169,8 +156,8 @@ func (s *survey) hasMoreRecentCheckpoint(lost *lostCell) bool {
 		Group: source.Group, Epoch: source.Membership.GetEpoch(), LastTerm: source.LastTerm, LastIndex: source.LastIndex, Position: math.MaxInt64,
 	}
 	isOlder := func(part keptPart) bool {
-		if kept := part.checkpoint; kept.Group != running.Group || kept.Epoch != running.Epoch {
-			// The logs of different groups or epochs are not comparable.
+		if kept := part.checkpoint; kept.Group != running.Group {
+			// The logs of different groups are not comparable.
 			return kept.Epoch < running.Epoch || kept.Position < source.Position
 		}
 		return compareCheckpoints(part.checkpoint, running) < 0

@@ -100,11 +100,13 @@ func TestKeptCheckpointsReplaceOnlyOlderSource(t *testing.T) {
 	older := &KeptCheckpoint{Name: "other/4-1", Group: 4, Keys: keys, LastTerm: 7, Position: 10}
 	fenced := &KeptCheckpoint{Name: "member/2-2", Group: 2, Keys: keys, LastTerm: 2, Position: 25, IsDiverged: true}
 	recovered := &KeptCheckpoint{Name: "other/2-1", Group: 2, Keys: keys, Epoch: 1, Position: 40, IsDiverged: true}
+	corrupt := &KeptCheckpoint{Name: "other/2-1", Group: 2, Keys: keys, Epoch: 1, Position: 40}
 	for name, test := range map[string]struct{ kept, expected []*KeptCheckpoint }{
 		"split_that_root_has_lost": {[]*KeptCheckpoint{lower, upper, older}, []*KeptCheckpoint{lower, upper}},
 		"older_part":               {[]*KeptCheckpoint{lower, older}, nil},
 		"missing_part":             {[]*KeptCheckpoint{lower}, nil},
-		"epoch_of_superseded_root": {[]*KeptCheckpoint{fenced, recovered}, []*KeptCheckpoint{recovered}},
+		"epoch_of_superseded_root": {[]*KeptCheckpoint{recovered}, nil},
+		"superseded_corrupt_disk":  {[]*KeptCheckpoint{fenced, corrupt}, []*KeptCheckpoint{fenced}},
 	} {
 		running := new(replicaReport)
 		running.Group, running.Keys, running.Membership, running.LastTerm, running.Position = 2, keys, membership, 1, 20
@@ -119,5 +121,26 @@ func TestKeptCheckpointsReplaceOnlyOlderSource(t *testing.T) {
 		if !slices.EqualFunc(lostCells[0].keptParts, test.expected, isExpected) || (lostCells[0].source == running) != (test.expected == nil) {
 			t.Errorf("%s has selected %+v; expected %+v", name, lostCells[0].keptParts, test.expected)
 		}
+	}
+}
+
+// The running mirror is outdated, but the same reports could come from a cell that has acknowledged writes in both histories.
+func TestKnownBugOutdatedReplicaOutranksEpochOfSupersededRoot(t *testing.T) {
+	keys := keyspace.Range{Start: []byte("a"), End: []byte("z")}
+	membership := directory.Membership{
+		Generation: 1, Voters: []directory.ReplicaID{directory.NewReplicaID(2, 1)}, Learners: []directory.ReplicaID{directory.NewReplicaID(1, 1)},
+	}
+	mirror := new(replicaReport)
+	mirror.Group, mirror.Keys, mirror.Membership = 2, keys, membership
+	recovered := &KeptCheckpoint{Name: "member/2-1", Group: 2, Keys: keys, Epoch: 1, Position: 40, IsDiverged: true}
+	s := &survey{
+		cluster: &directory.Directory{FeatureLevel: directory.SupportedFeatureLevel, Nodes: []directory.Node{{ID: 1}, {ID: 2, DiskID: "member", Retired: true}}},
+		reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: []*KeptCheckpoint{recovered}}},
+	}
+	lostCells, described := []lostCell{{Cell: &directory.Cell{ID: 2, Range: keys, Membership: membership}, source: mirror}}, new(cutlinev1.GroupRecovery)
+	s.markOutdatedSources(lostCells)
+	s.selectCheckpoint(&lostCells[0], described)
+	if lostCells[0].source != mirror || len(described.Checkpoints) != 1 {
+		t.Errorf("the source is %+v, and the plan names %q; expected the mirror and one checkpoint", lostCells[0].source, described.Checkpoints)
 	}
 }
