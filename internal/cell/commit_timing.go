@@ -114,8 +114,10 @@ func (c *Cell) timeDeadline(deadline int64) (commitDelay int64) {
 		}
 	}
 	if grace.isEnabled {
-		if grace.unreported.lastRevision == 0 {
-			grace.unreported.firstTime = c.revision - c.expiry.skippedTime
+		// The exclusion of a stall or a step can have moved the measured time below that of an earlier write.
+		measuredTime := c.revision - c.expiry.skippedTime
+		if grace.unreported.lastRevision == 0 || c.hasCorrectedRules && measuredTime < grace.unreported.firstTime {
+			grace.unreported.firstTime = measuredTime
 		}
 		grace.unreported.lastRevision = c.revision
 		grace.unreported.lastDeadline = max(grace.unreported.lastDeadline, deadline)

@@ -267,3 +267,20 @@ func TestCommandOfRelease04SubtractsExcludedFutureTime(t *testing.T) {
 		t.Fatalf("the deadline is %d at revision %d; expected a difference of 3 s", deadline, h.cell.GetRevision())
 	}
 }
+
+// The exclusion of a stall moves the measured time back, below that of an earlier write which no report covers.
+func TestGracePeriodCoversWriteAfterExclusionOfStall(t *testing.T) {
+	const ttl, commitDelay = 3 * second, 500 * millisecond
+	// The logs of release 0.4 keep their result.
+	for hasCorrectedRules, expectedGracePeriod := range map[bool]int64{true: commitDelay, false: minGracePeriod} {
+		h := newTimingHarness(t)
+		h.hasCorrectedRules = hasCorrectedRules
+		h.now += second
+		h.putSlowly("earlier", 60*second, 0)
+		h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{Action: lease.ActionExcludeStall, Time: h.cell.GetSkippedTime() + second})
+		h.putSlowly("key", ttl, commitDelay)
+		expectedTime := h.now - commitDelay + expectedGracePeriod + ttl
+		h.reportCommits()
+		h.checkExpiryTime(h.measureExpiries(ttl+second), "key", expectedTime, 0)
+	}
+}

@@ -18,6 +18,8 @@ type KeyHistory struct {
 	route   gateway.ChangeRoute
 	// lastRevision is that of a linearizable read at the start.
 	lastRevision int64
+	// mayBeLive is set if the last change that the reader has received may be a put.
+	mayBeLive bool
 }
 
 // OpenHistory passes the reader of request to done, on any goroutine and possibly inline.
@@ -38,7 +40,7 @@ func (h *Hub) OpenHistory(request *cutlinev1.HistoryRequest, done func(*KeyHisto
 		query := history.ChangeQuery{Range: keyspace.NewKeyRange(request.Key), After: request.AfterRevision, MaxBytes: h.config.PageBytes}
 		done(&KeyHistory{
 			hub: h, request: replica.ChangeRequest{ChangeQuery: query, IsKeyHistory: true},
-			route: gateway.ChangeRoute{Replica: request.Replica}, lastRevision: current.Revision,
+			route: gateway.ChangeRoute{Replica: request.Replica}, lastRevision: current.Revision, mayBeLive: request.AfterRevision > 0,
 		}, nil)
 	})
 }
@@ -61,7 +63,7 @@ func (k *KeyHistory) readPage(deadline time.Duration, done func(*cutlinev1.Histo
 		}
 		switch k.route.RecordOutcome(err == nil); {
 		case err == nil:
-			k.request.After = page.Position
+			k.request.After, response.Changes = page.Position, k.omitAssumedDeletes(response.Changes)
 			done(response, nil)
 		case isFinal(err):
 			done(nil, err)
@@ -71,4 +73,16 @@ func (k *KeyHistory) readPage(deadline time.Duration, done func(*cutlinev1.Histo
 			config.Loop.PostAfter(k.route.GetRetryDelay(), func() { k.readPage(deadline, done) })
 		}
 	})
+}
+
+// omitAssumedDeletes removes each collected delete that follows no put from changes, the next ones of the reader. A replica
+// assumes such a put if it no longer has the position at which the previous page has ended.
+func (k *KeyHistory) omitAssumedDeletes(changes []*cutlinev1.Change) []*cutlinev1.Change {
+	kept := changes[:0]
+	for _, change := range changes {
+		if k.mayBeLive || !change.Deleted || change.Version != 0 {
+			kept, k.mayBeLive = append(kept, change), !change.Deleted
+		}
+	}
+	return kept
 }
