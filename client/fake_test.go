@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,6 +50,7 @@ type fakeNode struct {
 
 	serverOptions []grpc.ServerOption
 
+	listener                        net.Listener
 	address                         string
 	server                          *grpc.Server
 	running                         context.Context
@@ -80,7 +82,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	listener := listenOnLoopback(t)
-	node.address = listener.Addr().String()
+	node.listener, node.address = listener, listener.Addr().String()
 	node.server = grpc.NewServer(append(node.serverOptions, grpc.ForceServerCodecV2(cutlinev1.Codec{}))...)
 	cutlinev1.RegisterStoreServer(node.server, node)
 	cutlinev1.RegisterBulkServer(node.server, node)
@@ -101,14 +103,29 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	}
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()
-	t.Cleanup(node.stopServer)
+	t.Cleanup(node.closeServer)
 	return node
 }
 
-// stopServer closes the listener and all connections.
-func (f *fakeNode) stopServer() {
+// closeServer closes the listener and all connections.
+func (f *fakeNode) closeServer() {
 	f.cancel()
 	f.server.Stop()
+	_ = f.listener.Close() // The server may not have received it yet.
+}
+
+// stopServer is closeServer for a node that clients still dial. It binds its port until the process ends, so that
+// the node of a parallel test cannot get it.
+func (f *fakeNode) stopServer() {
+	f.closeServer()
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	if descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0); err == nil {
+		syscall.CloseOnExec(descriptor)
+		// A failure leaves the port as free as it is without this socket.
+		_ = syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+		_ = syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: f.listener.Addr().(*net.TCPAddr).Port})
+	}
 }
 
 func (f *fakeNode) serveFrames(connection net.Conn) {

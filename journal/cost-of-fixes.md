@@ -61,3 +61,12 @@ make bench CELLS=96 CPUS_PER_NODE=4 KEYS=6000000 RATE=920000 WARMUP=3 DURATION=1
 | Write p99, ms | 6.3, 6.2, 6.0 | 6.6, 6.8, 6.1 |
 | Write p99.9, ms | 8.9, 12.3, 10.0 | 9.8, 12.9, 14.6 |
 | Read p99, ms | 3.6, 3.8, 3.6 | 3.7, 3.7, 3.6 |
+
+The same comparison of e705b55f shows no cost either, except for a slightly higher cut lag.
+
+| Figure | e705b55f | a6f3282a |
+| --- | --- | --- |
+| CPU of the whole command, s | 361, 362, 372 | 412, 367, 370 |
+| Write p99, ms | 5.9, 5.7, 6.3 | 6.8, 6.3, 6.0 |
+| Read p99, ms | 3.5, 3.5, 3.6 | 4.4, 3.7, 3.8 |
+| Cut lag p99, ms | 14.9, 13.2, 17.0 | 12.6, 12.6, 12.4 |

@@ -144,3 +144,19 @@ func TestKnownBugOutdatedReplicaOutranksEpochOfSupersededRoot(t *testing.T) {
 		t.Errorf("the source is %+v, and the plan names %q; expected the mirror and one checkpoint", lostCells[0].source, described.Checkpoints)
 	}
 }
+
+// A node that abandons its disk for a corrupt WAL has not learned that its recovery of the root is superseded.
+func TestKnownBugCorruptDiskOfSupersededRootOutranksMember(t *testing.T) {
+	keys := keyspace.Range{Start: []byte("a"), End: []byte("z")}
+	prevailing := &KeptCheckpoint{Name: "member/2-1", Group: 2, Keys: keys, Position: 50}
+	superseded := &KeptCheckpoint{Name: "other/2-1", Group: 2, Keys: keys, Epoch: 1, Position: 40}
+	s := &survey{
+		cluster: &directory.Directory{FeatureLevel: directory.SupportedFeatureLevel, Nodes: []directory.Node{{ID: 1}, {ID: 2, DiskID: "member", Retired: true}}},
+		reports: map[directory.NodeID]*nodeReport{1: {Checkpoints: []*KeptCheckpoint{prevailing, superseded}}},
+	}
+	membership := directory.Membership{Generation: 1, Voters: []directory.ReplicaID{directory.NewReplicaID(2, 1)}}
+	lost := lostCell{Cell: &directory.Cell{ID: 2, Range: keys, Membership: membership}}
+	if s.selectCheckpoint(&lost, new(cutlinev1.GroupRecovery)); len(lost.keptParts) != 1 || lost.keptParts[0].checkpoint != superseded {
+		t.Errorf("the cell continues from %+v, so the bug no longer shows", lost.keptParts)
+	}
+}

@@ -143,7 +143,8 @@ func TestCellOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
 		s.Scheduler.RunFor(4 * failoverTimeout)
 		request := newPrefixRecovery("r00")
 		request.ReplaceSource = true
-		s.RecoverGroups(request, s.Nodes...)
+		recovered := findRecovery(s.RecoverGroups(request, s.Nodes...), s.FindCell([]byte("r00/earlier")).ID)
+		s.require(recovered.LostAfter == 0, "the result is {%v}; expected that the interval includes all history", recovered)
 		s.waitForPut(RecoveryTimeout, "r00/later", s.Nodes...)
 		s.requireValue(earlier, s.Nodes...)
 	})
