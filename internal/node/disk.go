@@ -72,8 +72,6 @@ type identity struct {
 	JoinClusterID string `json:"join_cluster_id,omitempty"`
 	// DivergedDiskIDs name the abandoned data that AbandonAfter keeps.
 	DivergedDiskIDs []string `json:"diverged_disk_ids,omitempty"`
-	// SupersededDiskIDs are those of DivergedDiskIDs that have followed a superseded recovery of the root.
-	SupersededDiskIDs []string `json:"superseded_disk_ids,omitempty"`
 	// SupersedingRecoveryIDs are those of the directory that has superseded the abandoned data, until the node has joined.
 	SupersedingRecoveryIDs []uint64 `json:"superseding_recovery_ids,omitempty"`
 }
@@ -146,7 +144,7 @@ func (d *Disk) GetJoinClusterID() string { return d.identity.JoinClusterID }
 func (d *Disk) Abandon() error {
 	next := identity{DiskID: fmt.Sprintf("%016x%016x", d.config.Random.Uint64(), d.config.Random.Uint64()), JoinEndpoints: d.identity.JoinEndpoints}
 	next.JoinClusterID, next.DivergedDiskIDs = d.identity.JoinClusterID, d.identity.DivergedDiskIDs
-	next.SupersededDiskIDs, next.SupersedingRecoveryIDs = d.identity.SupersededDiskIDs, d.identity.SupersedingRecoveryIDs
+	next.SupersedingRecoveryIDs = d.identity.SupersedingRecoveryIDs
 	if d.IsInitialized() {
 		known, err := d.loadDirectory()
 		if err != nil {

@@ -66,7 +66,6 @@ func (d *Disk) AbandonAfter(cause error) error {
 		d.identity.DivergedDiskIDs = append(d.identity.DivergedDiskIDs, d.GetID())
 	}
 	if superseded, isSuperseded := errors.AsType[supersededError](cause); isSuperseded {
-		d.identity.SupersededDiskIDs = append(d.identity.SupersededDiskIDs, d.GetID())
 		for _, id := range superseded.laterIDs {
 			d.identity.SupersedingRecoveryIDs = append(d.identity.SupersedingRecoveryIDs, uint64(id))
 		}

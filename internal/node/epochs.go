@@ -51,7 +51,6 @@ func (n *Node) startRecoveryService() {
 	})
 	n.kept.worker = n.config.Executors.NewExecutor("kept", 1)
 	n.kept.inspected, n.kept.isCorrupt = make(map[string]*recovery.KeptCheckpoint), make(map[string]bool)
-	n.kept.supersededDiskIDs = slices.Clone(n.config.Disk.identity.SupersededDiskIDs)
 	n.kept.divergedDiskIDs = slices.Clone(n.config.Disk.identity.DivergedDiskIDs)
 	n.kept.exports, n.kept.verified = make(map[string]*cachedExport), make(map[string]error)
 	n.startPendingRecoveries()

@@ -45,8 +45,6 @@ type keptCheckpoints struct {
 	exports map[string]*cachedExport
 	// divergedDiskIDs is that of the identity. A superseded recovery of the root may have added such a disk.
 	divergedDiskIDs []string
-	// supersededDiskIDs is also that of the identity.
-	supersededDiskIDs []string
 	// mutex guards isCorrupt, which holds the names from which no source could be derived.
 	mutex     sync.Mutex
 	isCorrupt map[string]bool
@@ -87,16 +85,12 @@ type keptData struct {
 	diskID string
 	// isAbandoned is false for the directory that the node runs on.
 	isAbandoned bool
-	// isSuperseded is set if diskID is in identity.SupersededDiskIDs.
-	isSuperseded bool
 	// readRecords reads the WAL of abandoned data once.
 	readRecords func() (map[directory.GroupID][]wal.Record, error)
 }
 
 func (n *Node) newKeptData(diskID string) *keptData {
-	data := n.config.Disk.newKeptData(diskID, diskID != n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID)
-	data.isSuperseded = slices.Contains(n.kept.supersededDiskIDs, diskID)
-	return data
+	return n.config.Disk.newKeptData(diskID, diskID != n.GetDirectory().GetNode(n.endpoint.GetNodeID()).DiskID)
 }
 
 // ErrNotKept means that a path is not that of a fenced or abandoned replica.
@@ -184,7 +178,7 @@ func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) 
 	parent := filepath.Dir(path)
 	isFenced := !hasReplica && filepath.Base(parent) == multiraft.FencedDirectoryName
 	// The group of a diverged replica has gone on without it, possibly with other entries.
-	kept.MayHaveUncommitted = isFenced || d.isSuperseded || parent == d.disk.getDivergedPath(d.diskID)
+	kept.MayHaveUncommitted = isFenced || parent == d.disk.getDivergedPath(d.diskID)
 	return kept, nil
 }
 

@@ -17,7 +17,7 @@ Without a running replica, such a checkpoint of another disk or epoch counts onl
 | A higher epoch counts if the prevailing history shows no later revision. | Revisions follow the clock in both histories. A running voter with every write was displaced, and its put was outside all lost intervals. |
 
 **Open.** If only the superseded recovery has recovered a cell, and an outdated replica of the earlier epoch runs, the writes of that recovery are dropped. They are in the lost interval, and the plan lists their checkpoints.
-The reports do not show whether the earlier epoch has acknowledged writes since. A superseded disk with a corrupt WAL is [another open case](superseded-source-hides-lost-writes.md).
+The reports do not show whether the earlier epoch has acknowledged writes since. A cell without a running replica is [another open case](superseded-source-hides-lost-writes.md).
 
 **Cost.** The later writes on a disk that the cell has already replaced are not used while a replica runs.
 

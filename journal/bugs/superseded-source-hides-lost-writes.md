@@ -1,18 +1,18 @@
-# A source from a superseded recovery hid lost writes from the lost interval
+# A source from a superseded recovery hides lost writes from the lost interval (open)
 
 **Found by** independent testing of [the choice among kept checkpoints](superseded-checkpoint-displaces-running-replica.md).
 
-**Symptom.** A cell lost all its voters, and continued from the checkpoint of a superseded recovery of the root. A put that the prevailing history had acknowledged was gone, below `lost_after`.
+**Symptom.** A cell loses all its voters, and continues from the checkpoint of a superseded recovery of the root. A put that the prevailing history has acknowledged is gone, below `lost_after`.
 
-**Cause.** The interval started at the last revision of that checkpoint, which was of the other history.
+**Cause.** The interval starts at the last revision of that checkpoint, which is of the other history.
 
-**Fix.** A node records the disks that it has abandoned for a later recovery. The lost interval of a source from such a disk includes all history, like that of a fenced one.
+A superseded node whose WAL is corrupt also abandons its disk before it learns of the later recovery. Its checkpoint then outranks that of a member by its epoch, even if the member has the put.
+Its reports equal those of a recovery that a recovered root has forgotten, in which the higher epoch is right. A checkpoint would have to name its recoveries of the root; that was not attempted.
 
-**Failed attempt.** The history was marked as lost before the entries after the checkpoint were applied, which left their revisions outside the interval. It is now marked after them.
+**Failed attempt.** 15d0dfa3 made the interval of a superseded source include all history, like that of a fenced one. That put the write inside the interval, but independent testing showed two regressions, so it was undone.
+They affected each recovery from a superseded disk:
 
-**Cost.** The earlier cuts and pins of such a cell expire, even if only one history has used it.
+- The last entries were replayed as if the cell had been recovered already. An acknowledged etcd put got another revision, and the first put of a namespace became unreadable. Marking the history after that replay removed both symptoms in one run each.
+- A namespace without writes was closed as emptied, because `GetEmptiedThrough` takes an interval that starts at 0 for an empty start. From the code, a fenced source has that effect too.
 
-**Open.** A superseded node whose WAL is corrupt abandons its disk before it learns of the later recovery. If no replica runs, its checkpoint outranks that of a member by its epoch, and an acknowledged put is dropped outside the interval.
-Real nodes showed that in 3 of 3 runs. Its reports equal those of a recovery that a recovered root has forgotten, in which the higher epoch is right. A checkpoint would have to name its recoveries of the root; that was not attempted.
-
-**Tests.** `TestCellOfSupersededRootContinuesFromKeptCheckpoints`, `recovery.TestKnownBugCorruptDiskOfSupersededRootOutranksMember`.
+**Tests.** `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot`, `recovery.TestKnownBugCorruptDiskOfSupersededRootOutranksMember`.

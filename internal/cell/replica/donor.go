@@ -82,9 +82,6 @@ func deriveState(versions *history.History, donor *cell.Cell, committed [][]byte
 	if err != nil {
 		return nil, err
 	}
-	if request.IsHistoryLost {
-		donor.MarkHistoryLost()
-	}
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donor}
 	uncommitted := cell.ExpireRequests(request.Uncommitted, request.FailedRequests)

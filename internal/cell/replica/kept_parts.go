@@ -28,7 +28,7 @@ func (m *Manager) ExportKeptReplica(kept KeptReplica, request multiraft.Derivati
 	defer versions.Close()
 	defer donor.Release()
 	committed, remaining := kept.divideTail()
-	request.Uncommitted, request.IsHistoryLost = remaining, kept.MayHaveUncommitted
+	request.Uncommitted = remaining
 	state, err := deriveState(versions, donor, committed, request)
 	if err != nil {
 		return nil, err

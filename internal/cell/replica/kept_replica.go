@@ -15,7 +15,7 @@ import (
 type KeptReplica struct {
 	Store *checkpoint.Store
 	Tail  multiraft.LogTail
-	// MayHaveUncommitted is set for a fenced or diverged replica. It includes entries that another leader may have
+	// MayHaveUncommitted is set for a fenced replica. Its checkpoint includes entries that another leader may have
 	// replaced, and does not tell the first of them.
 	MayHaveUncommitted bool
 }
@@ -76,7 +76,11 @@ func (m *Manager) openKeptDonor(kept KeptReplica, keys keyspace.Range) (*history
 		return nil, nil, fmt.Errorf("the kept replica has the keys %v, which do not include %v", outline.Keys, keys)
 	}
 	config := history.Config{Store: kept.Store, Memory: m.memory, SkipsCompression: m.config.UsesTLS}
-	return openHistory(config, m.newRandom(0).Uint64())
+	stored, donor, err := openHistory(config, m.newRandom(0).Uint64())
+	if err == nil && kept.MayHaveUncommitted {
+		donor.MarkHistoryLost()
+	}
+	return stored, donor, err
 }
 
 // DeriveFromKeptReplica is multiraft.Donor.DeriveCheckpoint with kept as the donor. It blocks, and does not change kept.
@@ -88,7 +92,7 @@ func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Deri
 	defer stored.Close()
 	defer donor.Release()
 	committed, remaining := kept.divideTail()
-	request.Uncommitted, request.IsHistoryLost = remaining, kept.MayHaveUncommitted
+	request.Uncommitted = remaining
 	versions, store, err := stored.Branch(donor.GetRange(), request.Path)
 	if err != nil {
 		return err

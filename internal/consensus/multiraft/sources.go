@@ -28,8 +28,6 @@ type Derivation struct {
 	// DonorIndex is the applied index of the donor, and Uncommitted holds the proposals after it.
 	DonorIndex  uint64
 	Uncommitted [][]byte
-	// IsHistoryLost is set if the lost interval must include all revisions of the donor.
-	IsHistoryLost bool
 	// FeatureLevel is that of the cluster.
 	FeatureLevel directory.FeatureLevel
 	// FailedRequests is directory.Recovery.FailedRequests.
