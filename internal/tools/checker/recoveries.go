@@ -254,9 +254,16 @@ func (c *recoveryChecker) listLostParts(read *SnapshotRead) (parts []*SnapshotRe
 func (c *recoveryChecker) buildSurvivingHistory() *History {
 	surviving := *c.history
 	surviving.Recoveries = c.history.Recoveries[1:]
+	// The rows of a write follow it. If its result is lost, its repetition can store those that it has not stored.
+	mayStoreRows := false
 	surviving.Operations = convertEvents(c.history.Operations, func(operation *Operation) bool {
 		containsOperation := func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }
-		if index := slices.IndexFunc(c.Ranges, operation.isFailedRetryIn); index >= 0 {
+		if !operation.IsRow {
+			mayStoreRows = operation.IsRepeated && slices.ContainsFunc(c.Ranges, containsOperation)
+		}
+		if operation.IsRow && mayStoreRows && operation.Outcome != OutcomeOK {
+			operation.forgetResult(true)
+		} else if index := slices.IndexFunc(c.Ranges, operation.isFailedRetryIn); index >= 0 {
 			operation.effectInterval = c.Ranges[index].LostInterval
 			operation.forgetResult(true)
 		} else if index := slices.IndexFunc(c.Ranges, containsOperation); index >= 0 {

@@ -299,3 +299,35 @@ func TestEachReportedIntervalOfRootIsRecordedOnce(t *testing.T) {
 		t.Errorf("the recorded intervals are %v; expected %v", recorded, expected)
 	}
 }
+
+// A recovery loses the result of a request together with its evaluation, so a repetition is evaluated again.
+func TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult(t *testing.T) {
+	const after, through = 100, 200
+	for _, test := range []struct {
+		name                string
+		isRepeated          bool
+		failureRevision     int64
+		expectsNoViolations bool
+	}{
+		{"lost and repeated", true, after + 2, true},
+		{"lost", false, after + 2, false},
+		{"repeated", true, after, false},
+	} {
+		row := Row{Key: "a", Value: "row", Revision: through + 2, CreateRevision: through + 2, Version: 1}
+		history := &History{
+			Operations: []*Operation{{Kind: KindPut, Key: "a", Value: "competing", Call: 1, Return: 2, Outcome: OutcomeOK, Revision: test.failureRevision - 1}},
+			Recoveries: []*Recovery{{Call: 5, Ranges: []LostRange{{LostInterval: LostInterval{After: after, Through: through}}}}},
+		}
+		request := newRequest(cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, "a")
+		request.IfRevision, request.Value = new(int64), cutlinev1.AppendBatchRow(nil, []byte("a"), []byte("row"), 0)
+		write := history.BeginOperation("client", request, 3)
+		if write.Finish(&cutlinev1.Result{Revision: test.failureRevision}, 4); test.isRepeated {
+			write.RecordRepetition(&cutlinev1.Result{Revision: row.Revision, Counter: 1})
+		}
+		history.Operations = append(history.Operations,
+			&Operation{Kind: KindGet, Key: "a", Call: 6, Return: 7, Outcome: OutcomeOK, Revision: through + 3, Rows: []Row{row}})
+		if report := Verify(history, Options{}); (report.ViolationCount == 0) != test.expectsNoViolations {
+			t.Errorf("%s: expected the validity %t:\n%v", test.name, test.expectsNoViolations, report)
+		}
+	}
+}

@@ -97,8 +97,9 @@ func (o *Operation) finishRows() {
 }
 
 // RecordRepetition records the result of sending the acknowledged write of rows o again, with
-// its request ID and its deadline. A failure says nothing, and is ignored.
+// its request ID and its deadline. A failure says nothing about the result.
 func (o *Operation) RecordRepetition(result *cutlinev1.Result) {
+	o.IsRepeated = true
 	if result.Error == nil {
 		o.Repetitions = append(o.Repetitions, RowsResult{result.Revision, result.Counter, ByteString(result.NextKey)})
 	}
