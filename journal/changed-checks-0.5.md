@@ -154,6 +154,6 @@ It covers the changes after 4de92270. No reviewer wrote the check that it read.
 | `TestEtcdGatewayMatchesEtcd` | The reference gets one more put for a repeated `Lock`, after which the revision of the leader key was outdated. | Corrected. |
 | `checkVoterLayout` | Seed 1200253 of `TestRandomFaults` at 94544283 failed on a child beyond the end of a rule, whose first step of a move still had the five voters of its parent. The former check was wrong. The first replacement exempted any child. | It exempts only the voters that a child has inherited from its parent. |
 | `recovery.TestKeptCheckpointsReplaceOnlyOlderSource` | The case of an epoch that only a superseded root knows has the opposite expectation. | **Looser:** that rule [lost a put](bugs/superseded-checkpoint-displaces-running-replica.md), and its case is now a known issue. |
-| `buildSurvivingHistory` | `TestMirroredRegionIsRecoveredAndReturns` failed once at 15d0dfa3: a row that counted as refused was stored 6.5 s later, after the recovery. The checker so counts a row whose failed condition is in a lost interval, although the workload repeats such requests, and their results are lost too. The history was not kept, so that cause is inferred from the report. | Such a row has an unknown outcome if its request is both lost and repeated. `TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult` has the reported violations without that rule. |
+| `buildSurvivingHistory` | `TestMirroredRegionIsRecoveredAndReturns` failed once at 15d0dfa3: a row that counted as refused was stored 6.5 s later, after the recovery. The checker so counts a row whose failed condition is in a lost interval, although the workload repeats such requests, and their results are lost too. The history was not kept, so that cause is inferred from the report. | Such a row has an unknown outcome if its request is lost, and a repetition has another revision or an unknown outcome. The revision of the row is not compared with that of the repetition. `TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult` has the reported violations without that rule. |
 
 Seeds 156, 323 and 352 of `TestRandomDisasters` are inconclusive at e705b55f: the search for an order of one contended key exceeds its limit of steps. They show no violation, and the other 497 of the first 500 pass.

@@ -136,7 +136,7 @@ type Operation struct {
 	SourceRevision int64 `json:"source_revision,omitempty"`
 	// Repetitions holds the later results of a write of rows.
 	Repetitions []RowsResult `json:"repetitions,omitempty"`
-	// IsRepeated is set if a write of rows was sent again after its result, even if that has failed.
+	// IsRepeated is set if a write of rows was sent again after its result, and may have been evaluated again.
 	IsRepeated bool `json:"is_repeated,omitempty"`
 	// ExpiresFrom is set for a put with a TTL or a lease. The cluster may delete its row once, from that time.
 	ExpiresFrom Timestamp `json:"expires_from,omitempty"`

@@ -305,13 +305,16 @@ func TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult(t *testing.T) {
 	const after, through = 100, 200
 	for _, test := range []struct {
 		name                string
-		isRepeated          bool
+		repetition          *cutlinev1.Result
 		failureRevision     int64
 		expectsNoViolations bool
 	}{
-		{"lost and repeated", true, after + 2, true},
-		{"lost", false, after + 2, false},
-		{"repeated", true, after, false},
+		{"lost and repeated", &cutlinev1.Result{Revision: through + 2, Counter: 1}, after + 2, true},
+		{"unknown repetition", unknownResult, after + 2, true},
+		{"lost", nil, after + 2, false},
+		{"repeated", &cutlinev1.Result{Revision: through + 2, Counter: 1}, after, false},
+		{"original result", &cutlinev1.Result{Revision: after + 2}, after + 2, false},
+		{"refused repetition", &cutlinev1.Result{Error: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE}}, after + 2, false},
 	} {
 		row := Row{Key: "a", Value: "row", Revision: through + 2, CreateRevision: through + 2, Version: 1}
 		history := &History{
@@ -321,8 +324,8 @@ func TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult(t *testing.T) {
 		request := newRequest(cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, "a")
 		request.IfRevision, request.Value = new(int64), cutlinev1.AppendBatchRow(nil, []byte("a"), []byte("row"), 0)
 		write := history.BeginOperation("client", request, 3)
-		if write.Finish(&cutlinev1.Result{Revision: test.failureRevision}, 4); test.isRepeated {
-			write.RecordRepetition(&cutlinev1.Result{Revision: row.Revision, Counter: 1})
+		if write.Finish(&cutlinev1.Result{Revision: test.failureRevision}, 4); test.repetition != nil {
+			write.RecordRepetition(test.repetition)
 		}
 		history.Operations = append(history.Operations,
 			&Operation{Kind: KindGet, Key: "a", Call: 6, Return: 7, Outcome: OutcomeOK, Revision: through + 3, Rows: []Row{row}})

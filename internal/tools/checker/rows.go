@@ -99,8 +99,10 @@ func (o *Operation) finishRows() {
 // RecordRepetition records the result of sending the acknowledged write of rows o again, with
 // its request ID and its deadline. A failure says nothing about the result.
 func (o *Operation) RecordRepetition(result *cutlinev1.Result) {
-	o.IsRepeated = true
-	if result.Error == nil {
+	if result.Error != nil {
+		o.IsRepeated = o.IsRepeated || ClassifyError(result.Error) == OutcomeUnknown
+	} else {
+		o.IsRepeated = o.IsRepeated || result.Revision != o.Revision
 		o.Repetitions = append(o.Repetitions, RowsResult{result.Revision, result.Counter, ByteString(result.NextKey)})
 	}
 }
