@@ -49,6 +49,7 @@ var frozenFixtureChecksums = map[string]string{
 	"14cca3b.tar.gz":        "f3fcb89bb25c4ac2ff5af1f4030a00ec91cde3cc54023dc35de62c98af3b7a21",
 	"v0.4.tar.gz":           "e0b2dd3d98923e6e7325a87b4f2592679296d2d17d6a2c0e20f7e737640cdd22",
 	"a6f3282a.tar.gz":       "1a7b3a23c56a4b19f16a525edbce738392bc876d018abccbeb25a171a92cde7e",
+	"4a555cb9.tar.gz":       "e7a62816be62ea4edafaf80271b352a8da3e1fe5f4682fbfcbff724bed3c53d5",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
