@@ -46,6 +46,24 @@ func (c *Client) CheckStop(ctx context.Context, names ...string) (*cutlinev1.Che
 	return callUnary[cutlinev1.CheckStopResponse](ctx, c, cutlinev1.Placement_CheckStop_FullMethodName, &cutlinev1.CheckStopRequest{Names: names})
 }
 
+// FinalizeUpgrade enables the formats and protocols of the release that the nodes run. No node can go back to the previous
+// release afterwards. The call fails with ErrConditionFailed unless every node answers with the new release; the Upgrade
+// of GetStatus names the pending step. It may be repeated.
+func (c *Client) FinalizeUpgrade(ctx context.Context) error {
+	// A node of the previous release may lack the method.
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Upgrade == nil {
+		return ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"the upgrade cannot be finalized yet: node %s runs release %s", status.Observer, cutlinev1.MinPeerRelease))
+	}
+	const method = cutlinev1.Cluster_FinalizeUpgrade_FullMethodName
+	_, err = callIdempotentChange[cutlinev1.UpgradeStatus](ctx, c, method, new(cutlinev1.FinalizeUpgradeRequest))
+	return err
+}
+
 // GetStatus returns the nodes, the cells and the root, as one node sees them. That node knows of each SetRule,
 // DecommissionNode and CancelDecommission of this client that has succeeded.
 func (c *Client) GetStatus(ctx context.Context) (*cutlinev1.Status, error) {

@@ -89,7 +89,7 @@ func upgradeUnderLoad(t *testing.T, release string, accountCount int) {
 			time.Sleep(2 * time.Second) // The load runs on each mixture of releases.
 		}
 		for _, name := range names {
-			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.SupportedFeatureLevel))
+			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.MaxAutomaticFeatureLevel))
 		}
 	})
 	c.runCommand("verify").requireExitCode(t, 0)

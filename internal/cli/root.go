@@ -68,6 +68,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newNamespaceCommand,
 	newRuleCommand,
 	newNodeCommand,
+	newUpgradeCommand,
 	newCellCommand,
 	newRecoverCommand,
 	newInspectCommand,

@@ -76,8 +76,8 @@ func TestBadSettingIsNamed(t *testing.T) {
 
 func TestVersionAndCompletion(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"cutline version 0.5 ":    {"--version"},
-		`{"release":"0.5",`:       {"version", "--output", "json"},
+		"cutline version 0.6 ":    {"--version"},
+		`{"release":"0.6",`:       {"version", "--output", "json"},
 		"__start_cutline":         {"completion", "bash"},
 		"restore\t":               {"__complete", "rest"},
 		"text\njson\ncsv\n":       {"__complete", "scan", "--output", ""},

@@ -21,6 +21,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		options.completeReleases(ctx, status)
 		return options.printResult(convertStatus(status), formatStatus(status))
 	})
 	return &cobra.Command{
@@ -60,7 +61,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
 			{"decommissioning", node.Decommissioning}, {"replica_count", node.ReplicaCount},
 			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
-			{"liveness_unknown", node.LivenessUnknown},
+			{"liveness_unknown", node.LivenessUnknown}, {"release", node.Release},
 		}
 	}
 	convertCell := func(cell *cutlinev1.CellStatus) object {
@@ -76,6 +77,7 @@ func convertStatus(status *cutlinev1.Status) object {
 		{"observer", status.Observer},
 		{"cut_off", status.CutOff},
 		{"restoring", status.Restoring},
+		{"upgrade", object{{"finalized", status.Upgrade.GetFinalized()}, {"pending_step", status.Upgrade.GetPendingStep()}}},
 		{"warnings", convertNames(status.Warnings)},
 		{"nodes", convertAll(status.Nodes, convertNode)},
 		{"cells", convertAll(status.Cells, convertCell)},
@@ -119,16 +121,19 @@ func formatStatus(status *cutlinev1.Status) string {
 		{"default retention", status.Retention.DescribeWindow()},
 		{"oldest cut", strconv.FormatUint(max(1, status.Retention.GetOldestCut()), 10)},
 	}
+	if step := status.Upgrade.GetPendingStep(); step != "" {
+		summary = append(summary, []string{"pending upgrade step", step})
+	}
 	for _, warning := range status.Warnings {
 		summary = append(summary, []string{"WARNING", warning})
 	}
-	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT"}}
+	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT", "RELEASE"}}
 	for _, node := range status.Nodes {
 		replicas := strconv.Itoa(int(node.ReplicaCount))
 		if node.Decommissioning {
 			replicas += " (decommissioning)"
 		}
-		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint})
+		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint, formatNames(node.Release)})
 	}
 	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "MIRRORS", "RANGE"}}
 	for _, cell := range status.Cells {

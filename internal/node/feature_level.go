@@ -22,6 +22,10 @@ func (n *Node) checkFeatureLevel(current *directory.Directory) error {
 // that of this one.
 func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	update := state.FeatureLevelUpdate{Node: n.endpoint.GetNodeID(), Level: n.getSupportedFeatureLevel()}
+	if current.FeatureLevel <= directory.MaxAutomaticFeatureLevel {
+		// A root replica of release 0.5 would enable any level that all nodes have advertised.
+		update.Level = min(update.Level, directory.MaxAutomaticFeatureLevel)
+	}
 	self := current.GetNode(update.Node)
 	// A recovered root relies on this node having adopted its epoch; see Directory.RetryBarrier.
 	hasEpoch := current.Root.GetEpoch() == n.GetDirectory().Root.GetEpoch()
@@ -41,7 +45,7 @@ func (n *Node) endLegacyFeatureLevel(current *directory.Directory) {
 	}
 	// The cluster must skip MinPeerFeatureLevel, at which the handshake admits earlier releases. Nodes with that level
 	// are therefore updated first.
-	level := n.getSupportedFeatureLevel()
+	level := min(n.getSupportedFeatureLevel(), directory.MaxAutomaticFeatureLevel)
 	hasMinLevel := func(other directory.Node) bool { return other.FeatureLevel == n.config.MinPeerFeatureLevel }
 	updatesOnlyMinLevel := slices.ContainsFunc(current.Nodes, hasMinLevel)
 	for _, other := range current.Nodes {
@@ -56,7 +60,7 @@ func (n *Node) endLegacyFeatureLevel(current *directory.Directory) {
 func (n *Node) requireFeatureLevel(level directory.FeatureLevel, feature string) error {
 	if enabled := n.GetDirectory().FeatureLevel; enabled < level {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the cluster has feature level %d, and needs level %d for %s; upgrade all nodes", enabled, level, feature)
+			"the cluster has feature level %d, and needs level %d for %s; upgrade all nodes, and run `cutline upgrade finalize`", enabled, level, feature)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/model/cut"
@@ -42,6 +43,8 @@ func ListWarningKinds() (kinds []health.Kind) {
 
 // BuildHealthReport returns what the node adds to a status. It does not wait for an event loop.
 func (n *Node) BuildHealthReport() (report health.Report) {
+	report.Release, report.SupportedLevel = cutlinev1.Release, n.getSupportedFeatureLevel()
+	report.EnabledLevel = n.GetDirectory().FeatureLevel
 	for _, check := range warningChecks {
 		if message := check.describe(n); message != "" {
 			report.Warnings = append(report.Warnings, health.NodeWarning{Kind: check.kind, Message: message})

@@ -205,7 +205,8 @@ func (m *machine) finishCommits(result *state.Result) {
 		case waiting.change.Access != nil || waiting.change.Namespace != nil || waiting.change.Restore != nil ||
 			waiting.change.LegacyRestoreTime != 0:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
-		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
+		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0 ||
+			waiting.change.FinalizeUpgrade != 0:
 			m.answerWithDirectory(directoryAnswer{request: waiting.request, rule: result.Rule})
 		default:
 			waiting.request.sendBody(nil)

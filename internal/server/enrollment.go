@@ -56,7 +56,7 @@ func (e *enrollment) getIdentity() *cutlinev1.NodeIdentity {
 func (e *enrollment) DescribeNode() *cutlinev1.DescribeNodeResponse {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	response := &cutlinev1.DescribeNodeResponse{Identity: e.getIdentity(), WallTime: time.Now().UnixMicro()}
+	response := &cutlinev1.DescribeNodeResponse{Identity: e.getIdentity(), WallTime: time.Now().UnixMicro(), Release: cutlinev1.Release}
 	if e.first != nil {
 		response.ClusterId = e.first.ClusterID
 		if e.first.Version == directory.InitialVersion {

@@ -242,8 +242,12 @@ type NodeStatus struct {
 	ReplicaCount uint32 `protobuf:"varint,15,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The node has not answered, but may be running, because its region or the observer is cut off.
 	LivenessUnknown bool `protobuf:"varint,16,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The release that the node runs, such as "0.6", and the highest feature level of that release. They are absent
+	// unless the node is live.
+	Release       string `protobuf:"bytes,17,opt,name=release,proto3" json:"release,omitempty"`
+	FeatureLevel  uint32 `protobuf:"varint,18,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -351,6 +355,20 @@ func (x *NodeStatus) GetLivenessUnknown() bool {
 		return x.LivenessUnknown
 	}
 	return false
+}
+
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type CellStatus struct {
@@ -754,7 +772,9 @@ type Status struct {
 	// The observer reaches no other node, or too few regions for a quorum of the root.
 	CutOff bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The cluster was created for a restore that is not complete, and serves no client.
-	Restoring     bool `protobuf:"varint,24,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,24,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Absent if the observer runs release 0.5.
+	Upgrade       *UpgradeStatus `protobuf:"bytes,25,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +872,121 @@ func (x *Status) GetRestoring() bool {
 	return false
 }
 
+func (x *Status) GetUpgrade() *UpgradeStatus {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No live node supports more than feature_level. Otherwise every node can still go back to the previous release.
+	Finalized bool `protobuf:"varint,1,opt,name=finalized,proto3" json:"finalized,omitempty"`
+	// The level that the cluster has enabled.
+	FeatureLevel uint32 `protobuf:"varint,2,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// What an operator must do next, as a text for people. It is empty if finalized is set.
+	PendingStep string `protobuf:"bytes,3,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	// FinalizeUpgrade is the pending step.
+	ReadyToFinalize bool `protobuf:"varint,4,opt,name=ready_to_finalize,json=readyToFinalize,proto3" json:"ready_to_finalize,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpgradeStatus) GetFinalized() bool {
+	if x != nil {
+		return x.Finalized
+	}
+	return false
+}
+
+func (x *UpgradeStatus) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetPendingStep() string {
+	if x != nil {
+		return x.PendingStep
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetReadyToFinalize() bool {
+	if x != nil {
+		return x.ReadyToFinalize
+	}
+	return false
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
 type DescribeNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -860,7 +995,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1007,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1020,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type DescribeNodeResponse struct {
@@ -896,14 +1031,16 @@ type DescribeNodeResponse struct {
 	// The directory that this node was bootstrapped with, if any.
 	InitialDirectory []byte `protobuf:"bytes,3,opt,name=initial_directory,json=initialDirectory,proto3" json:"initial_directory,omitempty"`
 	// The clock of the machine, in Unix microseconds.
-	WallTime      int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The release that the node runs. Release 0.5 omits it.
+	Release       string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1052,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1065,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribeNodeResponse) GetIdentity() *NodeIdentity {
@@ -959,6 +1096,13 @@ func (x *DescribeNodeResponse) GetWallTime() int64 {
 	return 0
 }
 
+func (x *DescribeNodeResponse) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type BootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque to clients.
@@ -969,7 +1113,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1125,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1138,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BootstrapRequest) GetDirectory() []byte {
@@ -1012,7 +1156,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1168,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1181,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type NodeAddresses struct {
@@ -1050,7 +1194,7 @@ type NodeAddresses struct {
 
 func (x *NodeAddresses) Reset() {
 	*x = NodeAddresses{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1206,7 @@ func (x *NodeAddresses) String() string {
 func (*NodeAddresses) ProtoMessage() {}
 
 func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1219,7 @@ func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddresses.ProtoReflect.Descriptor instead.
 func (*NodeAddresses) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeAddresses) GetAddresses() []byte {
@@ -1096,7 +1240,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1252,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1265,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
@@ -1148,7 +1292,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1304,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1317,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinResponse) GetDirectory() []byte {
@@ -1198,7 +1342,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\xe6\x02\n" +
+	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\xa5\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1211,7 +1355,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
-	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\x97\x04\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\x12\x18\n" +
+	"\arelease\x18\x11 \x01(\tR\arelease\x12#\n" +
+	"\rfeature_level\x18\x12 \x01(\rR\ffeatureLevel\"\x97\x04\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1251,7 +1397,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
 	"\n" +
 	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
-	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xd9\x02\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\x8e\x03\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1262,14 +1408,22 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\x0f \x03(\tR\bwarnings\x12\x1a\n" +
 	"\bobserver\x18\x10 \x01(\tR\bobserver\x12\x17\n" +
 	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12\x1c\n" +
-	"\trestoring\x18\x18 \x01(\bR\trestoring\"\x15\n" +
-	"\x13DescribeNodeRequest\"\xb5\x01\n" +
+	"\trestoring\x18\x18 \x01(\bR\trestoring\x123\n" +
+	"\aupgrade\x18\x19 \x01(\v2\x19.cutline.v1.UpgradeStatusR\aupgrade\"\xa1\x01\n" +
+	"\rUpgradeStatus\x12\x1c\n" +
+	"\tfinalized\x18\x01 \x01(\bR\tfinalized\x12#\n" +
+	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12!\n" +
+	"\fpending_step\x18\x03 \x01(\tR\vpendingStep\x12*\n" +
+	"\x11ready_to_finalize\x18\x04 \x01(\bR\x0freadyToFinalize\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"\x15\n" +
+	"\x13DescribeNodeRequest\"\xcf\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12+\n" +
 	"\x11initial_directory\x18\x03 \x01(\fR\x10initialDirectory\x12\x1b\n" +
-	"\twall_time\x18\x04 \x01(\x03R\bwallTime\"0\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12\x18\n" +
+	"\arelease\x18\x05 \x01(\tR\arelease\"0\n" +
 	"\x10BootstrapRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x13\n" +
 	"\x11BootstrapResponse\"-\n" +
@@ -1287,13 +1441,14 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
 	"\x16CELL_STATE_UNAVAILABLE\x10\x04\x12\x1c\n" +
 	"\x18CELL_STATE_REFUSING_PUTS\x10\x05\x12\x16\n" +
-	"\x12CELL_STATE_UNKNOWN\x10\x062\xeb\x02\n" +
+	"\x12CELL_STATE_UNKNOWN\x10\x062\xbd\x03\n" +
 	"\aCluster\x12=\n" +
 	"\tGetStatus\x12\x1c.cutline.v1.GetStatusRequest\x1a\x12.cutline.v1.Status\x12Q\n" +
 	"\fDescribeNode\x12\x1f.cutline.v1.DescribeNodeRequest\x1a .cutline.v1.DescribeNodeResponse\x12H\n" +
 	"\tBootstrap\x12\x1c.cutline.v1.BootstrapRequest\x1a\x1d.cutline.v1.BootstrapResponse\x129\n" +
 	"\x04Join\x12\x17.cutline.v1.JoinRequest\x1a\x18.cutline.v1.JoinResponse\x12I\n" +
-	"\x11ExchangeAddresses\x12\x19.cutline.v1.NodeAddresses\x1a\x19.cutline.v1.NodeAddressesB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\x11ExchangeAddresses\x12\x19.cutline.v1.NodeAddresses\x1a\x19.cutline.v1.NodeAddresses\x12P\n" +
+	"\x0fFinalizeUpgrade\x12\".cutline.v1.FinalizeUpgradeRequest\x1a\x19.cutline.v1.UpgradeStatusB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_cluster_proto_rawDescOnce sync.Once
@@ -1308,24 +1463,26 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cutline_v1_cluster_proto_goTypes = []any{
-	(CellState)(0),               // 0: cutline.v1.CellState
-	(*NodeIdentity)(nil),         // 1: cutline.v1.NodeIdentity
-	(*GetStatusRequest)(nil),     // 2: cutline.v1.GetStatusRequest
-	(*NodeStatus)(nil),           // 3: cutline.v1.NodeStatus
-	(*CellStatus)(nil),           // 4: cutline.v1.CellStatus
-	(*MirrorStatus)(nil),         // 5: cutline.v1.MirrorStatus
-	(*RootStatus)(nil),           // 6: cutline.v1.RootStatus
-	(*RetentionStatus)(nil),      // 7: cutline.v1.RetentionStatus
-	(*Status)(nil),               // 8: cutline.v1.Status
-	(*DescribeNodeRequest)(nil),  // 9: cutline.v1.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil), // 10: cutline.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),     // 11: cutline.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),    // 12: cutline.v1.BootstrapResponse
-	(*NodeAddresses)(nil),        // 13: cutline.v1.NodeAddresses
-	(*JoinRequest)(nil),          // 14: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),         // 15: cutline.v1.JoinResponse
+	(CellState)(0),                 // 0: cutline.v1.CellState
+	(*NodeIdentity)(nil),           // 1: cutline.v1.NodeIdentity
+	(*GetStatusRequest)(nil),       // 2: cutline.v1.GetStatusRequest
+	(*NodeStatus)(nil),             // 3: cutline.v1.NodeStatus
+	(*CellStatus)(nil),             // 4: cutline.v1.CellStatus
+	(*MirrorStatus)(nil),           // 5: cutline.v1.MirrorStatus
+	(*RootStatus)(nil),             // 6: cutline.v1.RootStatus
+	(*RetentionStatus)(nil),        // 7: cutline.v1.RetentionStatus
+	(*Status)(nil),                 // 8: cutline.v1.Status
+	(*UpgradeStatus)(nil),          // 9: cutline.v1.UpgradeStatus
+	(*FinalizeUpgradeRequest)(nil), // 10: cutline.v1.FinalizeUpgradeRequest
+	(*DescribeNodeRequest)(nil),    // 11: cutline.v1.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil),   // 12: cutline.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),       // 13: cutline.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),      // 14: cutline.v1.BootstrapResponse
+	(*NodeAddresses)(nil),          // 15: cutline.v1.NodeAddresses
+	(*JoinRequest)(nil),            // 16: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),           // 17: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
@@ -1334,23 +1491,26 @@ var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	4,  // 3: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
 	6,  // 4: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
 	7,  // 5: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
-	1,  // 6: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
-	1,  // 7: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	2,  // 8: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	9,  // 9: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	11, // 10: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	14, // 11: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	13, // 12: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
-	8,  // 13: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	10, // 14: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	12, // 15: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	15, // 16: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	13, // 17: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 6: cutline.v1.Status.upgrade:type_name -> cutline.v1.UpgradeStatus
+	1,  // 7: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
+	1,  // 8: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
+	2,  // 9: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	11, // 10: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	13, // 11: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	16, // 12: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	15, // 13: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
+	10, // 14: cutline.v1.Cluster.FinalizeUpgrade:input_type -> cutline.v1.FinalizeUpgradeRequest
+	8,  // 15: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	12, // 16: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	14, // 17: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	17, // 18: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	15, // 19: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
+	9,  // 20: cutline.v1.Cluster.FinalizeUpgrade:output_type -> cutline.v1.UpgradeStatus
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -1366,7 +1526,7 @@ func file_cutline_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Cluster_Bootstrap_FullMethodName         = "/cutline.v1.Cluster/Bootstrap"
 	Cluster_Join_FullMethodName              = "/cutline.v1.Cluster/Join"
 	Cluster_ExchangeAddresses_FullMethodName = "/cutline.v1.Cluster/ExchangeAddresses"
+	Cluster_FinalizeUpgrade_FullMethodName   = "/cutline.v1.Cluster/FinalizeUpgrade"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -44,6 +45,9 @@ type ClusterClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// ExchangeAddresses lets nodes find each other after restarts on new addresses. Only nodes call it.
 	ExchangeAddresses(ctx context.Context, in *NodeAddresses, opts ...grpc.CallOption) (*NodeAddresses, error)
+	// FinalizeUpgrade enables the formats and protocols of the release that the nodes run, after which no node can go back
+	// to the previous release. It fails with CONDITION_FAILED unless every node answers with that release. It may be repeated.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 }
 
 type clusterClient struct {
@@ -104,6 +108,16 @@ func (c *clusterClient) ExchangeAddresses(ctx context.Context, in *NodeAddresses
 	return out, nil
 }
 
+func (c *clusterClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Cluster_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -122,6 +136,9 @@ type ClusterServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// ExchangeAddresses lets nodes find each other after restarts on new addresses. Only nodes call it.
 	ExchangeAddresses(context.Context, *NodeAddresses) (*NodeAddresses, error)
+	// FinalizeUpgrade enables the formats and protocols of the release that the nodes run, after which no node can go back
+	// to the previous release. It fails with CONDITION_FAILED unless every node answers with that release. It may be repeated.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -146,6 +163,9 @@ func (UnimplementedClusterServer) Join(context.Context, *JoinRequest) (*JoinResp
 }
 func (UnimplementedClusterServer) ExchangeAddresses(context.Context, *NodeAddresses) (*NodeAddresses, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeAddresses not implemented")
+}
+func (UnimplementedClusterServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -258,6 +278,24 @@ func _Cluster_ExchangeAddresses_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -284,6 +322,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeAddresses",
 			Handler:    _Cluster_ExchangeAddresses_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Cluster_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

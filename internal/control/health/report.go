@@ -4,7 +4,11 @@
 // of package node. A condition that compares nodes or groups needs a function in warningChecks.
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
 
 // MaxClockOffset is the largest difference between two clocks that causes no warning.
 const MaxClockOffset = 500 * time.Millisecond
@@ -18,6 +22,11 @@ type Report struct {
 	LatestCut *CutSummary `json:"latest_cut,omitempty"`
 	// DownVoters names the nodes that vote in a group with this node, and that it does not reach.
 	DownVoters []string `json:"down_voters,omitempty"`
+	// Release is cutlinev1.Release, SupportedLevel the level of that release, and EnabledLevel the level in the directory
+	// of the node. cutlinev1.MinPeerRelease omits all three.
+	Release        string                 `json:"release,omitempty"`
+	SupportedLevel directory.FeatureLevel `json:"supported_level,omitempty"`
+	EnabledLevel   directory.FeatureLevel `json:"enabled_level,omitempty"`
 }
 
 // Kind classifies a NodeWarning. It is the value of the label "kind" of the metric cutline_node_warning.

@@ -107,20 +107,19 @@ func (s *survey) planRoot(planned *plan) error {
 	return err
 }
 
-// buildEpochDirectory returns the directory for the source of a new epoch of the root. Below directory.MinPeerFeatureLevel,
-// that epoch could reuse the IDs of lost nodes and principals. The handshake then admits no node of an earlier release,
-// so the recovery enables the level of this one. It also does so if every node supports that level, because the cut
-// offset needs it, and a root without a majority cannot record an upgrade.
+// buildEpochDirectory returns the directory for the source of a new epoch of the root. It finalizes no rolling upgrade.
+// But it raises a level below that of release 0.5 if every node supports more, because a root without a majority cannot
+// record that. The epoch could otherwise reuse the IDs of lost nodes and principals, and would get no cut offset.
 func (s *survey) buildEpochDirectory() *directory.Directory {
 	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel && len(s.listOutdatedNodes()) > 0 {
 		return s.cluster
 	}
 	cluster := s.cluster.Clone()
-	cluster.FeatureLevel = directory.SupportedFeatureLevel
+	cluster.FeatureLevel = max(cluster.FeatureLevel, directory.MaxAutomaticFeatureLevel)
 	return cluster
 }
 
-// listOutdatedNodes returns the names of the nodes that prevent directory.SupportedFeatureLevel. A silent node has the
+// listOutdatedNodes returns the names of the nodes that prevent directory.MaxAutomaticFeatureLevel. A silent node has the
 // level that it has last advertised.
 func (s *survey) listOutdatedNodes() (names []string) {
 	for index := range s.cluster.Nodes {
@@ -129,7 +128,7 @@ func (s *survey) listOutdatedNodes() (names []string) {
 		if report := s.reports[node.ID]; report != nil {
 			level = report.FeatureLevel
 		}
-		if max(level, s.cluster.FeatureLevel) < directory.SupportedFeatureLevel && (!node.Retired || s.cluster.HasReplicaOn(node.ID)) {
+		if max(level, s.cluster.FeatureLevel) < directory.MaxAutomaticFeatureLevel && (!node.Retired || s.cluster.HasReplicaOn(node.ID)) {
 			names = append(names, node.Name)
 		}
 	}

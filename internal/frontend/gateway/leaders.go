@@ -155,7 +155,8 @@ func (g *Gateway) askDelegate(delegate directory.NodeID, request statusRequest, 
 	})
 	g.config.StatusWorkers.PostAfter(2*request.Timeout, askDirectly)
 	g.callForAnswers(delegate, request, 3*request.Timeout, func(answers leaderAnswers) {
-		if answers == nil {
+		// A delegate of cutlinev1.MinPeerRelease drops the releases of the other nodes.
+		if answers[delegate].Health.Release == "" {
 			askDirectly()
 		} else {
 			finishOnce(answers)

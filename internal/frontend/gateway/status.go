@@ -34,6 +34,7 @@ func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, 
 			EndTime:   g.GetClusterTime(),
 		}
 		health.MarkIsolation(status)
+		health.AddUpgradeStatus(status, observation.Reports, updated.FeatureLevel, listRetiredHolders(updated))
 		addPlacementStatus(status, updated, observation.Reports, groups)
 		observation.Groups = describeGroups(status, updated, groups)
 		observation.AddWarnings()
@@ -51,6 +52,16 @@ func collectReports(current *directory.Directory, answers leaderAnswers) map[str
 		}
 	}
 	return reports
+}
+
+// listRetiredHolders returns the names of the retired nodes that still have replicas.
+func listRetiredHolders(current *directory.Directory) (names []string) {
+	for index := range current.Nodes {
+		if node := &current.Nodes[index]; node.Retired && current.HasReplicaOn(node.ID) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // describeGroups requires that status has passed addPlacementStatus.

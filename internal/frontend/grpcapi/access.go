@@ -8,7 +8,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// AccessBackend serves the Access service and Bulk.UpdateRestore. Its methods do not block, and call done once.
+// AccessBackend serves the Access service, Bulk.UpdateRestore and Cluster.FinalizeUpgrade. Its methods do not block, and
+// call done once.
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
@@ -20,6 +21,7 @@ type AccessBackend interface {
 		authorID uint32, request *cutlinev1.UpdateRestoreRequest, timeout time.Duration,
 		done func(*cutlinev1.RestoreStatus, error),
 	)
+	FinalizeUpgrade(authorID uint32, timeout time.Duration, done func(*cutlinev1.UpgradeStatus, error))
 }
 
 // accessService implements the Access service.

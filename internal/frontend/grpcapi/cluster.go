@@ -55,3 +55,9 @@ func (c *clusterService) ExchangeAddresses(
 	}
 	return &cutlinev1.NodeAddresses{Addresses: addresses}, nil
 }
+
+func (c *clusterService) FinalizeUpgrade(ctx context.Context, _ *cutlinev1.FinalizeUpgradeRequest) (*cutlinev1.UpgradeStatus, error) {
+	return awaitChange(ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.UpgradeStatus, error)) {
+		backend.access.FinalizeUpgrade(c.server.getCaller(ctx).GetRights().GetPrincipalID(), getTimeout(ctx), done)
+	})
+}

@@ -107,6 +107,7 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
+	cutlinev1.Cluster_FinalizeUpgrade_FullMethodName:   requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_ExchangeAddresses_FullMethodName: {check: checkExchangeAddresses, isUnmetered: true},
 
 	// Package etcdapi checks the grant on the namespace of each call.

@@ -26,6 +26,7 @@ var methodsDuringRestore = map[string]bool{
 	cutlinev1.Cluster_DescribeNode_FullMethodName:       true,
 	cutlinev1.Cluster_Bootstrap_FullMethodName:          true,
 	cutlinev1.Cluster_ExchangeAddresses_FullMethodName:  true,
+	cutlinev1.Cluster_FinalizeUpgrade_FullMethodName:    true,
 	cutlinev1.Cluster_Join_FullMethodName:               true,
 	cutlinev1.Placement_CheckStop_FullMethodName:        true,
 	cutlinev1.Placement_DecommissionNode_FullMethodName: true,

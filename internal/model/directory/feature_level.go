@@ -99,9 +99,19 @@ const (
 	// results of commands. Entries without them keep their earlier results.
 	FeatureLevelCorrectedApply
 
-	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelCorrectedApply
+	// FeatureLevelFinalizedUpgrades adds the root change that finalizes an upgrade. Only that change enables this level
+	// and the later ones.
+	FeatureLevelFinalizedUpgrades
+
+	// featureLevelCount follows the last level.
+	featureLevelCount
 )
+
+// SupportedFeatureLevel is the level of this release.
+const SupportedFeatureLevel = featureLevelCount - 1
+
+// MaxAutomaticFeatureLevel is the highest level that the root enables as soon as all nodes have advertised it.
+const MaxAutomaticFeatureLevel = FeatureLevelCorrectedApply
 
 // MinPeerFeatureLevel is the level of v0.3, the oldest release that can share a cluster with this one. The handshake
 // refuses earlier peers, so a node may always send and propose what this level has. Lower levels occur only in stored

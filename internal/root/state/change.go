@@ -40,6 +40,9 @@ type Change struct {
 	RegionOrder      []string           `json:"region_order,omitempty"`
 
 	FeatureLevel *FeatureLevelUpdate `json:"feature_level,omitempty"`
+	// FinalizeUpgrade is the level to enable. A replica of release 0.5 stops at this change, so apply never refuses it:
+	// a refused entry would end the rollback without finalizing the upgrade.
+	FinalizeUpgrade directory.FeatureLevel `json:"finalize_upgrade,omitempty"`
 	// Addresses needs directory.FeatureLevelChangedAddresses.
 	Addresses []directory.Address `json:"addresses,omitempty"`
 	// Namespace needs directory.FeatureLevelNamespaces.
@@ -110,6 +113,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID}
 	case change.FeatureLevel != nil:
 		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
+	case change.FinalizeUpgrade != 0:
+		s.enableFeatureLevel(change.FinalizeUpgrade)
+		return &Result{ID: change.ID}
 	case len(change.Addresses) > 0:
 		s.updateAddresses(change.Addresses)
 		return &Result{ID: change.ID}

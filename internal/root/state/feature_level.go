@@ -34,13 +34,21 @@ func (s *State) updateFeatureLevel(update *FeatureLevelUpdate) *cutlinev1.Error 
 
 // raiseFeatureLevel follows every change, because the removal of a node can enable a level too.
 func (s *State) raiseFeatureLevel() {
-	if common := s.Directory.FindCommonFeatureLevel(); common > s.Directory.FeatureLevel {
-		s.Directory = s.Directory.Clone()
-		const level = directory.FeatureLevelBoundIdentities
-		if s.Directory.Root.GetEpoch() > 0 && s.Directory.FeatureLevel < level && common >= level {
-			s.Directory.RetryBarrier = directory.PendingRetryBarrier
-		}
-		s.Directory.FeatureLevel = common
-		s.Directory.Version++
+	if s.Directory.FeatureLevel < directory.MaxAutomaticFeatureLevel {
+		s.enableFeatureLevel(min(s.Directory.FindCommonFeatureLevel(), directory.MaxAutomaticFeatureLevel))
 	}
+}
+
+// enableFeatureLevel has no effect unless level is above that of the directory.
+func (s *State) enableFeatureLevel(level directory.FeatureLevel) {
+	previous := s.Directory.FeatureLevel
+	if level <= previous {
+		return
+	}
+	s.Directory = s.Directory.Clone()
+	if s.Directory.Root.GetEpoch() > 0 && previous < directory.FeatureLevelBoundIdentities && level >= directory.FeatureLevelBoundIdentities {
+		s.Directory.RetryBarrier = directory.PendingRetryBarrier
+	}
+	s.Directory.FeatureLevel = level
+	s.Directory.Version++
 }

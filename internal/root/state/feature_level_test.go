@@ -41,3 +41,15 @@ func TestFeatureLevelIsTheLowestOfAllNodes(t *testing.T) {
 		assertEqual(t, "the level after "+step.name, root.Directory.FeatureLevel, step.expectedLevel)
 	}
 }
+
+func TestLevelAboveAutomaticOnesNeedsFinalization(t *testing.T) {
+	const supported = directory.SupportedFeatureLevel
+	root := New(newDirectory(1))
+	assertEqual(t, "the result", applyChange(t, root, 1, newLevelUpdate(1, supported)), codeOK)
+	assertEqual(t, "the level after the advertisement", root.Directory.FeatureLevel, directory.MaxAutomaticFeatureLevel)
+	for _, level := range []directory.FeatureLevel{supported, supported, directory.MaxAutomaticFeatureLevel} {
+		assertEqual(t, "the result", applyChange(t, root, 1, Change{FinalizeUpgrade: level}), codeOK)
+		root = reloadState(t, root)
+		assertEqual(t, "the level after the finalization", root.Directory.FeatureLevel, supported)
+	}
+}

@@ -173,7 +173,7 @@ func TestAuditLogFollowsUpgradeAndDecommission(t *testing.T) {
 		for _, member := range s.Nodes {
 			restartWithLevel(member, directory.SupportedFeatureLevel)
 		}
-		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
 		s.waitForHealth()
 
 		operator, removed := s.NewClient("operator", s.Nodes[1]), s.Nodes[3]

@@ -28,29 +28,63 @@ func (s *scenario) waitForEnabledLevel(nodes []*Node, expected directory.Feature
 	s.WaitUntil(RecoveryTimeout, "the feature level is enabled", func() bool { return hasEnabledLevel(nodes, expected) })
 }
 
-func TestFeatureLevelIsEnabledByTheLastUpgrade(t *testing.T) {
-	const initial, supported = directory.FeatureLevelInitial, directory.SupportedFeatureLevel
+func (s *scenario) requestFinalization(target *Node) error {
+	_, err := awaitRequest(s, target, func(running *node.Node, respond func(*cutlinev1.UpgradeStatus, error)) {
+		running.FinalizeUpgrade(directory.AdminPrincipalID, attemptTimeout, respond)
+	})
+	return err
+}
+
+// finalizeUpgrade repeats the request until it succeeds, and waits until all nodes have their level.
+func (s *scenario) finalizeUpgrade() {
+	deadline := s.Scheduler.GetTime() + RecoveryTimeout
+	for err := s.requestFinalization(s.Nodes[0]); err != nil; err = s.requestFinalization(s.Nodes[0]) {
+		s.require(s.Scheduler.GetTime() < deadline, "the finalization ends with %v", err)
+		s.Scheduler.RunFor(time.Second)
+	}
+	s.waitForEnabledLevel(s.Nodes, directory.FeatureLevel(s.Nodes[0].Identity.FeatureLevel))
+}
+
+func TestFeatureLevelRisesOnlyOnFinalization(t *testing.T) {
+	const previous, supported = directory.MaxAutomaticFeatureLevel, directory.SupportedFeatureLevel
 	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, HasInitialFeatureLevel: true}}, func(s *scenario) {
-		s.StartTxnLoad()
-		last, rolledBack := s.Nodes[8], s.Nodes[0]
-		others := excludeNodes(s.Nodes, last)
-		for _, member := range others {
-			restartWithLevel(member, supported)
-			s.waitForHealth()
+		requireRefusal := func(expected string) {
+			refusal := cutlinev1.FindError(s.requestFinalization(s.Nodes[1]))
+			s.require(refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED && strings.Contains(refusal.GetMessage(), expected),
+				"the finalization ended with %v; expected %q", refusal, expected)
 		}
-		s.Scheduler.RunFor(4 * time.Second)
+		restartAllNodes := func(level directory.FeatureLevel) {
+			for _, member := range s.Nodes {
+				restartWithLevel(member, level)
+				s.waitForHealth()
+			}
+			s.Scheduler.RunFor(8 * time.Second)
+			s.require(hasEnabledLevel(s.Nodes, previous), "the level has changed without a finalization")
+			for _, described := range s.GetDirectory().Nodes {
+				s.require(described.FeatureLevel == previous, "node %s has advertised level %d", described.Name, described.FeatureLevel)
+			}
+		}
+		restartAllNodes(previous)
+		s.StartTxnLoad()
+		restartAllNodes(supported)
+		restartAllNodes(previous)
+		restartAllNodes(supported)
+
+		last := s.Nodes[8]
 		last.Kill()
-		s.Scheduler.RunFor(4 * time.Second)
-		s.require(hasEnabledLevel(others, initial), "a level is enabled that a stopped node lacks")
-
-		restartWithLevel(rolledBack, initial)
-		s.Scheduler.RunFor(8 * time.Second)
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		requireRefusal("start node " + last.Identity.Name)
+		restartWithLevel(last, previous)
+		s.waitForHealth()
+		requireRefusal("restart node " + last.Identity.Name)
 		restartWithLevel(last, supported)
-		s.Scheduler.RunFor(5 * time.Second)
-		s.require(hasEnabledLevel(s.Nodes, initial), "a level is enabled that a node lacks after its rollback")
+		s.waitForHealth()
+		s.require(hasEnabledLevel(s.Nodes, previous), "a refused finalization has changed the level")
 
-		restartWithLevel(rolledBack, supported)
-		s.waitForEnabledLevel(s.Nodes, supported)
+		s.finalizeUpgrade()
+		s.finalizeUpgrade()
+		records := s.ListAuditRecords(cutlinev1.AuditClusterUpgrade, s.Nodes[0])
+		s.require(len(records) == 2 && records[1].Principal == "admin", "the audit records are %v", records)
 		s.Scheduler.RunFor(2 * time.Second)
 		restartNodes(s.Nodes...)
 		s.waitForHealth()
@@ -79,18 +113,20 @@ func TestNodeBelowEnabledLevelNeitherStartsNorJoins(t *testing.T) {
 	})
 }
 
-// The root still has the higher level of a node that was rolled back behind a partition.
+// The node is rolled back behind a partition, before it has learned of the finalization.
 func TestNodeStopsOnceItLearnsOfHigherLevel(t *testing.T) {
 	const next = directory.SupportedFeatureLevel + 1
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		outdated := s.Nodes[2]
-		restartWithLevel(outdated, next)
-		s.Scheduler.RunFor(5 * time.Second)
 		s.partitionNodes(outdated)
-		restartWithLevel(outdated, directory.SupportedFeatureLevel)
 		for _, member := range s.Nodes[:2] {
 			restartWithLevel(member, next)
 		}
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		_, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*directory.Directory, error)) {
+			running.Root.FinalizeUpgrade(next, 0, attemptTimeout, respond)
+		})
+		s.require(err == nil, "the finalization ended with %v", err)
 		s.waitForEnabledLevel(s.Nodes[:2], next)
 		outdated.MayFail = true
 		s.Network.Heal()

@@ -15,6 +15,9 @@ func (s *scenario) upgradeAllNodes(level directory.FeatureLevel) {
 		restartWithLevel(member, level)
 		s.Scheduler.RunFor(failoverTimeout)
 	}
+	if level > directory.MaxAutomaticFeatureLevel {
+		s.finalizeUpgrade()
+	}
 	s.waitForEnabledLevel(s.Nodes, level)
 }
 

@@ -108,7 +108,7 @@ func TestRetryAfterRecoveryDuringUpgradeAppliesOnce(t *testing.T) {
 				s.Network.Heal()
 				startLostNodes()
 				s.waitForHealth()
-				s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+				s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
 				setGrant(s.Cluster, survivors[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
 				s.require(s.GetTrueTime() < deadline, "the deadline %d has passed before the retry", deadline)
 				_ = s.incrementAsPrincipal(authority, survivors[0], key, deadline) // A refusal has no effect.

@@ -104,7 +104,7 @@ func TestRootRecoveryDuringUpgradeReusesNoNodeID(t *testing.T) {
 		}
 		s.Scheduler.RunFor(5 * time.Second)
 		s.RecoverGroups(newRootRecovery(), survivors...)
-		s.waitForEnabledLevel(survivors, directory.SupportedFeatureLevel)
+		s.waitForEnabledLevel(survivors, directory.MaxAutomaticFeatureLevel)
 		idEpoch := survivors[0].GetRunning().GetDirectory().GetIDEpoch()
 		s.require(idEpoch == 1, "new IDs have the epoch %d; expected 1", idEpoch)
 		for _, lost := range s.ListRegionNodes(0) {

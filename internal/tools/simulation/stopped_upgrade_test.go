@@ -27,14 +27,14 @@ func TestUpgradeOfStoppedClusterEnablesLevelWithoutDeadNodes(t *testing.T) {
 		_, err := requestGrant(s.Cluster, upgraded[0], grant)
 		s.require(err != nil && strings.Contains(err.Error(), "must first enable level"), "a change before the level ended with %v", err)
 
-		s.waitForEnabledLevel(upgraded, supported)
+		s.waitForEnabledLevel(upgraded, directory.MaxAutomaticFeatureLevel)
 		s.require(s.countLogLines("has enabled a feature level") == len(upgraded), "a node has enabled an intermediate level")
 		_, err = requestGrant(s.Cluster, upgraded[0], grant)
 		s.require(err == nil, "a change after the level ended with %v", err)
 		for _, member := range dead {
 			restartWithLevel(member, supported)
 		}
-		s.waitForEnabledLevel(s.Nodes, supported)
+		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
 	})
 }
 
@@ -59,7 +59,7 @@ func (s *scenario) upgradeWithoutRoot(region []*Node, check func()) {
 	s.require(hasEnabledLevel(region, storedLevel), "the region has left level %d without the root", storedLevel)
 
 	upgradeNodes(excludeNodes(s.Nodes, region...))
-	s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+	s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
 	s.Scheduler.RunFor(failoverTimeout)
 	check()
 }

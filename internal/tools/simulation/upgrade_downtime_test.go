@@ -19,7 +19,7 @@ func TestDowntimeOfUpgradeExpiresNoCut(t *testing.T) {
 			member.Identity.FeatureLevel = uint32(directory.SupportedFeatureLevel)
 		}
 		s.restartWithClockStep(2*options.Retention, 0, s.Nodes...)
-		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
 		s.Scheduler.RunFor(options.Retention / 2)
 		s.requireScan(target, s.cell.Range, s.ListReplicaNodes(s.cell.ID)[0])
 	})
