@@ -1,8 +1,18 @@
 package flow
 
-// ExceedsShare reports whether a principal that holds heldCount units of a node's resource, of which freeCount
-// are unused, must get no more. It may use seven eighths of what the other principals leave.
+// ShareRule returns the most that one holder may have of a resource of which the other holders leave leftCount units.
+type ShareRule func(leftCount int64) int64
+
+// HalfShare is the ShareRule for memory that a holder can keep for long.
+func HalfShare(leftCount int64) int64 { return leftCount / 2 }
+
+// LargeShare is the ShareRule that permits less than seven eighths.
+func LargeShare(leftCount int64) int64 { return leftCount - leftCount/8 - 1 }
+
+// WholeShare is the ShareRule for a holder that stands for all clients, as without TLS.
+func WholeShare(leftCount int64) int64 { return leftCount }
+
+// ExceedsShare reports whether a holder of heldCount units, with freeCount unused ones, exceeds LargeShare.
 func ExceedsShare(heldCount, freeCount int) bool {
-	const maxHeldPerFree = 7
-	return heldCount >= maxHeldPerFree*freeCount
+	return int64(heldCount) > LargeShare(int64(heldCount+freeCount))
 }

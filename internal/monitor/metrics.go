@@ -131,12 +131,16 @@ func collectOperations(metrics sink, running *Running) {
 
 func collectMemoryAccount(metrics sink, running *Running) {
 	const name, help = "memory_account_bytes", "Memory that data, clients and lagging peers make this node hold."
-	addGauge(metrics, name, help, running.GetUsage().MemoryBytes, "use", "data")
-	addGauge(metrics, name, help, running.Host.GetRetainedLogBytes(), "use", "retained_log")
-	addGauge(metrics, name, help, running.Gateway.GetRequestBytes(), "use", "requests")
+	memory := running.Memory
+	addGauge(metrics, name, help, memory.Data.GetHeldBytes(), "use", "data")
+	addGauge(metrics, name, help, memory.Log.GetHeldBytes(), "use", "log")
+	addGauge(metrics, name, help, memory.RetainedLog.GetHeldBytes(), "use", "retained_log")
+	addGauge(metrics, name, help, memory.Requests.GetHeldBytes(), "use", "requests")
 	addGauge(metrics, name, help, running.FrontEnd.GetUnsentBytes(), "use", "responses")
 	addGauge(metrics, name, help, running.FrontEnd.GetScanPageBytes(), "use", "scan_pages")
-	addGauge(metrics, name, help, running.GetPeerQueueBytes(), "use", "peer_queues")
+	addGauge(metrics, name, help, memory.PeerQueues.GetHeldBytes(), "use", "peer_queues")
+	addGauge(metrics, "memory_budget_bytes", "The limit of the data in memory: --memory-budget, or its share of the available memory.", memory.GetBudgetBytes())
+	addGauge(metrics, "memory_free_bytes", "What all uses together may still take; negative while the node reclaims memory.", memory.Total.GetFreeBytes())
 }
 
 func collectStorage(metrics sink, running *Running, health *node.Health) {

@@ -35,10 +35,8 @@ type FrontEnd interface {
 // Running is a node that has started.
 type Running struct {
 	*node.Node
-	FrontEnd FrontEnd
-	// GetPeerQueueBytes returns the size of the messages that wait to be sent to peers.
-	GetPeerQueueBytes func() int64
-	GetPeerTraffic    func() transport.Traffic
+	FrontEnd       FrontEnd
+	GetPeerTraffic func() transport.Traffic
 }
 
 // Config holds the dependencies of the handler.

@@ -14,6 +14,8 @@ import (
 
 const (
 	budgetInterval = 200 * time.Millisecond
+	// The free pages of the arena that stay resident take at most 1/idlePageDivisor of the free memory.
+	idlePageDivisor = 4
 	// The fill rate of the disk is averaged over about fillRateSampleCount intervals.
 	fillRateSampleCount = 600
 	// Replicas move off a disk that has less than lowDiskReserveFactor times its reserve free.
@@ -33,7 +35,7 @@ const (
 // majority without it, refuse puts and increments. Reads, deletes and collection go on, and beyond MemoryBytes alone
 // also the writes that add no data.
 type Budgets struct {
-	// MemoryBytes bounds the live tables, unflushed history and retry results; 0 is no bound.
+	// MemoryBytes bounds the live tables, unflushed history and retry results; 0 is no bound. Config.Memory replaces it.
 	MemoryBytes int64
 	// DiskReserveBytes must stay free, for the WAL, flushes and merges.
 	DiskReserveBytes int64
@@ -189,7 +191,23 @@ func (n *Node) updateShrinkingCells() {
 	}
 }
 
+// measureMemory updates the accounts of the uses that change with each request. Counting each change would make all
+// cores write one cache line.
+func (n *Node) measureMemory() {
+	memory, logBytes := n.Memory, n.Host.GetLogBytes()
+	retainedBytes := min(n.Host.GetRetainedLogBytes(), logBytes)
+	memory.Data.SetHeldBytes(n.Replicas.GetMemoryBytes())
+	memory.Log.SetHeldBytes(logBytes - retainedBytes + n.log.GetPendingBytes())
+	memory.RetainedLog.SetHeldBytes(retainedBytes)
+	memory.Requests.SetHeldBytes(n.Gateway.GetRequestBytes())
+	if n.config.GetPeerQueueBytes != nil {
+		memory.PeerQueues.SetHeldBytes(n.config.GetPeerQueueBytes())
+	}
+	n.Replicas.GetArena().LimitIdleBytes(memory.Total.GetFreeBytes() / idlePageDivisor)
+}
+
 func (n *Node) checkBudgets() {
+	n.measureMemory()
 	n.resizeBallast()
 	disk, budgets, name := n.config.Disk.config, n.config.Budgets, n.config.Identity.Name
 	space, err := disk.FS.GetDiskUsage(disk.Path)
@@ -197,7 +215,7 @@ func (n *Node) checkBudgets() {
 		n.config.Logger.Warn("could not measure the free disk space", "error", err)
 		return
 	}
-	usage := &Usage{MemoryBytes: n.Replicas.GetMemoryBytes(), DiskFreeBytes: int64(min(space.AvailableBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
+	usage := &Usage{MemoryBytes: n.Memory.Data.GetHeldBytes(), DiskFreeBytes: int64(min(space.AvailableBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
 	usage.DiskCapacityBytes = int64(min(space.TotalBytes, math.MaxInt64))
 	if previous := n.usage.Load(); previous != nil {
 		rate := float64(previous.DiskFreeBytes-usage.DiskFreeBytes) / budgetInterval.Seconds()
@@ -228,10 +246,10 @@ func (n *Node) checkBudgets() {
 		shortage = peer.ShortageDisk
 		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the disk of node %q is full: %d bytes are free, and the reserve is %d",
 			name, usage.DiskFreeBytes, budgets.DiskReserveBytes)
-	} else if budgets.MemoryBytes > 0 && usage.MemoryBytes > budgets.MemoryBytes {
+	} else if n.Memory.Data.IsExceeded() {
 		shortage = peer.ShortageMemory
 		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "node %q holds %d bytes in memory, above its budget of %d",
-			name, usage.MemoryBytes, budgets.MemoryBytes)
+			name, usage.MemoryBytes, n.Memory.GetBudgetBytes())
 	}
 	n.endpoint.SetShortage(shortage)
 	if wasRefusing := n.growthError.Swap(refusal) != nil; refusal != nil && !wasRefusing {

@@ -31,7 +31,7 @@ type namespaceHistory struct {
 // trimNamespaceHistories runs on controlLoop, and schedules itself again once its requests have ended.
 func (n *Node) trimNamespaceHistories() {
 	n.startDueSteps()
-	budgetBytes := n.config.Budgets.MemoryBytes
+	budgetBytes := n.Memory.GetBudgetBytes()
 	scheduleNext := func() { n.controlLoop.PostAfter(historyTrimInterval, n.trimNamespaceHistories) }
 	excessBytes := measureTrimExcess(n.GetDirectory(), n.GetUsage().MemoryBytes, budgetBytes)
 	if excessBytes <= 0 {

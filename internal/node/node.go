@@ -105,7 +105,11 @@ type Config struct {
 	Logger    *slog.Logger
 	CoreCount int
 	Budgets   Budgets
-	Tuning    Tuning
+	// Memory is shared with the front ends. If it is nil, the node creates accounts with Budgets.MemoryBytes.
+	Memory *flow.NodeMemory
+	// GetPeerQueueBytes, if set, returns the size of the messages that wait in Network.
+	GetPeerQueueBytes func() int64
+	Tuning            Tuning
 	// MinPeerFeatureLevel is supported by every release that can connect through Network.
 	MinPeerFeatureLevel directory.FeatureLevel
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
@@ -142,6 +146,8 @@ type Node struct {
 	Merges   *merge.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
+	// Memory holds the memory accounts of the node.
+	Memory *flow.NodeMemory
 
 	config Config
 	// isRestarted is set if the node has run on its disk before.
@@ -253,6 +259,10 @@ func (n *Node) recoverState() error {
 	n.record.Starts = peer.AppendStart(n.record.Starts, n.log.GetSyncedSequence(), config.Random.Uint64())
 	n.clock = clock.NewCluster(config.Clock, max(n.record.LastTime, current.CreatedAt))
 	n.clock.AcceptTime(config.AcceptedTime)
+	if n.Memory = config.Memory; n.Memory == nil {
+		n.Memory = flow.NewNodeMemory()
+		n.Memory.SetLimits(0, config.Budgets.MemoryBytes)
+	}
 	n.Background = flow.NewThrottle(flow.ThrottleConfig{
 		FloorBytesPerSecond:     max(config.CoreCount, 1) * backgroundFloorPerCore,
 		MoveFloorBytesPerSecond: moveFloorBytesPerSecond,
@@ -281,7 +291,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
-		HasDiskSpace: n.hasDiskSpace, MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
+		HasDiskSpace: n.hasDiskSpace, Accounts: n.Memory, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
 		GetDiskPressure: n.getDiskPressure, HasSpace: n.hasSpace,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
@@ -317,6 +327,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
+		Accounts:             n.Memory,
 		Memory:               n.Replicas.GetArena(),
 		ReadSplits:           replica.ReadSplits,
 		IsSplitEntry:         cell.IsSplitEntry,

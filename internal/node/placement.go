@@ -38,8 +38,8 @@ func (n *Node) getSpace() placement.NodeState {
 	space := placement.NodeState{FreeMemoryBytes: math.MaxInt64, IsFull: n.checkGrowth() != nil}
 	space.IsSlow = n.GetSpeedStatus().Penalty > 0
 	space.FreeDiskBytes = usage.DiskFreeBytes - lowDiskReserveFactor*budgets.DiskReserveBytes
-	if budgets.MemoryBytes > 0 {
-		space.FreeMemoryBytes = budgets.MemoryBytes/10*9 - usage.MemoryBytes
+	if budgetBytes := n.Memory.GetBudgetBytes(); budgetBytes > 0 {
+		space.FreeMemoryBytes = budgetBytes/10*9 - usage.MemoryBytes
 	}
 	return space
 }

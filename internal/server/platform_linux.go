@@ -24,7 +24,8 @@ func getMemoryBytes() (int64, error) {
 	if err := unix.Sysinfo(&system); err != nil {
 		return 0, err
 	}
-	return min(int64(system.Totalram)*int64(system.Unit), readMemoryLimit(os.DirFS("/"))), nil
+	limitBytes, err := readMemoryLimit(os.DirFS("/"))
+	return min(int64(system.Totalram)*int64(system.Unit), limitBytes), err
 }
 
 // lowerThreadPriority adds nice to the nice value of the calling thread. A failure only costs latency.

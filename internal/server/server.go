@@ -19,6 +19,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/grpcapi"
 	"github.com/muralto/cutline/internal/frontend/stream"
@@ -92,9 +93,6 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	}
 
 	timeslice.Enable()
-	if memoryBytes, err := getMemoryBytes(); err == nil { // getBudgets reports the error.
-		heap.StartTuning(memoryBytes, getMemoryBudget(options, memoryBytes))
-	}
 	limiters := newPortLimiters(func() int { return countNodes(running.Load()) }, options.Logger)
 	if options.MetricsListen != "" {
 		// The HTTP port stays open during a graceful stop, so that probes see it.
@@ -108,7 +106,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	}
 	for {
 		current := &instance{
-			options: options, identity: identity, disk: disk, limiters: limiters,
+			options: options, identity: identity, disk: disk, limiters: limiters, memory: flow.NewNodeMemory(),
 			guard: guard, running: &running, caughtUp: &caughtUp,
 		}
 		err := current.runInstance(ctx)
@@ -143,6 +141,7 @@ type instance struct {
 	identity *cutlinev1.NodeIdentity
 	disk     *node.Disk
 	limiters *portLimiters
+	memory   *flow.NodeMemory
 	// loops belong to executors. They exist before the node, because the API uses them from the start.
 	executors executor.Goroutines
 	loops     executor.LoopSet
@@ -156,6 +155,13 @@ type instance struct {
 }
 
 func (i *instance) runInstance(ctx context.Context) error {
+	limiter := &memoryLimiter{
+		memory: i.memory, requestedBytes: i.options.MemoryBudgetBytes, getAvailableBytes: getMemoryBytes,
+		setHeapLimits: heap.StartTuning, logger: i.options.Logger,
+	}
+	if err := limiter.updateLimits(); err != nil {
+		return err
+	}
 	clientListener, err := i.limiters.client.Listen(i.options.Listen)
 	if err != nil {
 		return err
@@ -165,6 +171,7 @@ func (i *instance) runInstance(ctx context.Context) error {
 	defer i.executors.RequestStop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go limiter.followLimits(ctx)
 	go pinning.ManageLoops(ctx, i.loops, reserveProcessors(), i.options.Logger)
 	enrollment := newEnrollment(i)
 	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.guard)
@@ -214,6 +221,7 @@ func (i *instance) runNode(
 		Disk: i.disk, Identity: i.identity, Executors: &i.executors, Loops: i.loops,
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
+		Memory: i.memory, GetPeerQueueBytes: i.mesh.GetQueuedBytes,
 		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
 		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
 		UsesTLS: i.guard != nil, RunningFeatureLevel: enrollment.findRunningFeatureLevel(ctx),
@@ -232,9 +240,7 @@ func (i *instance) runNode(
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
 				Placement: ready, Access: ready, Namespaces: ready, Diagnostics: ready,
 			})
-			i.running.Store(&monitor.Running{
-				Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes, GetPeerTraffic: i.mesh.GetTraffic,
-			})
+			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerTraffic: i.mesh.GetTraffic})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -58,8 +59,8 @@ type Config struct {
 	HasFullPeer  func() bool
 	// HasSpace reports whether the node of a voter is live, and is not a full peer. RefuseHistory needs it.
 	HasSpace func(directory.ReplicaID) bool
-	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
-	MemoryBudget int64
+	// Accounts are those of the node, and bound unflushed history and the results of transactions; nil is no bound.
+	Accounts *flow.NodeMemory
 	// UsesTLS disables the compression of entries and history files, whose size would confirm a guess of a value in them.
 	UsesTLS bool
 	// A cell flushes its history after about FlushBytes or FlushInterval. A page
@@ -137,8 +138,9 @@ func NewManager(config Config) *Manager {
 	config.PageBytes = cmp.Or(config.PageBytes, cutlinev1.PageBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Splits = config.Splits.addDefaults()
+	config.Accounts = cmp.Or(config.Accounts, flow.NewNodeMemory())
 	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
-	manager.indexCache.LimitBytes = max(minIndexCacheBytes, config.MemoryBudget/indexCacheBudgetDivisor)
+	manager.indexCache.LimitBytes = max(minIndexCacheBytes, config.Accounts.GetBudgetBytes()/indexCacheBudgetDivisor)
 	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
 	// The zero Retention retains everything.
 	manager.retention.Store(&cut.Retention{})

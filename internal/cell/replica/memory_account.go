@@ -63,17 +63,18 @@ func (r *replica) IsRefusingForBacklog() bool {
 
 // HasBacklogAboveBudget implements multiraft.PausableMachine.
 func (r *replica) HasBacklogAboveBudget(percent, allowanceBytes int) bool {
-	budget := r.config.MemoryBudget
+	budget := r.config.Accounts.GetBudgetBytes()
 	return budget > 0 && r.history.GetUnflushedBytes() > minBacklogBytes &&
 		r.manager.memoryAccount.unflushedBytes.Load() > budget*int64(percent)/100+int64(allowanceBytes)
 }
 
-// needsFlushForBudget reports whether the unflushed history of the node exceeds its free budget, and this replica
-// has at least the mean share of it.
+// needsFlushForBudget reports whether the unflushed history of the node exceeds its free budget or the free
+// memory of the node, and this replica has at least the mean share of it.
 func (r *replica) needsFlushForBudget() bool {
-	account, budget := &r.manager.memoryAccount, r.config.MemoryBudget
+	account, budget := &r.manager.memoryAccount, r.config.Accounts.GetBudgetBytes()
+	freeBytes := min(budget-account.totalBytes.Load(), r.config.Accounts.Total.GetFreeBytes())
 	nodeBytes := account.unflushedBytes.Load()
-	if budget == 0 || nodeBytes <= max(budget-account.totalBytes.Load(), budget/minReclaimDivisor) {
+	if budget == 0 || nodeBytes <= max(freeBytes, budget/minReclaimDivisor) {
 		return false
 	}
 	replicaCount := len(r.manager.registry.Load().sorted)

@@ -12,7 +12,8 @@ import (
 // newBudgetFixture returns a fixture whose flush size is never reached.
 func newBudgetFixture(t *testing.T, budget int64) *fixture {
 	f := newFixture(t)
-	f.manager.config.FlushBytes, f.manager.config.MemoryBudget = 1<<30, budget
+	f.manager.config.FlushBytes = 1 << 30
+	f.manager.config.Accounts.SetLimits(0, budget)
 	f.replica.scheduleFlush(0)
 	return f
 }
@@ -93,12 +94,34 @@ func TestBacklogAboveBudgetDependsOnlyOnBudgetAndAllowance(t *testing.T) {
 	if !machine.HasFlushBacklog() || machine.HasBacklogAboveBudget(50, 0) {
 		t.Fatal("a backlog above the limit of the cell and within the budget must pause only a follower")
 	}
-	f.manager.config.MemoryBudget = minBacklogBytes
+	f.manager.config.Accounts.SetLimits(0, minBacklogBytes)
 	if !machine.HasBacklogAboveBudget(50, minBacklogBytes) || machine.HasBacklogAboveBudget(50, backlogBytes) {
 		t.Fatal("the backlog must exceed half of the budget plus allowanceBytes")
 	}
-	f.manager.config.MemoryBudget = backlogBytes * 3 / 2
+	f.manager.config.Accounts.SetLimits(0, backlogBytes*3/2)
 	if !machine.HasBacklogAboveBudget(50, 0) || machine.HasBacklogAboveBudget(100, 0) {
 		t.Fatal("a backlog of two thirds of the budget must exceed 50 percent, and not 100")
 	}
+}
+
+func TestExceededNodeRefusesWritesOnlyUntilTheFlush(t *testing.T) {
+	f := newBudgetFixture(t, 1<<30)
+	for range 3 * minBacklogBytes / cutlinev1.MaxValueBytes {
+		f.commitWrite(f.newPut("key", strings.Repeat("v", cutlinev1.MaxValueBytes)))
+	}
+	accounts, put := f.manager.config.Accounts, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT}
+	accounts.SetLimits(2<<30, 1<<30)
+	requireBacklog := func(expected bool) {
+		t.Helper()
+		isRefused := f.replica.checkFlushBacklog(put) != nil
+		if isRefused != expected || f.replica.HasFlushBacklog() != expected || f.replica.NeedsCheckpoint() != expected {
+			t.Fatalf("isRefused is %t, HasFlushBacklog %t and NeedsCheckpoint %t; expected %t",
+				isRefused, f.replica.HasFlushBacklog(), f.replica.NeedsCheckpoint(), expected)
+		}
+	}
+	requireBacklog(false)
+	accounts.Log.SetHeldBytes(2 << 30)
+	requireBacklog(true)
+	f.writeCheckpoint()
+	requireBacklog(false)
 }

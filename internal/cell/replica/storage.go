@@ -60,7 +60,7 @@ func (m *Manager) RecordOverload(now time.Duration) {
 
 // NeedsCheckpoint implements multiraft.Machine.
 func (r *replica) NeedsCheckpoint() bool {
-	if r.HasFlushBacklog() || r.needsFlushForBudget() || r.hasUnsavedMerge() {
+	if r.HasFlushBacklog() || r.IsRefusingForBacklog() || r.needsFlushForBudget() || r.hasUnsavedMerge() {
 		return true
 	}
 	now := r.config.Clock.GetElapsed()
@@ -99,7 +99,14 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	})
 }
 
-func (r *replica) getBacklogLimit() int { return max(backlogFactor*r.getFlushBytes(), minBacklogBytes) }
+// getBacklogLimit returns the unflushed history above which a leader refuses writes.
+func (r *replica) getBacklogLimit() int {
+	// A replica with little history does not read the account, which other cores write.
+	if r.history.GetUnflushedBytes() > minBacklogBytes && r.config.Accounts.Total.IsExceeded() {
+		return max(r.history.GetStateBytes(), minBacklogBytes)
+	}
+	return max(backlogFactor*r.getFlushBytes(), minBacklogBytes)
+}
 
 // checkFlushBacklog refuses writes while flushes are far behind or failing.
 func (r *replica) checkFlushBacklog(operation *cutlinev1.Operation) *cutlinev1.Error {

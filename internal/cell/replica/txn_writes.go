@@ -73,7 +73,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
 	spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
-	if r.manager.txnAccount.isHalfFull(r.manager.config.MemoryBudget) {
+	if r.manager.txnAccount.isHalfFull(r.manager.config.Accounts.GetBudgetBytes()) {
 		// Otherwise large results would need no raised limit, and would take the other half too.
 		spareBytes = 0
 	}
@@ -86,7 +86,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 // reserveCost finishes the attempt if it returns false.
 func (p *txnProposal) reserveCost() bool {
 	manager := p.owner.manager
-	if refusal := manager.txnAccount.reserveCost(p.reservation, manager.config.MemoryBudget); refusal != nil {
+	if refusal := manager.txnAccount.reserveCost(p.reservation, manager.config.Accounts.GetBudgetBytes()); refusal != nil {
 		p.attempt.finishWithError(refusal)
 		return false
 	}

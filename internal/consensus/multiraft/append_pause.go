@@ -32,8 +32,12 @@ func (p *appendPause) recordRequirement(now time.Duration) {
 
 // shouldDropEntries reports whether g must ignore m, a MsgApp with entries.
 func (p *appendPause) shouldDropEntries(g *Group, m *raftpb.Message) bool {
+	lacksMemory := g.lacksMemoryForEntries(m.Entries)
+	if lacksMemory && !g.HasFailingCheckpoints() {
+		return true
+	}
 	shouldPause := g.host.config.ShouldPauseAppends
-	if shouldPause == nil || !shouldPause(g) {
+	if !lacksMemory && (shouldPause == nil || !shouldPause(g)) {
 		p.isPaused = false
 		return false
 	}

@@ -99,7 +99,9 @@ type Config struct {
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers, and separately those for followers that copy a checkpoint; 0 selects the default.
 	RetainedLogBytes int
-	// Memory holds most of those entries; nil selects a new arena.
+	// Accounts lowers RetainedLogBytes and bounds the logs of followers; nil is no limit.
+	Accounts *flow.NodeMemory
+	// Memory holds most of the retained entries; nil selects a new arena.
 	Memory *arena.Arena
 	// MinAppendLimitBytes is the argument of flow.NewAppendCredit.
 	MinAppendLimitBytes int64
@@ -194,6 +196,7 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.Accounts = cmp.Or(config.Accounts, flow.NewNodeMemory())
 	config.Memory = cmp.Or(config.Memory, new(arena.Arena))
 	config.ParallelApplyBytes = cmp.Or(config.ParallelApplyBytes, defaultParallelApplyBytes)
 	config.MinSparseGroupCount = cmp.Or(config.MinSparseGroupCount, defaultMinSparseGroupCount)

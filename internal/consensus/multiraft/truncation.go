@@ -43,6 +43,8 @@ type truncation struct {
 	copyReceiver atomic.Uint64
 	// retainedBytes is at least the size of the entries in memory that the checkpoint covers.
 	retainedBytes atomic.Int64
+	// logBytes is the size of all entries in memory at the last tick.
+	logBytes atomic.Int64
 
 	// appendedBytes is the size of the entries that the last successful checkpoint does not cover.
 	appendedBytes         int
@@ -106,6 +108,7 @@ func (t *truncation) scheduleLogRelease() {
 
 func (t *truncation) handleTick(now time.Duration) {
 	g := t.group
+	defer func() { t.logBytes.Store(g.node.GetLogBytes()) }()
 	g.checkFlushWait(now)
 	if g.canApply() {
 		// A checkpoint has ended the flush backlog that paused apply.
@@ -207,6 +210,10 @@ func (t *truncation) compactReplicatedEntries(now time.Duration) {
 		t.compactableIndex = appliedIndex
 		t.nextCompactionAt = now + compactionInterval
 		t.intervalBytes = 0
+		// A group without writes has no checkpoints, which would apply a lower allowance.
+		if accounts := t.group.host.config.Accounts; t.retainedBytes.Load() > 0 && accounts.RetainedLog.IsExceeded() {
+			t.limitRetainedLog()
+		}
 	}
 }
 
@@ -232,7 +239,7 @@ func (t *truncation) getReplicatedIndex() uint64 {
 func (t *truncation) limitRetainedLog() {
 	g := t.group
 	// The allowance is at least this share. Computing it visits every group, which few checkpoints need.
-	shareBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
+	shareBytes := g.host.getRetainedLogLimit() / max(4, len(*g.host.groups.Load()))
 	getAllowance := sync.OnceValue(t.getRetainedLogAllowance)
 	receiver := directory.NodeID(t.copyReceiver.Load())
 	isCopied := int64(g.loop.getNow()) < t.copiedUntil.Load() && g.host.config.Endpoint.IsLive(receiver)
@@ -249,13 +256,13 @@ func (t *truncation) limitRetainedLog() {
 	t.retainedBytes.Store(int64(retainedBytes))
 }
 
-// getRetainedLogAllowance returns the group's share of Config.RetainedLogBytes, or what the other groups leave
+// getRetainedLogAllowance returns the group's share of getRetainedLogLimit, or what the other groups leave
 // unused if that is more. Few groups lag at once, and a follower that is beyond the log must copy and load a
 // checkpoint. The groups that a peer is copying share a second budget, since a copy is useless without the entries
 // that follow it.
 func (t *truncation) getRetainedLogAllowance() int {
 	host := t.group.host
-	budget := host.config.RetainedLogBytes
+	budget := host.getRetainedLogLimit()
 	now := int64(t.group.loop.getNow())
 	isCopied := now < t.copiedUntil.Load()
 	sharingCount := 0

@@ -198,6 +198,8 @@ func (p *replicaPair) compareOutput() {
 		listVoteRequests(p.unsynced[earlierResponseCount:]), listVoteRequests(expectedResponses))
 	p.requireEqual("the hard state of the output", p.node.hardState, expectedStatus.HardState)
 	p.requireEqual("the leader of the output", p.node.leader, expectedStatus.Lead)
+	keptEntries := p.node.log.listEntries(p.node.log.previous.Index+1, p.node.log.last.Index+1)
+	p.requireEqual("the size of the log", p.node.GetLogBytes(), int64(sumDataBytes(keptEntries)))
 	p.compareState()
 }
 

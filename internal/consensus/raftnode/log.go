@@ -25,11 +25,25 @@ type entryLog struct {
 	// The log follows previous, and ends at last. It consists of archive and then entries.
 	previous, last EntryID
 	entries        []raftpb.Entry
-	chunks         chunkList
+	// dataBytes is the size of the data of entries.
+	dataBytes int
+	chunks    chunkList
 	// peakLength is the recent maximum of len(entries). The log of a busy group is long and short in turn within each
 	// second, so shrinking by its current length would reallocate it in each.
 	peakLength int
 	archive    archive
+}
+
+// GetLogBytes returns the size of the data of the entries that n has in memory.
+func (n *Node) GetLogBytes() int64 {
+	return int64(n.log.dataBytes) + n.log.archive.data.end - n.log.archive.data.start
+}
+
+func sumDataBytes(entries []raftpb.Entry) (byteCount int) {
+	for index := range entries {
+		byteCount += len(entries[index].Data)
+	}
+	return byteCount
 }
 
 // getHeapIndex returns the index of the first of l.entries.
@@ -90,6 +104,7 @@ func (l *entryLog) appendCopy(entry raftpb.Entry) {
 	}
 	entry.Data = l.chunks.copyData(entry.Index, entry.Data)
 	l.entries = append(l.entries, entry)
+	l.dataBytes += len(entry.Data)
 	l.last = EntryID{Term: entry.Term, Index: entry.Index}
 }
 
@@ -105,8 +120,10 @@ func (l *entryLog) replaceSuffix(entries []raftpb.Entry) {
 		// An unsent message of a deposed leader may refer to the replaced entries. The clipped
 		// slice makes append use a new array, so that the message keeps its content.
 		l.entries = l.listEntries(l.getHeapIndex(), entries[0].Index)
+		l.dataBytes = sumDataBytes(l.entries)
 	}
 	l.entries = append(l.entries, entries...)
+	l.dataBytes += sumDataBytes(entries)
 	last := &entries[len(entries)-1]
 	l.last = EntryID{Term: last.Term, Index: last.Index}
 }
@@ -121,6 +138,7 @@ func (l *entryLog) dropPrefix(previous EntryID, releaseChunk func(*Chunk)) {
 		l.archive.dropEntries(archivedCount, releaseChunk)
 		droppedCount -= archivedCount
 	}
+	l.dataBytes -= sumDataBytes(l.entries[:droppedCount])
 	l.peakLength = max(len(l.entries), l.peakLength*15/16)
 	if cap(l.entries) > max(4*l.peakLength, minShrunkCapacity) {
 		l.entries = append([]raftpb.Entry(nil), l.entries[droppedCount:]...)
@@ -137,10 +155,7 @@ func (l *entryLog) archiveEntries(appliedIndex uint64, maxAppliedCount int, rele
 		return
 	}
 	moved := l.entries[:maxAppliedCount-maxAppliedCount/3]
-	dataBytes := 0
-	for index := range moved {
-		dataBytes += len(moved[index].Data)
-	}
+	dataBytes := sumDataBytes(moved)
 	if dataBytes > len(moved)*maxArchivedMeanBytes {
 		return
 	}
@@ -148,5 +163,6 @@ func (l *entryLog) archiveEntries(appliedIndex uint64, maxAppliedCount int, rele
 		l.archive.appendEntry(&moved[index])
 	}
 	l.entries = slices.Delete(l.entries, 0, len(moved))
+	l.dataBytes -= dataBytes
 	l.chunks.releaseChunks(l.getHeapIndex()-1, releaseChunk)
 }

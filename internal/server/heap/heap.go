@@ -30,6 +30,9 @@ const (
 	// the live heap, so the bound must also hold after a burst has raised a small live heap to burstLiveBytes.
 	budgetDivisor  = 2
 	burstLiveBytes = 64 << 20
+	// The runtime and the arenas may take runtimePercent of the limit of the process. The remainder is for the executable,
+	// sockets and dirty pages.
+	runtimePercent = 85
 	// minGarbagePercent is the lowest percentage that the budget can require.
 	minGarbagePercent = 25
 	// maxGarbagePercent bounds the growth after a sudden rise of the live heap, until the next tuning.
@@ -98,7 +101,7 @@ type heapUsage struct {
 	// occupiedBytes includes garbage, and a collection starts before it reaches goalBytes.
 	occupiedBytes, goalBytes                int64
 	allocatedBytes, allocatedBytesPerSecond int64
-	machineBytes                            int64
+	machineBytes, processBytes              int64
 	// budgetBytes is the memory budget of the node; 0 is no bound.
 	budgetBytes int64
 	// largeBytes and largeBytesPerSecond are the part of the allocations that has no size class.
@@ -126,26 +129,47 @@ func (u heapUsage) getMappedBytes() int64 {
 	return min(u.occupiedBytes+leadBytes, u.goalBytes)
 }
 
-var isTuning atomic.Bool
+// getRuntimeLimit returns the soft memory limit of the runtime. It leaves room for garbage even if the live heap exceeds
+// the limit of the process, because the runtime would otherwise collect continuously.
+func (u heapUsage) getRuntimeLimit() int64 {
+	return max(u.processBytes/100*runtimePercent-u.arenaBytes, u.liveBytes*(100+minGarbagePercent)/100+burstLiveBytes)
+}
+
+// Limits are the sizes that bound the heap.
+type Limits struct {
+	// MachineBytes is the memory of the machine or of the control group. The process may use ProcessBytes of it, and
+	// the data of the node BudgetBytes.
+	MachineBytes, ProcessBytes, BudgetBytes int64
+}
+
+// tunedLimits is nil until the first call of StartTuning.
+var tunedLimits atomic.Pointer[Limits]
 
 // StartTuning keeps the collector's headroom in proportion for the rest of the process's life,
 // unless GOGC is set. It also takes the page faults of a growing heap, each of which would stop an
-// event loop for up to 15 ms in a virtual machine. Only the first call has an effect. budgetBytes
-// is the memory budget of the node.
-func StartTuning(machineBytes, budgetBytes int64) {
-	if !isTuning.Swap(true) {
-		go tuneHeap(machineBytes, budgetBytes)
+// event loop for up to 15 ms in a virtual machine. Unless GOMEMLIMIT is set, it keeps the
+// process within limits.ProcessBytes. Further calls only replace the limits.
+func StartTuning(limits Limits) {
+	if tunedLimits.Swap(&limits) == nil {
+		go tuneHeap()
 	}
 }
 
-func tuneHeap(machineBytes, budgetBytes int64) {
-	reserved := reserveHugeHeap(min(hugeHeapBytes, machineBytes/4))
-	usage := heapUsage{machineBytes: machineBytes, budgetBytes: budgetBytes}
+func tuneHeap() {
+	reserved := reserveHugeHeap(min(hugeHeapBytes, tunedLimits.Load().MachineBytes/4))
+	var usage heapUsage
 	usage.readMetrics()
 	usage.allocatedBytesPerSecond, usage.largeBytesPerSecond = 0, 0
 	var mappedBytes uintptr
+	var runtimeLimit int64
 	for percent := 0; ; time.Sleep(tuningInterval) {
+		limits := tunedLimits.Load()
+		usage.machineBytes, usage.processBytes, usage.budgetBytes = limits.MachineBytes, limits.ProcessBytes, limits.BudgetBytes
 		usage.readMetrics()
+		if next := usage.getRuntimeLimit(); next != runtimeLimit && os.Getenv("GOMEMLIMIT") == "" {
+			runtimeLimit = next
+			debug.SetMemoryLimit(runtimeLimit)
+		}
 		// SetGCPercent stops the world, so small changes are skipped.
 		if next := usage.getGarbagePercent(); (next > percent*11/10 || next < percent*9/10) && os.Getenv("GOGC") == "" {
 			percent = next

@@ -95,3 +95,16 @@ func TestFirstCollectionEndsPostponement(t *testing.T) {
 		t.Errorf("the GC percentage is %d after a collection, expected 123", percent)
 	}
 }
+
+func TestRuntimeLimitExcludesArenasAndLeavesRoomForGarbage(t *testing.T) {
+	for name, test := range map[string]struct{ arenaMiB, liveMiB, expectedMiB int64 }{
+		"empty":      {0, 10, 1700},
+		"much data":  {1200, 100, 500},
+		"over limit": {2000, 400, 564},
+	} {
+		usage := heapUsage{processBytes: 2000 * mebibyte, arenaBytes: test.arenaMiB * mebibyte, liveBytes: test.liveMiB * mebibyte}
+		if actual := usage.getRuntimeLimit() / mebibyte; actual != test.expectedMiB {
+			t.Errorf("%s: the limit is %d MiB; expected %d", name, actual, test.expectedMiB)
+		}
+	}
+}

@@ -7,6 +7,7 @@
 package arena
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ const (
 	minChunkPages = 4
 	// Smaller chunks do not use huge pages, whose granularity would dominate their size.
 	minHugeChunkBytes = 8 << 20
-	// maxIdlePages bounds the free pages that stay resident.
+	// maxIdlePages bounds the free pages that stay resident, unless LimitIdleBytes lowers it.
 	maxIdlePages = (384 << 20) / PageBytes
 	// An arena with huge pages keeps reservePages resident, which it maps in batches.
 	reservePages      = (32 << 20) / PageBytes
@@ -49,6 +50,8 @@ type Arena struct {
 	pageCount                int
 	workers                  executor.Executor
 	isReserving              bool
+	// idleLimit is the number of pages of LimitIdleBytes, or 0.
+	idleLimit int
 }
 
 // New returns an empty arena. Once it is large, workers map its pages ahead of their
@@ -149,7 +152,7 @@ func (a *Arena) FreePages(pages ...Page) {
 		return
 	}
 	a.mutex.Lock()
-	idleCount := min(len(pages), max(maxIdlePages-len(a.idlePages), 0))
+	idleCount := min(len(pages), max(cmp.Or(a.idleLimit, maxIdlePages)-len(a.idlePages), 0))
 	a.idlePages = append(a.idlePages, pages[:idleCount]...)
 	a.mutex.Unlock()
 	if pages = pages[idleCount:]; len(pages) == 0 {
@@ -161,6 +164,17 @@ func (a *Arena) FreePages(pages ...Page) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unmappedPages = append(a.unmappedPages, pages...)
+}
+
+// LimitIdleBytes returns the free pages beyond byteCount to the kernel, now and later. The reserve stays resident.
+func (a *Arena) LimitIdleBytes(byteCount int64) {
+	a.mutex.Lock()
+	a.idleLimit = int(min(max(byteCount/PageBytes, reservePages), maxIdlePages))
+	keptCount := min(len(a.idlePages), a.idleLimit+reserveBatchPages)
+	excess := slices.Clone(a.idlePages[keptCount:])
+	a.idlePages = a.idlePages[:keptCount]
+	a.mutex.Unlock()
+	a.FreePages(excess...)
 }
 
 // GetBytes returns the memory of page.

@@ -83,3 +83,15 @@ func TestVectorCopyIsPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestLowerIdleLimitUnmapsFreePages(t *testing.T) {
+	var memory Arena
+	pages := make([]Page, 2*reservePages)
+	for index := range pages {
+		pages[index] = memory.AllocatePage()
+	}
+	memory.FreePages(pages...)
+	if memory.LimitIdleBytes(0); len(memory.idlePages) > reservePages+reserveBatchPages || memory.GetAllocatedBytes() != 0 {
+		t.Errorf("%d pages are idle, and %d bytes allocated; expected about %d and 0", len(memory.idlePages), memory.GetAllocatedBytes(), reservePages)
+	}
+}
