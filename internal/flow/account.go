@@ -67,9 +67,10 @@ func (a *Account) setLimit(limitBytes int64) {
 }
 
 // GetLimitBytes returns what a may hold now.
-func (a *Account) GetLimitBytes() int64 { return a.getLimitBytes(HalfShare) }
+func (a *Account) GetLimitBytes() int64 { return a.GetShareBytes(HalfShare) }
 
-func (a *Account) getLimitBytes(rule ShareRule) int64 {
+// GetShareBytes is GetLimitBytes with another rule than HalfShare.
+func (a *Account) GetShareBytes(rule ShareRule) int64 {
 	minBytes, maxBytes := a.minBytes.Load(), a.maxBytes.Load()
 	if minBytes >= maxBytes {
 		return maxBytes
@@ -97,7 +98,7 @@ func (a *Account) AddBytes(byteCount int64) {
 	}
 }
 
-// SetHeldBytes is for an account without children that one goroutine measures periodically.
+// SetHeldBytes is for an account without children that only one goroutine changes at a time.
 func (a *Account) SetHeldBytes(byteCount int64) { a.AddBytes(byteCount - a.GetHeldBytes()) }
 
 // ReserveBytes is AddBytes, unless byteCount is positive and a would exceed the limit that rule gives it. a must have
@@ -106,7 +107,7 @@ func (a *Account) ReserveBytes(byteCount int64, rule ShareRule) (isReserved bool
 	if byteCount > 0 {
 		a.parent.mutex.Lock()
 		defer a.parent.mutex.Unlock()
-		if a.GetHeldBytes()+byteCount > a.getLimitBytes(rule) {
+		if a.GetHeldBytes()+byteCount > a.GetShareBytes(rule) {
 			a.parent.refusalCount.Add(1)
 			return false
 		}

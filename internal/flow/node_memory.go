@@ -31,6 +31,8 @@ type NodeMemory struct {
 	UnaryInput, FrameInput *Account
 	// StreamInput and ExcessInput hold other input as it arrives. A refusal closes its connection, so their limit is fixed.
 	StreamInput, ExcessInput *Account
+	// OpenStreams holds a fixed size for each streaming gRPC call.
+	OpenStreams *Account
 	// These hold unsent responses.
 	UnaryResponses, ScanResponses, FeedResponses, FrameResponses *Account
 	// WaitingScans and WaitingFeeds hold the rows that wait for a rate limit.
@@ -47,10 +49,30 @@ func NewNodeMemory() *NodeMemory {
 		Log: newFixed(Unlimited), RetainedLog: total.NewChild(minUseBytes, Unlimited),
 		Requests: newFixed(Unlimited), PeerQueues: newFixed(Unlimited),
 		UnaryInput: newShrinking(), FrameInput: newShrinking(),
-		StreamInput: newFixed(MaxClientBytes), ExcessInput: newFixed(MaxClientBytes),
+		StreamInput: newFixed(MaxClientBytes), ExcessInput: newFixed(MaxClientBytes), OpenStreams: newFixed(MaxClientBytes),
 		UnaryResponses: newShrinking(), ScanResponses: newShrinking(), FeedResponses: newShrinking(), FrameResponses: newShrinking(),
 		WaitingScans: newShrinking(), WaitingFeeds: newShrinking(),
 	}
+}
+
+// NewUse returns a further child of Total, whose limit falls below maxBytes while the node has little free memory.
+func (m *NodeMemory) NewUse(maxBytes int64) *Account { return m.Total.NewChild(minUseBytes, maxBytes) }
+
+// GetInputBytes returns the size of the received requests that are not yet admitted, or belong to gRPC calls.
+func (m *NodeMemory) GetInputBytes() int64 {
+	return sumHeldBytes(m.UnaryInput, m.FrameInput, m.StreamInput, m.ExcessInput, m.OpenStreams)
+}
+
+// GetResponseBytes returns the size of all unsent responses.
+func (m *NodeMemory) GetResponseBytes() int64 {
+	return sumHeldBytes(m.UnaryResponses, m.ScanResponses, m.FeedResponses, m.FrameResponses)
+}
+
+func sumHeldBytes(accounts ...*Account) (totalBytes int64) {
+	for _, account := range accounts {
+		totalBytes += account.GetHeldBytes()
+	}
+	return totalBytes
 }
 
 // SetLimits divides processBytes, of which the data may take budgetBytes. It may be called at any time. 0 is no limit.

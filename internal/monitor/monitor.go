@@ -26,8 +26,6 @@ type FrontEnd interface {
 	IsDraining() bool
 	// GetShedCount returns the number of operations that were refused before routing.
 	GetShedCount() uint64
-	// GetUnsentBytes returns the size of the results that wait for their clients.
-	GetUnsentBytes() int64
 	// GetScanPageBytes returns the size of the pages that the scans in progress hold.
 	GetScanPageBytes() int64
 }

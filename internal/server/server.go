@@ -174,7 +174,7 @@ func (i *instance) runInstance(ctx context.Context) error {
 	go limiter.followLimits(ctx)
 	go pinning.ManageLoops(ctx, i.loops, reserveProcessors(), i.options.Logger)
 	enrollment := newEnrollment(i)
-	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.guard)
+	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.memory, i.guard)
 	failures := make(chan error, 2)
 	go func() {
 		if err := api.Serve(clientListener); err != nil {
@@ -233,7 +233,7 @@ func (i *instance) runNode(
 			if i.guard != nil {
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
-			streams := stream.NewGatewayServer(ready.Gateway, ready.Loops.Client, clock.System{}.GetElapsed)
+			streams := stream.NewGatewayServer(ready.Gateway, ready.Loops.Client, ready.Memory, clock.System{}.GetElapsed)
 			streams.SetOverflowCount(ready.Loops.OverflowCount)
 			ready.Balancer.SetFrontEnd(streams)
 			api.SetStore(grpcapi.StoreBackend{

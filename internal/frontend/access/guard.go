@@ -32,9 +32,6 @@ type Guard struct {
 	deniedCount, limitedCount, rejectedCount atomic.Uint64
 	loggedSecond                             atomic.Int64
 
-	// These hold the WaitReservation values.
-	waitingScans, waitingFeeds InputBudget
-
 	mutex sync.Mutex
 	// ids maps the names of the first len(ids) principals of the cluster with clusterID, in rootEpoch.
 	clusterID string
@@ -52,7 +49,6 @@ func NewGuard(store *certificates.Store, getDirectory func() *directory.Director
 	}
 	return &Guard{
 		Certificates: store, getDirectory: getDirectory, getElapsed: getElapsed, logger: logger,
-		waitingScans: InputBudget{admitsSoleReservation: true}, waitingFeeds: InputBudget{admitsSoleReservation: true},
 		accounts: map[certificates.Identity]*account{},
 	}
 }

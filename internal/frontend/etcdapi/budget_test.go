@@ -25,7 +25,7 @@ func TestWaitingListsOfPrincipalLeaveMemoryForOthers(t *testing.T) {
 		service.backend = limitedBackend{backend}
 		putKeys(t, service, 2, namespace.PageBytes)
 		// Other principals hold most of the budget.
-		service.heldBytes.totalUnits = maxHeldBytes - 16*namespace.PageBytes
+		service.heldBytes.AddBytes(maxHeldBytes - 16*namespace.PageBytes)
 		request := &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0")}
 		for range 20 {
 			go func() { _, _ = service.Range(context.WithValue(t.Context(), principalKey{}, uint32(1)), request) }()
@@ -41,7 +41,7 @@ func TestWatchesOfPrincipalHaveShareOfNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const otherUnits = maxWatchUnits - 800
 		service, _ := newFakeService(t)
-		service.watchUnits.totalUnits = otherUnits
+		service.watchUnits.AddBytes(otherUnits)
 		ctx, cancel := context.WithCancel(t.Context())
 		// Each watch takes 4 units.
 		for index, expected := range []int{174, 22} {
@@ -62,8 +62,8 @@ func TestWatchesOfPrincipalHaveShareOfNode(t *testing.T) {
 			}
 		}
 		cancel()
-		if synctest.Wait(); service.watchUnits.totalUnits != otherUnits {
-			t.Errorf("the ended streams hold %d units", service.watchUnits.totalUnits-otherUnits)
+		if synctest.Wait(); service.watchUnits.GetHeldBytes() != otherUnits {
+			t.Errorf("the ended streams hold %d units", service.watchUnits.GetHeldBytes()-otherUnits)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -243,9 +244,27 @@ func (s *Service) executeOnce(
 	return started, response, err
 }
 
+// reserveUnits adds unitCount to the share of the caller of c in use, unless that exceeds the share. A negative unitCount
+// releases units, and never fails.
+func (c *call) reserveUnits(use *flow.Account, unitCount int) (isReserved bool) {
+	if unitCount == 0 {
+		return true
+	}
+	principalID, hasRateLimit := c.service.backend.DescribeCaller(c.ctx)
+	if c.budgetPrincipal == nil {
+		c.budgetPrincipal = &principalID
+	}
+	rule := flow.GetPrincipalRule(*c.budgetPrincipal)
+	if hasRateLimit {
+		// The calls of such a principal can wait for minutes.
+		rule = flow.HalfShare
+	}
+	return use.OpenShare(*c.budgetPrincipal).ReserveBytes(int64(unitCount), rule)
+}
+
 // setHeldBytes fails if the calls of the node or of the caller hold too much. A call that uses it must finally set 0.
 func (c *call) setHeldBytes(byteCount int64) error {
-	if !c.reserveUnits(&c.service.heldBytes, maxHeldBytes, int(byteCount-c.heldBytes)) {
+	if !c.reserveUnits(c.service.heldBytes, int(byteCount-c.heldBytes)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	c.heldBytes = byteCount

@@ -17,6 +17,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
@@ -109,7 +110,7 @@ type fakeBackend struct {
 
 func newFakeService(t *testing.T) (*Service, *fakeBackend) {
 	backend := new(fakeBackend)
-	return &Service{backend: backend, stopping: t.Context(), tails: map[uint64]*tail{}}, backend
+	return newService(t.Context(), backend, flow.NewNodeMemory()), backend
 }
 
 func (*fakeBackend) IsServing() bool { return true }

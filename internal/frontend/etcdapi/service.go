@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -85,9 +86,9 @@ type Service struct {
 	// stopping ends when the node stops.
 	stopping context.Context
 	// heldBytes is the size of the rows and events that running calls have collected from several pages.
-	heldBytes budget
+	heldBytes *flow.Account
 	// watchUnits counts the watches, by countWatchUnits.
-	watchUnits budget
+	watchUnits *flow.Account
 	// tails holds the tail of each namespace with watches, by its ID.
 	tailsMutex sync.RWMutex
 	tails      map[uint64]*tail
@@ -95,9 +96,16 @@ type Service struct {
 	steps sync.Map
 }
 
+func newService(stopping context.Context, backend Backend, memory *flow.NodeMemory) *Service {
+	return &Service{
+		backend: backend, stopping: stopping, tails: map[uint64]*tail{},
+		heldBytes: memory.NewUse(maxHeldBytes), watchUnits: flow.NewAccount(maxWatchUnits),
+	}
+}
+
 // Register adds the services to server. gRPC answers all other methods with UNIMPLEMENTED.
-func Register(stopping context.Context, server grpc.ServiceRegistrar, backend Backend) {
-	service := &Service{backend: backend, stopping: stopping, tails: map[uint64]*tail{}}
+func Register(stopping context.Context, server grpc.ServiceRegistrar, backend Backend, memory *flow.NodeMemory) {
+	service := newService(stopping, backend, memory)
 	pb.RegisterLeaseServer(server, service)
 	pb.RegisterKVServer(server, service)
 	pb.RegisterWatchServer(server, service)

@@ -64,7 +64,7 @@ func TestOversizedPageEndsEarlyWithMore(t *testing.T) {
 		request.Key = append(formatKey(rowCount-1), 0)
 		hasMore = page.More
 	}
-	if heldBytes := service.heldBytes.totalUnits; rowCount != keyCount || heldBytes != 0 {
+	if heldBytes := service.heldBytes.GetHeldBytes(); rowCount != keyCount || heldBytes != 0 {
 		t.Errorf("the pages have %d of %d rows, and leave heldBytes at %d", rowCount, keyCount, heldBytes)
 	}
 }

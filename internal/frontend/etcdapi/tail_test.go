@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/muralto/cutline/internal/cell/namespace"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 // runningWatch is a watch of all keys without a start revision. It requires a synctest bubble.
@@ -59,7 +60,7 @@ func refuseEventReads(backend *fakeBackend) (isIsolated *atomic.Bool) {
 
 // newPeerService returns the service of another node, whose calls announce no revision to the first.
 func newPeerService(t *testing.T, backend *fakeBackend) *Service {
-	return &Service{backend: backend, stopping: t.Context()}
+	return newService(t.Context(), backend, flow.NewNodeMemory())
 }
 
 func TestReplicaPushesEventsWithoutMajorityRead(t *testing.T) {

@@ -192,7 +192,7 @@ func (w *watchStream) admitWatch(request *pb.WatchCreateRequest, keys keyspace.R
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case cutlinev1.ValidateBounds(keys.Start, keys.End) != nil:
 		return rpctypes.ErrGRPCRequestTooLarge
-	case !w.reserveUnits(&w.service.watchUnits, maxWatchUnits, countWatchUnits(keys)):
+	case !w.reserveUnits(w.service.watchUnits, countWatchUnits(keys)):
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
@@ -200,7 +200,7 @@ func (w *watchStream) admitWatch(request *pb.WatchCreateRequest, keys keyspace.R
 
 func (w *watchStream) releaseWatch(ended *watch) {
 	delete(w.byID, ended.id)
-	w.reserveUnits(&w.service.watchUnits, maxWatchUnits, -countWatchUnits(ended.keys))
+	w.reserveUnits(w.service.watchUnits, -countWatchUnits(ended.keys))
 }
 
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest, described *namespace.Response) error {

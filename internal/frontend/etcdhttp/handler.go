@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
@@ -36,7 +37,7 @@ type Connection struct {
 	// Caller is nil without TLS.
 	Caller *access.Caller
 	// Input is charged for each message until it is decoded, and for its elements until its response.
-	Input *access.InputShare
+	Input *flow.Account
 }
 
 type (

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 // fakeChannel passes the context of each unary call to handleCall.
@@ -25,7 +25,7 @@ func (c fakeChannel) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.C
 }
 
 // serveRequest returns the status code of the response.
-func serveRequest(request *http.Request, budget *access.InputBudget, handleCall func(context.Context)) int {
+func serveRequest(request *http.Request, budget *flow.Account, handleCall func(context.Context)) int {
 	connection := &Connection{Channel: fakeChannel{handleCall: handleCall}, Input: budget.OpenShare(nil)}
 	recorder := httptest.NewRecorder()
 	NewHandler().ServeHTTP(recorder, request.WithContext(AttachConnection(request.Context(), connection)))
@@ -37,7 +37,7 @@ func TestUnusableHeaderIsRefused(t *testing.T) {
 		for path, method := range map[string]string{"/v3/kv/put": http.MethodPost, "/health": http.MethodGet} {
 			request := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader("{}"))
 			request.Header.Set(name, "staging\u00a0")
-			code := serveRequest(request, new(access.InputBudget), func(context.Context) { t.Errorf("%s with %s has become a call", path, name) })
+			code := serveRequest(request, flow.NewAccount(flow.MaxClientBytes), func(context.Context) { t.Errorf("%s with %s has become a call", path, name) })
 			if code != http.StatusBadRequest {
 				t.Errorf("%s with an invalid header %s has status %d", path, name, code)
 			}
@@ -51,7 +51,7 @@ func TestOnlyUsedHeadersAreForwarded(t *testing.T) {
 		request.Header.Set(name, "value")
 	}
 	var forwarded metadata.MD
-	serveRequest(request, new(access.InputBudget), func(ctx context.Context) { forwarded, _ = metadata.FromOutgoingContext(ctx) })
+	serveRequest(request, flow.NewAccount(flow.MaxClientBytes), func(ctx context.Context) { forwarded, _ = metadata.FromOutgoingContext(ctx) })
 	if forwarded["cutline-namespace"] == nil || forwarded["hasleader"] == nil || forwarded["label"] != nil {
 		t.Errorf("the call has the metadata %v", forwarded)
 	}
@@ -61,9 +61,9 @@ func TestDecodedElementsCountAgainstInputBudget(t *testing.T) {
 	for objectCount, expected := range map[int]int{1000: http.StatusOK, maxObjectCount: http.StatusBadRequest} {
 		body := `{"compare":[{}` + strings.Repeat(",{}", objectCount-1) + "]}"
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/txn", strings.NewReader(body))
-		var budget access.InputBudget
-		code := serveRequest(request, &budget, func(context.Context) {
-			if heldBytes := budget.GetHeldBytes(); heldBytes < objectCount*objectBytes {
+		budget := flow.NewAccount(flow.MaxClientBytes)
+		code := serveRequest(request, budget, func(context.Context) {
+			if heldBytes := budget.GetHeldBytes(); heldBytes < int64(objectCount*objectBytes) {
 				t.Errorf("the call with %d objects holds %d bytes", objectCount, heldBytes)
 			}
 		})

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
@@ -35,8 +36,10 @@ const (
 	// stallTimeout is how long a read waits for a cell or the root before it is refused, so that
 	// the client can try another node.
 	stallTimeout = 3 * time.Second
-	// maxCursorCount bounds the cursors of a node, in the units of cursorBudget.
+	// maxCursorCount bounds the cursors of a node, in the units of cursor.getBudgetUnits.
 	maxCursorCount = 1 << 20
+	// cursorUnitBytes is the size of range bounds that counts as one more cursor.
+	cursorUnitBytes = 512
 
 	// Each poll, and each response, delays the next round of its kind by a fixed cost. An idle node
 	// therefore reacts at once, and a busy one works in batches (journal/feeds.md).
@@ -76,11 +79,12 @@ type Hub struct {
 	// now is the elapsed time at the start of the current task.
 	now time.Duration
 
-	consumers    []*consumer
-	tails        map[tailKey]*tail
-	localTails   []*tail
-	cursorCount  int
-	cursorBudget cursorBudget
+	consumers   []*consumer
+	tails       map[tailKey]*tail
+	localTails  []*tail
+	cursorCount int
+	// cursorUnits has a share for each principal ID.
+	cursorUnits *flow.Account
 	// slowConsumerCount is the number of streams that have failed because they were not read.
 	slowConsumerCount int
 	catchUp           catchUpQueue
@@ -99,7 +103,7 @@ func NewHub(config Config) *Hub {
 	if config.PageBytes == 0 {
 		config.PageBytes = cutlinev1.PageBytes
 	}
-	h := &Hub{config: config, tails: map[tailKey]*tail{}}
+	h := &Hub{config: config, tails: map[tailKey]*tail{}, cursorUnits: flow.NewAccount(maxCursorCount)}
 	h.usage.Store(new(Usage))
 	h.polls = round[*tail]{hub: h, run: (*tail).startPoll, cost: pollCost, maxInterval: time.Second}
 	h.responses = round[*consumer]{hub: h, run: (*consumer).answerRead, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func TestOnlyFailedReadsStallCatchUp(t *testing.T) {
@@ -40,7 +41,7 @@ func TestChangeFeedFailsOnlyForUnansweredReads(t *testing.T) {
 	} {
 		hasFailed := false
 		f := &ChangeFeed{cuts: []*cutlinev1.Cut{{}}, reader: func(_ *cutlinev1.ChangesResponse, err error) { hasFailed = err != nil }}
-		f.state = consumer{hub: &Hub{now: now}, stream: f, isWaiting: true, isScheduled: true}
+		f.state = consumer{hub: &Hub{now: now, cursorUnits: flow.NewAccount(maxCursorCount)}, stream: f, isWaiting: true, isScheduled: true}
 		f.consumer, f.cursors = &f.state, []*cursor{&test.reader}
 		test.reader.subscription, test.reader.limit = &f.subscription, 1
 		f.checkTimers()

@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -128,12 +129,17 @@ func (s *subscription) setRange(keys *cutlinev1.KeyRange) *cutlinev1.Error {
 // startCursors creates the cursors. The first of positions starts at s.keys.Start.
 func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error {
 	s.cursors = s.newCursors(positions, s.keys.End)
-	if err := s.consumer.hub.cursorBudget.checkUsage(s.consumer.principal); err != nil {
+	share := s.consumer.hub.cursorUnits.OpenShare(s.consumer.principal)
+	if heldCount, limit := share.GetHeldBytes(), share.GetShareBytes(flow.GetPrincipalRule(s.consumer.principal)); heldCount > limit {
 		s.closeCursors()
-		return err
+		return newOverloadedError("the feeds of the caller would read %d ranges on this node; its limit is %d", heldCount, limit)
 	}
 	s.resumeCursors()
 	return nil
+}
+
+func (c *cursor) getBudgetUnits() int64 {
+	return int64(1 + (len(c.keys.Start)+len(c.keys.End))/cursorUnitBytes)
 }
 
 func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursors []*cursor) {
@@ -154,7 +160,7 @@ func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursor
 		}
 	}
 	for _, added := range cursors {
-		hub.cursorBudget.addUnits(s.consumer.principal, added.getBudgetUnits())
+		hub.cursorUnits.OpenShare(s.consumer.principal).AddBytes(added.getBudgetUnits())
 	}
 	hub.cursorCount += len(cursors)
 	hub.catchUp.cursorCount += len(cursors)
@@ -339,7 +345,7 @@ func (c *cursor) closeCursor() {
 	c.addQueueBytes(-c.queueBytes)
 	c.queue, c.isMidRevision = nil, false
 	hub := c.subscription.consumer.hub
-	hub.cursorBudget.addUnits(c.subscription.consumer.principal, -c.getBudgetUnits())
+	hub.cursorUnits.OpenShare(c.subscription.consumer.principal).AddBytes(-c.getBudgetUnits())
 	hub.cursorCount--
 	hub.catchUp.cursorCount--
 }

@@ -14,6 +14,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -90,7 +91,7 @@ func (f *fakeFrontEnd) StartOperation(operation *cutlinev1.Operation, caller gat
 }
 
 // startStreams returns a stream server with two loops.
-func (f *fakeBackend) startStreams(t *testing.T) *stream.Server {
+func (f *fakeBackend) startStreams(t *testing.T, memory *flow.NodeMemory) *stream.Server {
 	executors := new(executor.Goroutines)
 	t.Cleanup(executors.Stop)
 	return stream.NewServer(stream.Config{
@@ -101,6 +102,7 @@ func (f *fakeBackend) startStreams(t *testing.T) *stream.Server {
 			return created
 		},
 		Status:     f,
+		Memory:     memory,
 		ClusterID:  fakeClusterID,
 		GetElapsed: func() time.Duration { return 0 },
 	})
@@ -176,8 +178,8 @@ type fixture struct {
 func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkSuccess(t, err)
-	streams := backend.startStreams(t)
 	server := NewServer(backend, 4)
+	streams := backend.startStreams(t, server.memory)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	channel, err := grpc.NewClient("passthrough:///"+listener.Addr().String(),

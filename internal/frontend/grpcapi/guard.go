@@ -103,7 +103,7 @@ func (c chargedConn) Read(buffer []byte) (int, error) {
 
 func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	finishHandshake := func(connection net.Conn, info callerInfo) (net.Conn, credentials.AuthInfo, error) {
-		info.connection = c.server.requests.wrapConnection(connection, info.caller)
+		info.connection = newAccountedConn(connection, c.server.memory, info.caller)
 		return info.connection, info, nil
 	}
 	if c.server.guard == nil {
@@ -295,9 +295,14 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		return handler(service, stream)
 	}
 	isScan := slices.Contains(scanMethods, info.FullMethod) && !call.isFeed
+	// Scans have their own account, so that they end no feed.
+	waiting := s.memory.WaitingFeeds
+	if isScan {
+		waiting = s.memory.WaitingScans
+	}
 	guarded := &guardedStream{
 		ServerStream: stream, call: call, isClientStream: info.IsClientStream,
-		reservation: call.caller.NewWaitReservation(isScan), revocationCount: call.caller.GetRevocationCount(),
+		reservation: call.caller.NewWaitReservation(waiting), revocationCount: call.caller.GetRevocationCount(),
 	}
 	guarded.ctx = context.WithValue(stream.Context(), guardedStreamKey{}, guarded)
 	defer guarded.reservation.ReleaseBytes()

@@ -21,6 +21,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -66,10 +67,10 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 	f.current.Store(&directory.Directory{ClusterID: "cluster"})
 	f.updateAccess(&cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "service", Prefix: []byte("own/"), Level: access.Admin}}})
 	startTime := time.Now()
-	f.Server = NewGuardedServer(backend, 4, access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
+	f.Server = NewGuardedServer(backend, 4, flow.NewNodeMemory(), access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
 	f.setBackend(&storeBackend{
-		keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t), namespaces: defaultNamespaceBackend{},
+		keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t, f.memory), namespaces: defaultNamespaceBackend{},
 		listRoutes: func() []*cutlinev1.KeyRoute { return nil },
 	})
 	served := make(chan error, 1)

@@ -76,7 +76,7 @@ func (g *httpGateway) serveConnection(connection *clientConn) {
 	if caller != nil {
 		served.Conn = chargedConn{connection, caller}
 	}
-	served.shared = &etcdhttp.Connection{Channel: channel, Caller: caller, Input: s.requests.unary.OpenShare(caller)}
+	served.shared = &etcdhttp.Connection{Channel: channel, Caller: caller, Input: caller.OpenShare(s.memory.UnaryInput)}
 	channel.Connect()
 	g.httpListener.addConnection(served)
 }

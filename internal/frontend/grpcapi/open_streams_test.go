@@ -8,17 +8,17 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func TestEstablishedStreamsAreBounded(t *testing.T) {
 	const permittedCount = 4
 	f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal})
 	// Other callers leave space for twice permittedCount streams.
-	for freeBytes := access.MaxInputBytes; freeBytes > 2*permittedCount*openStreamBytes; freeBytes /= 2 {
-		f.requests.openStreams.OpenShare(nil).ResizeReservation(new(int), freeBytes/2)
+	for freeBytes := flow.MaxClientBytes; freeBytes > 2*permittedCount*openStreamBytes; freeBytes /= 2 {
+		f.memory.OpenStreams.OpenShare(nil).ResizeReservation(new(int), freeBytes/2)
 	}
-	otherBytes := f.requests.openStreams.GetHeldBytes()
+	otherBytes := f.memory.OpenStreams.GetHeldBytes()
 	store := cutlinev1.NewStoreClient(f.openClientChannel("service"))
 	openStream := func(ctx context.Context) error {
 		stream, err := store.Stream(ctx)
@@ -36,6 +36,6 @@ func TestEstablishedStreamsAreBounded(t *testing.T) {
 		t.Fatalf("the error of stream %d is %v, expected UNAVAILABLE", permittedCount+1, err)
 	}
 	cancel()
-	waitForEmptyAccount(t, func() int64 { return int64(f.requests.openStreams.GetHeldBytes() - otherBytes) })
+	waitForEmptyAccount(t, func() int64 { return int64(f.memory.OpenStreams.GetHeldBytes() - otherBytes) })
 	checkSuccess(t, openStream(t.Context()))
 }

@@ -53,7 +53,7 @@ func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
 	default:
 		return next(ctx, request)
 	}
-	if connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccount); exists {
+	if connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccounts); exists {
 		connection.backupCalls.Or(call)
 	}
 	return next(ctx, request)
@@ -62,7 +62,7 @@ func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
 // hasOutdatedCalls reports whether the connection of ctx has made all of calls. Unless calls has calledCurrentMethod, it
 // must have made none of a later release than v0.3.
 func hasOutdatedCalls(ctx context.Context, calls uint32) bool {
-	connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccount)
+	connection, exists := ctx.Value(connectionAccountKey{}).(*connectionAccounts)
 	return exists && connection.backupCalls.Load()&(calls|calledCurrentMethod) == calls
 }
 

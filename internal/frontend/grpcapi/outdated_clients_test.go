@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func TestOnlyHeadersOfOutdatedGoClientAreRefused(t *testing.T) {
@@ -38,7 +39,7 @@ func TestBackupOfOutdatedGoClientIsRefusedWithAnyGRPCVersion(t *testing.T) {
 		"no backup": {[]any{new(cutlinev1.ListAccessRequest)}, false},
 	} {
 		headers := metadata.Pairs("user-agent", "grpc-go/1.90.0", "content-type", outdatedContentType)
-		ctx := metadata.NewIncomingContext(new(responseAccount).TagConn(t.Context(), nil), headers)
+		ctx := metadata.NewIncomingContext((&responseAccount{flow.NewNodeMemory()}).TagConn(t.Context(), nil), headers)
 		for _, request := range test.requests {
 			_, _ = recordBackupCall(ctx, request, nil, func(context.Context, any) (any, error) { return nil, nil })
 		}

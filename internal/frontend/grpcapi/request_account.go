@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 )
 
@@ -23,7 +24,7 @@ const (
 	// callOverheadBytes stands for the goroutine and the state of a call.
 	callOverheadBytes = 4 << 10
 	// openStreamBytes permits 32,768 streams for one caller, and 65,536 for a node. An idle one takes about 17 KiB.
-	openStreamBytes = access.MaxInputBytes >> 16
+	openStreamBytes = flow.MaxClientBytes >> 16
 	// gRPC allocates for each frame, so a shorter one counts as minFrameBytes. A unary request may exceed its
 	// length by unarySlackBytes in that way.
 	minFrameBytes   = 64
@@ -32,20 +33,13 @@ const (
 
 var errStreamInputExceedsShare = errors.New("the unprocessed input of streaming calls exceeds the share of the caller")
 
-// requestAccount has separate budgets, so that refused unary calls close no connection.
-type requestAccount struct {
-	// A unary call reserves the announced length of its request, or is refused. An admitted one can always complete.
-	unary access.InputBudget
-	// streaming holds all other input as it arrives. The connection that exceeds it is closed.
-	streaming access.InputBudget
-	// openStreams holds openStreamBytes for each streaming call. A call that exceeds it is refused.
-	openStreams access.InputBudget
-}
-
-// accountedConn charges the calls of one HTTP/2 connection to a requestAccount.
+// accountedConn charges the calls of one HTTP/2 connection to the accounts of its node.
 type accountedConn struct {
 	net.Conn
-	unary, streaming, openStreams *access.InputShare
+	// A unary call reserves the announced length of its request in unary, or is refused, so an admitted one can always
+	// complete. streaming holds all other input as it arrives, and the connection that exceeds it is closed. openStreams
+	// holds openStreamBytes for each streaming call, and a call that exceeds it is refused.
+	unary, streaming, openStreams *flow.Account
 
 	// These fields belong to the goroutine that reads. Read never passes the end of a frame, so lastHeaders is the
 	// frame for which gRPC calls openCall.
@@ -61,7 +55,7 @@ type accountedConn struct {
 	calls map[uint32]*accountedCall
 }
 
-// accountedCall is the part of one call in a requestAccount.
+// accountedCall is the part of one call in the accounts of its connection.
 type accountedCall struct {
 	connection *accountedConn
 	// unaryBytes, streamingBytes and openBytes are its reservations.
@@ -81,11 +75,11 @@ type accountedCall struct {
 	isMetered atomic.Bool
 }
 
-func (a *requestAccount) wrapConnection(connection net.Conn, caller *access.Caller) *accountedConn {
+func newAccountedConn(connection net.Conn, memory *flow.NodeMemory, caller *access.Caller) *accountedConn {
 	return &accountedConn{
-		Conn: connection, unary: a.unary.OpenShare(caller), streaming: a.streaming.OpenShare(caller),
+		Conn: connection, unary: caller.OpenShare(memory.UnaryInput), streaming: caller.OpenShare(memory.StreamInput),
 		input: bufio.NewReaderSize(connection, readBufferBytes), frameRestBytes: http2PrefaceBytes,
-		openStreams: a.openStreams.OpenShare(caller), calls: map[uint32]*accountedCall{},
+		openStreams: caller.OpenShare(memory.OpenStreams), calls: map[uint32]*accountedCall{},
 	}
 }
 
@@ -220,7 +214,7 @@ func (c *accountedConn) openCall(isUnary bool, metadataBytes int) *accountedCall
 }
 
 // releaseMessage reverses the charge for a message of a streaming call that its handler has received. The first one
-// also releases the overhead, because requestAccount.openStreams bounds established streams.
+// also releases the overhead, because accountedConn.openStreams bounds established streams.
 func (c *accountedCall) releaseMessage(wireBytes int) {
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()

@@ -13,7 +13,7 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
@@ -21,7 +21,7 @@ import (
 func (f *guardedFixture) waitForEmptyRequestAccount() {
 	f.t.Helper()
 	for deadline := time.Now().Add(longTimeout); ; time.Sleep(time.Millisecond) {
-		heldBytes := f.requests.unary.GetHeldBytes() + f.requests.streaming.GetHeldBytes()
+		heldBytes := f.memory.UnaryInput.GetHeldBytes() + f.memory.StreamInput.GetHeldBytes()
 		if heldBytes == 0 {
 			return
 		} else if time.Now().After(deadline) {
@@ -38,7 +38,7 @@ func TestIncompleteMessagesOfOnePrincipalAreBounded(t *testing.T) {
 			admin := cutlinev1.NewStoreClient(f.openClientChannel("admin"))
 			t.Run("exhaust the share", func(t *testing.T) {
 				// The messages of one connection are within the share.
-				const callCount = access.MaxInputBytes/2/cutlinev1.MaxMessageBytes - 1
+				const callCount = flow.MaxClientBytes/2/cutlinev1.MaxMessageBytes - 1
 				checkSuccess(t, sendIncompleteMessages(t, f.address, config, method, callCount))
 				if sendIncompleteMessages(t, f.address, config, method, callCount) == nil {
 					t.Fatalf("the server buffers %d incomplete messages", 2*callCount)
@@ -57,7 +57,7 @@ func TestIncompleteFramesOfOnePrincipalAreBounded(t *testing.T) {
 	frame := append(frames.StartMessage(nil), make([]byte, cutlinev1.MaxBatchBytes)...)
 	frames.FinishMessage(frame)
 	const excessCount = 4
-	const connectionCount = access.MaxInputBytes/2/cutlinev1.MaxBatchBytes + excessCount
+	const connectionCount = flow.MaxClientBytes/2/cutlinev1.MaxBatchBytes + excessCount
 	failures, pauses, finishing := make(chan error, connectionCount), make(chan struct{}, connectionCount), make(chan struct{})
 	for range connectionCount {
 		connection, err := tls.Dial("tcp", f.address, config)
@@ -99,7 +99,7 @@ func TestIncompleteFramesOfOnePrincipalAreBounded(t *testing.T) {
 }
 
 func TestReceivedUnaryRequestsAreBounded(t *testing.T) {
-	const callCount = access.MaxInputBytes/2/cutlinev1.MaxValueBytes + 32
+	const callCount = flow.MaxClientBytes/2/cutlinev1.MaxValueBytes + 32
 	// The backend holds every admitted call until the first refusal.
 	refused := make(chan struct{})
 	signalRefusal := sync.OnceFunc(func() { close(refused) })
@@ -138,7 +138,7 @@ func TestProcessedMessagesOfStreamLeaveTheAccount(t *testing.T) {
 	stream, err := cutlinev1.NewStoreClient(f.openClientChannel("service")).Stream(t.Context())
 	checkSuccess(t, err)
 	put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("own/key"), Value: make([]byte, cutlinev1.MaxValueBytes)}
-	for range access.MaxInputBytes/2/cutlinev1.MaxValueBytes + 1 {
+	for range flow.MaxClientBytes/2/cutlinev1.MaxValueBytes + 1 {
 		checkSuccess(t, stream.Send(&cutlinev1.BatchRequest{Operations: []*cutlinev1.Operation{put}}))
 		for response := new(cutlinev1.BatchResponse); len(response.Results) == 0; {
 			response, err = stream.Recv()
@@ -195,15 +195,14 @@ func TestFramesOfRejectedUnaryCallsAreDiscarded(t *testing.T) {
 		length                    uint32
 		heldBytes, expectedFrames int
 	}{
-		"refused":   {cutlinev1.MaxValueBytes, access.MaxInputBytes/2 - cutlinev1.MaxValueBytes, 0},
+		"refused":   {cutlinev1.MaxValueBytes, flow.MaxClientBytes/2 - cutlinev1.MaxValueBytes, 0},
 		"oversized": {cutlinev1.MaxMessageBytes + 1, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var account requestAccount
-			connection := account.wrapConnection(nil, nil)
+			connection := newAccountedConn(nil, flow.NewNodeMemory(), nil)
 			connection.frameRestBytes = 0
 			// The streaming share is full, so any charge to it closes the connection.
-			if !connection.unary.ResizeReservation(new(int), test.heldBytes) || !connection.streaming.ResizeReservation(new(int), access.MaxInputBytes/2) {
+			if !connection.unary.ResizeReservation(new(int), test.heldBytes) || !connection.streaming.ResizeReservation(new(int), flow.MaxClientBytes/2) {
 				t.Fatal("a reservation was refused")
 			}
 			connection.lastHeaders.setStreamID(1)

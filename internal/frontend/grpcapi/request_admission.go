@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/tap"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 )
 
@@ -38,7 +37,7 @@ func markMetered(ctx context.Context) {
 
 func newRequestMemoryError(method string) error {
 	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-		"the open calls of this client exceed its share of %d bytes; send fewer requests at once", access.MaxInputBytes))
+		"the open calls of this client exceed its share of the memory of the node; send fewer requests at once"))
 }
 
 // openAccountedCall is a tap.ServerInHandle. It runs on the goroutine that reads the connection.

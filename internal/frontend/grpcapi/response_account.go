@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 )
 
@@ -21,9 +22,7 @@ import (
 // counts each such response until gRPC frees its buffer, and refuses large responses above a limit.
 
 const (
-	// A connection with more than minConnectionShareBytes of unsent responses gets refusals once it holds more
-	// than remains of maxUnsentResponseBytes. One connection can therefore use only half of that limit.
-	maxUnsentResponseBytes  = 256 << 20
+	// minConnectionShareBytes is the lowest limit of the unsent responses of a connection.
 	minConnectionShareBytes = 1 << 20
 	// Smaller responses are neither counted nor refused. maxCallsPerConnection bounds them.
 	minAccountedResponseBytes = 4 << 10
@@ -66,65 +65,68 @@ func getDiscardedResponseCode(method string) cutlinev1.ErrorCode {
 	return cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 }
 
-// responseAccount is a stats.Handler that gives each connection a connectionAccount.
-type responseAccount struct{ unsentBytes atomic.Int64 }
+// responseAccount is a stats.Handler that gives each connection its connectionAccounts.
+type responseAccount struct{ memory *flow.NodeMemory }
 
 type connectionAccountKey struct{}
 
+// connectionAccounts are separate, so that slow scans cause no refusal of a unary call, and unread feeds none of a watch.
+type connectionAccounts struct {
+	unary, scans, feeds, watches connectionAccount
+	// backupCalls holds the backupCall bits of the calls so far.
+	backupCalls atomic.Uint32
+}
+
 // TagConn implements stats.Handler.
 func (a *responseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, connectionAccountKey{}, &connectionAccount{node: a})
+	openShare := func(use *flow.Account) connectionAccount {
+		return connectionAccount{share: use.NewChild(minConnectionShareBytes, flow.Unlimited)}
+	}
+	return context.WithValue(ctx, connectionAccountKey{}, &connectionAccounts{
+		unary: openShare(a.memory.UnaryResponses), scans: openShare(a.memory.ScanResponses),
+		feeds: openShare(a.memory.FeedResponses), watches: openShare(a.memory.FeedResponses),
+	})
 }
 
 // HandleConn implements stats.Handler. gRPC leaves the buffers of a closed connection to the garbage collector.
 func (*responseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
-		getConnectionAccount(ctx).closeAccount()
+		accounts := getConnectionAccounts(ctx)
+		for _, account := range []*connectionAccount{&accounts.unary, &accounts.scans, &accounts.feeds, &accounts.watches} {
+			account.closeAccount()
+		}
 	}
 }
 
 // TagRPC implements stats.Handler.
 func (*responseAccount) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 
-// HandleRPC implements stats.Handler, also for the requestAccount.
+// HandleRPC implements stats.Handler, also for accountedConn.
 func (*responseAccount) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	if received, isReceived := event.(*stats.InPayload); isReceived {
 		getAccountedCall(ctx).releaseMessage(received.WireLength)
 	}
 }
 
-// connectionAccount is the share of one connection in a responseAccount.
+// connectionAccount is a share that ignores the buffers which are freed after the end of its connection.
 type connectionAccount struct {
-	node *responseAccount
-	// backupCalls holds the backupCall bits of the calls so far.
-	backupCalls atomic.Uint32
-	// mutex guards isClosed, and changes of unsentBytes.
-	mutex       sync.Mutex
-	isClosed    bool
-	unsentBytes atomic.Int64
+	share *flow.Account
+	// mutex guards isClosed, and changes of share.
+	mutex    sync.Mutex
+	isClosed bool
 }
 
-func getConnectionAccount(ctx context.Context) *connectionAccount {
-	return ctx.Value(connectionAccountKey{}).(*connectionAccount)
+func getConnectionAccounts(ctx context.Context) *connectionAccounts {
+	return ctx.Value(connectionAccountKey{}).(*connectionAccounts)
 }
 
-func (c *connectionAccount) isFull() bool { return c.getExcessBytes() > 0 }
-
-// getExcessBytes returns the unsent bytes above the share of the connection. It is negative within the share.
-func (c *connectionAccount) getExcessBytes() int64 {
-	return c.unsentBytes.Load() - c.getShareBytes()
-}
-
-func (c *connectionAccount) getShareBytes() int64 {
-	return max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
-}
+func (c *connectionAccount) isFull() bool { return c.share.IsExceeded() }
 
 func (c *connectionAccount) addBytes(byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed {
-		c.unsentBytes.Add(int64(byteCount))
-		c.node.unsentBytes.Add(int64(byteCount))
+		c.share.AddBytes(int64(byteCount))
 	}
 }
 
@@ -132,12 +134,12 @@ func (c *connectionAccount) closeAccount() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	c.node.unsentBytes.Add(-c.unsentBytes.Swap(0))
+	c.share.SetHeldBytes(0)
 }
 
 // accountResponse must be the outermost unary interceptor, because its result may be an accountedResponse.
 func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	account := getConnectionAccount(ctx)
+	account := &getConnectionAccounts(ctx).unary
 	if isRowRead(call.FullMethod) && account.isFull() {
 		return nil, newUnsentResponsesError(call.FullMethod)
 	}
@@ -169,7 +171,7 @@ func newUnsentResponsesError(method string) error {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(code,
-		"the unsent responses of this connection exceed its share of %d bytes; send fewer reads at once", maxUnsentResponseBytes))
+		"the unsent responses of this connection exceed its share of the memory of the node; send fewer reads at once"))
 }
 
 // trackBuffer takes ownership of buffer, and counts it until the result is freed.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func waitForEmptyAccount(t *testing.T, getUnsentBytes func() int64) {
@@ -24,7 +25,7 @@ func waitForEmptyAccount(t *testing.T, getUnsentBytes func() int64) {
 
 // startUnreadLists leaves the responses of lists unread until one fails, and returns its error.
 func startUnreadLists(ctx context.Context, t *testing.T, channel *grpc.ClientConn, request any) error {
-	for range maxUnsentResponseBytes / len(largeValue) {
+	for range flow.MaxClientBytes / len(largeValue) {
 		call, err := channel.NewStream(ctx, &grpc.StreamDesc{}, cutlinev1.Store_List_FullMethodName)
 		checkSuccess(t, err)
 		checkSuccess(t, call.SendMsg(request))
@@ -48,8 +49,8 @@ func TestUnreadUnaryResponsesAreBounded(t *testing.T) {
 		t.Cleanup(cancel)
 		request := &cutlinev1.ListRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}}
 		checkCode(t, startUnreadLists(ctx, t, channel, request), cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
-		if size := f.GetUnsentBytes(); size < maxUnsentResponseBytes/2 || size > maxUnsentResponseBytes {
-			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, maxUnsentResponseBytes)
+		if size := f.memory.GetResponseBytes(); size < flow.MaxClientBytes/2 || size > flow.MaxClientBytes {
+			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, flow.MaxClientBytes)
 		}
 		// Small responses and other connections are unaffected.
 		_, err = cutlinev1.NewStoreClient(channel).Put(ctx, &cutlinev1.PutRequest{Key: []byte("key")})
@@ -61,23 +62,23 @@ func TestUnreadUnaryResponsesAreBounded(t *testing.T) {
 		} else {
 			cancel()
 		}
-		waitForEmptyAccount(t, f.GetUnsentBytes)
+		waitForEmptyAccount(t, f.memory.GetResponseBytes)
 	}
 }
 
 func TestCollectedResponseLeavesTheAccount(t *testing.T) {
-	account := &connectionAccount{node: new(responseAccount)}
+	account := &connectionAccount{share: flow.NewAccount(flow.MaxClientBytes)}
 	account.trackBuffer(make(mem.SliceBuffer, minAccountedResponseBytes))
 	waitForEmptyAccount(t, func() int64 {
 		runtime.GC()
-		return account.node.unsentBytes.Load()
+		return account.share.GetHeldBytes()
 	})
 }
 
 func TestEveryUnaryResponseIsAccounted(t *testing.T) {
 	for method, permission := range permissions {
-		ctx := new(responseAccount).TagConn(t.Context(), nil)
-		account := getConnectionAccount(ctx)
+		ctx := (&responseAccount{flow.NewNodeMemory()}).TagConn(t.Context(), nil)
+		account := &getConnectionAccounts(ctx).unary
 		callMethod := func(value []byte) (any, error) {
 			return accountResponse(ctx, nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) {
 				return &cutlinev1.Row{Value: value}, nil
@@ -86,11 +87,11 @@ func TestEveryUnaryResponseIsAccounted(t *testing.T) {
 		value := make([]byte, minAccountedResponseBytes)
 		response, err := callMethod(value)
 		checkSuccess(t, err)
-		if size := account.unsentBytes.Load(); size < minAccountedResponseBytes {
+		if size := account.share.GetHeldBytes(); size < minAccountedResponseBytes {
 			t.Errorf("%s: %d bytes are accounted for a value of %d bytes", method, size, len(value))
 		}
 		runtime.KeepAlive(response)
-		account.addBytes(maxUnsentResponseBytes)
+		account.addBytes(flow.MaxClientBytes)
 		if _, err = callMethod(value); err == nil {
 			t.Errorf("%s: a full account accepted a value of %d bytes", method, len(value))
 		}
@@ -115,7 +116,7 @@ func TestResultsThatAwaitTheirHandlerAreBounded(t *testing.T) {
 	}})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	callCount := maxUnsentResponseBytes / len(largeValue)
+	callCount := flow.MaxClientBytes / len(largeValue)
 	failures := make(chan error, callCount)
 	for range callCount {
 		go func() {
@@ -130,10 +131,25 @@ func TestResultsThatAwaitTheirHandlerAreBounded(t *testing.T) {
 			releaseHandlers()
 			waitForEmptyAccount(t, func() int64 {
 				runtime.GC()
-				return f.GetUnsentBytes()
+				return f.memory.GetResponseBytes()
 			})
 			return
 		}
 	}
-	t.Fatalf("%d results of %d bytes are held, and %d bytes are accounted", callCount, len(largeValue), f.GetUnsentBytes())
+	t.Fatalf("%d results of %d bytes are held, and %d bytes are accounted", callCount, len(largeValue), f.memory.GetResponseBytes())
+}
+
+func TestShareOfConnectionFollowsFreeMemoryOfNode(t *testing.T) {
+	memory := flow.NewNodeMemory()
+	memory.SetLimits(2<<30, 1<<30)
+	ctx := (&responseAccount{memory}).TagConn(t.Context(), nil)
+	getConnectionAccounts(ctx).unary.addBytes(flow.MaxClientBytes / 4)
+	for dataBytes, isRefusalExpected := range map[int64]bool{0: false, 2 << 30: true} {
+		memory.Data.SetHeldBytes(dataBytes)
+		_, err := accountResponse(ctx, nil, &grpc.UnaryServerInfo{FullMethod: cutlinev1.Store_Get_FullMethodName},
+			func(context.Context, any) (any, error) { return &cutlinev1.Row{}, nil })
+		if (err != nil) != isRefusalExpected {
+			t.Errorf("a get beside %d bytes of data has the error %v", dataBytes, err)
+		}
+	}
 }

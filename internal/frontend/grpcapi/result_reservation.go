@@ -29,7 +29,7 @@ func newResultReservation(ctx context.Context, method string) (context.Context, 
 	if method != cutlinev1.Store_Get_FullMethodName && !isListMethod(method) {
 		return ctx, nil
 	}
-	reservation := &resultReservation{account: getConnectionAccount(ctx), method: method}
+	reservation := &resultReservation{account: &getConnectionAccounts(ctx).unary, method: method}
 	return context.WithValue(ctx, resultReservationKey{}, reservation), reservation
 }
 

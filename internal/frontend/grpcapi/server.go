@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 )
@@ -48,11 +49,8 @@ type Server struct {
 	// store is nil until the node belongs to a cluster and has started.
 	store atomic.Pointer[storeBackend]
 
-	requests  requestAccount
-	responses responseAccount
-	// These are separate, so that slow scans cause no refusal of a unary call or of a watch.
-	scanResponses, feedResponses streamResponseAccount
-	tenantQueries                tenantQuerySet
+	memory        *flow.NodeMemory
+	tenantQueries tenantQuerySet
 	// unaryMethods holds the full names of the unary methods. It is constant once the server is created.
 	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
@@ -69,12 +67,12 @@ type Server struct {
 
 // NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
 func NewServer(cluster ClusterBackend, coreCount int) *Server {
-	return NewGuardedServer(cluster, coreCount, nil)
+	return NewGuardedServer(cluster, coreCount, flow.NewNodeMemory(), nil)
 }
 
-// NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
-func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
-	s := &Server{guard: guard, health: health.NewServer(), unaryMethods: map[string]bool{}}
+// NewGuardedServer is NewServer with the accounts of a node, and with mutual TLS and access control unless guard is nil.
+func NewGuardedServer(cluster ClusterBackend, coreCount int, memory *flow.NodeMemory, guard *access.Guard) *Server {
+	s := &Server{guard: guard, memory: memory, health: health.NewServer(), unaryMethods: map[string]bool{}}
 	etcdOptions := []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.refuseEarlyEtcdCall), grpc.ChainStreamInterceptor(endUnreadEtcdWatch)}
 	s.grpcServer = grpc.NewServer(append(slices.Concat(etcdOptions, s.listClusterCheckOptions(), s.listGuardOptions()),
 		grpc.ForceServerCodecV2(accountingCodec{}),
@@ -82,9 +80,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.InTapHandle(s.openAccountedCall),
 		grpc.ReadBufferSize(0), // accountedConn has the buffer.
 		grpc.MaxHeaderListSize(maxMetadataBytes),
-		grpc.StatsHandler(&s.responses),
-		grpc.StatsHandler(&s.scanResponses),
-		grpc.StatsHandler(&s.feedResponses),
+		grpc.StatsHandler(&responseAccount{memory}),
 		grpc.UnaryInterceptor(accountResponse),       // It precedes the chained interceptors.
 		grpc.StreamInterceptor(s.interceptRowStream), // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(recordBackupCall, boundUnaryCall, s.gateUnaryCall),
@@ -114,7 +110,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
 	cutlinev1.RegisterDiagnosticsServer(registrar, &diagnosticsService{server: s})
-	etcdapi.Register(s.stopping, registrar, etcdBackend{s})
+	etcdapi.Register(s.stopping, registrar, etcdBackend{s}, memory)
 	healthv1.RegisterHealthServer(registrar, s.health)
 	registerReflection(s.grpcServer)
 	return s

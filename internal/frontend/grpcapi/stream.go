@@ -62,9 +62,3 @@ func (s *Server) startFrameSession(connection net.Conn, caller *access.Caller, d
 
 // GetShedCount is stream.Server.GetShedCount. It requires SetStore.
 func (s *Server) GetShedCount() uint64 { return s.store.Load().streams.GetShedCount() }
-
-// GetUnsentBytes returns the size of the unsent results of streams and of unary calls. It requires SetStore.
-func (s *Server) GetUnsentBytes() int64 {
-	return s.store.Load().streams.GetUnsentBytes() + s.responses.unsentBytes.Load() +
-		s.scanResponses.unsentBytes.Load() + s.feedResponses.unsentBytes.Load()
-}

@@ -1,12 +1,10 @@
 package grpcapi
 
 import (
-	"context"
 	"slices"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/stats"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
@@ -30,48 +28,15 @@ var (
 	}
 )
 
-// streamResponseAccount is a stats.Handler that gives each connection its streamAccounts for one limit of the node. It is also
-// the context key of those.
-type streamResponseAccount struct{ responseAccount }
-
-// streamAccounts are two shares of one limit. The unread feeds of a connection must not make the node refuse its watches.
-type streamAccounts struct{ watches, others connectionAccount }
-
-func (a *streamResponseAccount) getStreamAccount(ctx context.Context) *connectionAccount {
-	return &ctx.Value(a).(*streamAccounts).others
-}
-
-func (a *streamResponseAccount) getWatchAccount(ctx context.Context) *connectionAccount {
-	return &ctx.Value(a).(*streamAccounts).watches
-}
-
-// TagConn implements stats.Handler.
-func (a *streamResponseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, a, &streamAccounts{
-		watches: connectionAccount{node: &a.responseAccount}, others: connectionAccount{node: &a.responseAccount},
-	})
-}
-
-// HandleConn implements stats.Handler.
-func (a *streamResponseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
-	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
-		a.getStreamAccount(ctx).closeAccount()
-		a.getWatchAccount(ctx).closeAccount()
-	}
-}
-
-// HandleRPC implements stats.Handler.
-func (*streamResponseAccount) HandleRPC(context.Context, stats.RPCStats) {}
-
 // interceptRowStream must be the outermost stream interceptor, because its stream sends accountedResponse values.
 func (s *Server) interceptRowStream(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 	switch {
 	case slices.Contains(scanMethods, call.FullMethod):
-		stream = &accountedStream{ServerStream: stream, account: s.scanResponses.getStreamAccount(stream.Context())}
+		stream = &accountedStream{ServerStream: stream, account: &getConnectionAccounts(stream.Context()).scans}
 	case slices.Contains(watchMethods, call.FullMethod):
-		stream = &accountedStream{ServerStream: stream, account: s.feedResponses.getWatchAccount(stream.Context())}
+		stream = &accountedStream{ServerStream: stream, account: &getConnectionAccounts(stream.Context()).watches}
 	case call.FullMethod == cutlinev1.Feed_Changes_FullMethodName:
-		stream = &accountedStream{ServerStream: stream, account: s.feedResponses.getStreamAccount(stream.Context())}
+		stream = &accountedStream{ServerStream: stream, account: &getConnectionAccounts(stream.Context()).feeds}
 	}
 	return s.compressScans(service, stream, call, next)
 }
@@ -92,9 +57,9 @@ func (s *accountedStream) SendMsg(response any) error {
 	if encoded.Len() < minAccountedResponseBytes {
 		return s.ServerStream.SendMsg(accountedResponse(encoded))
 	}
-	if s.account.getExcessBytes() > 2*s.previousBytes {
+	if -s.account.share.GetFreeBytes() > 2*s.previousBytes {
 		encoded.Free()
-		return cutlinev1.NewUnreadStreamsError(s.account.getShareBytes())
+		return cutlinev1.NewUnreadStreamsError(s.account.share.GetLimitBytes())
 	}
 	s.previousBytes = 0
 	for index, buffer := range encoded {

@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func TestUnreadScansAreBounded(t *testing.T) {
@@ -26,21 +27,21 @@ func TestUnreadScansAreBounded(t *testing.T) {
 		// startScan returns nil once the node has queued the only page of a scan.
 		startScan := func(store cutlinev1.StoreClient) error {
 			backend.pages = []*replica.Page{{Rows: []*cutlinev1.Row{{Value: largeValue}}}}
-			accountedBytes := f.GetUnsentBytes()
+			accountedBytes := f.memory.GetResponseBytes()
 			scan, err := store.Scan(ctx, &cutlinev1.ScanRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}})
 			checkSuccess(t, err)
-			if _, _ = scan.Header(); store == f.StoreClient || f.GetUnsentBytes() == accountedBytes {
+			if _, _ = scan.Header(); store == f.StoreClient || f.memory.GetResponseBytes() == accountedBytes {
 				_, err = scan.Recv()
 			}
 			return err
 		}
 		store := cutlinev1.NewStoreClient(channel)
-		for scanCount := 0; err == nil && scanCount < maxUnsentResponseBytes/len(largeValue); scanCount++ {
+		for scanCount := 0; err == nil && scanCount < flow.MaxClientBytes/len(largeValue); scanCount++ {
 			err = startScan(store)
 		}
 		checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
-		if size := f.GetUnsentBytes(); size < maxUnsentResponseBytes/2 || size > maxUnsentResponseBytes {
-			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, maxUnsentResponseBytes)
+		if size := f.memory.GetResponseBytes(); size < flow.MaxClientBytes/2 || size > flow.MaxClientBytes {
+			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, flow.MaxClientBytes)
 		}
 		// Unary calls and other connections are unaffected.
 		_, err = store.List(ctx, &cutlinev1.ListRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}})
@@ -51,7 +52,7 @@ func TestUnreadScansAreBounded(t *testing.T) {
 		} else {
 			cancel()
 		}
-		waitForEmptyAccount(t, f.GetUnsentBytes)
+		waitForEmptyAccount(t, f.memory.GetResponseBytes)
 	}
 }
 
@@ -67,8 +68,8 @@ func (sendingStream) SendMsg(any) error { return nil }
 
 func TestUnreadScansRefuseNoWatchOfTheirConnection(t *testing.T) {
 	s := new(Server)
-	ctx := s.feedResponses.TagConn(s.scanResponses.TagConn(t.Context(), nil), nil)
-	s.scanResponses.getStreamAccount(ctx).addBytes(maxUnsentResponseBytes)
+	ctx := (&responseAccount{flow.NewNodeMemory()}).TagConn(t.Context(), nil)
+	getConnectionAccounts(ctx).scans.addBytes(flow.MaxClientBytes)
 	sendResponse := func(method string) error {
 		call, stream := &grpc.StreamServerInfo{FullMethod: method}, sendingStream{getContext: func() context.Context { return ctx }}
 		return s.interceptRowStream(nil, stream, call, func(_ any, accounted grpc.ServerStream) error {
@@ -83,14 +84,14 @@ func TestUnreadScansRefuseNoWatchOfTheirConnection(t *testing.T) {
 
 func TestUnreadFeedsRefuseNoWatchOfTheirConnection(t *testing.T) {
 	s := new(Server)
-	ctx := s.feedResponses.TagConn(t.Context(), nil)
+	ctx := (&responseAccount{flow.NewNodeMemory()}).TagConn(t.Context(), nil)
 	sendResponse := func(method string) error {
 		call, stream := &grpc.StreamServerInfo{FullMethod: method}, sendingStream{getContext: func() context.Context { return ctx }}
 		return s.interceptRowStream(nil, stream, call, func(_ any, accounted grpc.ServerStream) error {
 			return accounted.SendMsg(&cutlinev1.ChangesResponse{ResumeToken: largeValue})
 		})
 	}
-	s.feedResponses.getStreamAccount(ctx).addBytes(maxUnsentResponseBytes)
+	getConnectionAccounts(ctx).feeds.addBytes(flow.MaxClientBytes)
 	checkSuccess(t, sendResponse(cutlinev1.Feed_Watch_FullMethodName))
 	if err := sendResponse(cutlinev1.Feed_Changes_FullMethodName); !cutlinev1.FindError(err).IsUnreadStreams() {
 		t.Errorf("a feed beside unread feeds has the error %v", err)

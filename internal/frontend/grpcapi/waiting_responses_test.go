@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -98,7 +99,7 @@ func TestResponsesThatWaitForRateLimitAreBounded(t *testing.T) {
 					synctest.Wait()
 				}
 				heldBytes := int(waitingCount.Load()) * test.heldPageCount * cutlinev1.PageBytes
-				if heldBytes > access.MaxInputBytes/2 || heldBytes < access.MaxInputBytes/4 || refusedCount.Load() == 0 {
+				if heldBytes > flow.MaxClientBytes/2 || heldBytes < flow.MaxClientBytes/4 || refusedCount.Load() == 0 {
 					t.Errorf("%s: waiting streams hold %d bytes, and %d were refused", method, heldBytes, refusedCount.Load())
 				}
 				cancel()

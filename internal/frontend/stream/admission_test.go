@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/certificates"
@@ -63,14 +64,14 @@ func TestUnsentResultsOfAllSessionsAreBounded(t *testing.T) {
 		sessions = append(sessions, opened)
 		totalBytes += opened.responses.sizeBytes
 	}
-	if limit := maxNodeUnsentBytes + len(sessions)*accountStepBytes; totalBytes > limit {
+	if limit := flow.MaxClientBytes + len(sessions)*accountStepBytes; totalBytes > limit {
 		t.Fatalf("%d bytes are unsent; expected at most %d", totalBytes, limit)
 	}
 	for _, opened := range sessions {
 		opened.closeSession()
 	}
-	if f.server.GetUnsentBytes() != 0 {
-		t.Fatalf("%d bytes are accounted without a session", f.server.GetUnsentBytes())
+	if f.server.config.Memory.GetResponseBytes() != 0 {
+		t.Fatalf("%d bytes are accounted without a session", f.server.config.Memory.GetResponseBytes())
 	}
 }
 

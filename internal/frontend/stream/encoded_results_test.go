@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func TestSessionCopiesOnlyResultsThatItWouldNotReplace(t *testing.T) {
@@ -15,7 +16,7 @@ func TestSessionCopiesOnlyResultsThatItWouldNotReplace(t *testing.T) {
 		"full":     func(s *session) { s.responses.setSize(MaxUnsentBytes) },
 		"node full": func(s *session) {
 			s.responses.setSize(accountStepBytes)
-			s.responses.nodeBytes.Add(maxNodeUnsentBytes)
+			s.responses.account.AddBytes(flow.MaxClientBytes)
 		},
 	} {
 		f := newFixture(t)

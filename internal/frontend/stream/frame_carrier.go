@@ -38,7 +38,7 @@ type frameCarrier struct {
 // done runs on a loop once connection is closed.
 func (s *Server) ServeFrames(connection socket.Stream, caller *access.Caller, done func()) {
 	c := &frameCarrier{connection: connection, done: done}
-	c.input = frameInput{frameShare: s.frameInput.OpenShare(caller), excessShare: s.excessInput.OpenShare(caller)}
+	c.input = frameInput{frameShare: caller.OpenShare(s.config.Memory.FrameInput), excessShare: caller.OpenShare(s.config.Memory.ExcessInput)}
 	c.parser = frames.NewRequestParser(c.handleMessage)
 	number, initial := s.registerStream()
 	initial.Post(func() {

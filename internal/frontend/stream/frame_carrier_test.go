@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -70,18 +70,18 @@ func TestInputOfWaitingConnectionsIsBounded(t *testing.T) {
 		added := connection.handler.(*frameCarrier)
 		added.HandleInput(input)
 		carriers = append(carriers, added)
-		if isEnded = errors.Is(added.session.endError, errInputExceedsShare); len(carriers)*readBytes > 2*access.MaxInputBytes {
+		if isEnded = errors.Is(added.session.endError, errInputExceedsShare); len(carriers)*readBytes > 2*flow.MaxClientBytes {
 			t.Fatalf("%d connections hold %d bytes each", len(carriers), readBytes)
 		}
 	}
-	if len(carriers)*readBytes < access.MaxInputBytes {
+	if len(carriers)*readBytes < flow.MaxClientBytes {
 		t.Errorf("connection %d was ended although it could wait", len(carriers))
 	}
 	for _, opened := range carriers {
 		opened.closeConnection()
 	}
 	f.runTurn(heartbeatInterval)
-	if heldBytes := f.server.frameInput.GetHeldBytes() + f.server.excessInput.GetHeldBytes(); heldBytes != 0 {
+	if heldBytes := f.server.config.Memory.FrameInput.GetHeldBytes() + f.server.config.Memory.ExcessInput.GetHeldBytes(); heldBytes != 0 {
 		t.Errorf("the budgets hold %d bytes without a connection", heldBytes)
 	}
 }

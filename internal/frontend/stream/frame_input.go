@@ -2,7 +2,7 @@ package stream
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 // inputUnitBytes is the unit to which unparsed input is rounded down, so that ordinary reads take no lock.
@@ -10,13 +10,13 @@ const inputUnitBytes = 64 << 10
 
 // errInputExceedsShare is no refusal, for the reason of errStopping.
 var errInputExceedsShare = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	"the incomplete frames of this client exceed its share of %d bytes; send large requests on fewer connections", access.MaxInputBytes)
+	"the incomplete frames of this client exceed its share of %d bytes; send large requests on fewer connections", flow.MaxClientBytes)
 
 // frameInput accounts for the unparsed input of one connection. The first frame reserves its whole announced length, so it
 // can always complete. A connection that waits for that reservation holds none of frameShare, which excludes a deadlock.
 type frameInput struct {
 	// excessShare holds the input outside a reserved frame, which is about one read.
-	frameShare, excessShare *access.InputShare
+	frameShare, excessShare *flow.Account
 	frameBytes, excessBytes int
 	// awaitedBytes is the size of the first frame while its reservation is refused, and otherwise 0.
 	awaitedBytes int

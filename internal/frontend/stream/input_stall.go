@@ -38,7 +38,7 @@ func (c *frameCarrier) checkInputStall() {
 		return
 	}
 	previous := c.stall
-	c.stall.refusalCount = c.session.loop.server.frameInput.GetRefusalCount()
+	c.stall.refusalCount = c.session.loop.server.config.Memory.FrameInput.GetRefusalCount()
 	c.stall.undeliveredBytes = socket.GetUndeliveredBytes(c.connection)
 	c.stall.duration += inputStallCheckInterval
 	// A client cannot send while the connection is not read. It then stalls only if it receives no output either.

@@ -77,7 +77,7 @@ func (c *frameCarrier) moveToAssignedLoop() {
 	relay := &resultRelay{target: c.assigned}
 	// The closed session must release neither the responses nor the pending operations of the principal.
 	previous.streamState = streamState{
-		responses: responseQueue{nodeBytes: state.responses.nodeBytes},
+		responses: responseQueue{account: state.responses.account},
 		spacing:   responseSpacing{timer: state.spacing.timer},
 	}
 	previous.relay = relay

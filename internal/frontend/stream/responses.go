@@ -3,9 +3,9 @@ package stream
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -15,9 +15,6 @@ const (
 	// MaxUnsentBytes bounds the results that a session holds, because one request can read 4 GiB.
 	// Beyond it, rows are replaced by refusals.
 	MaxUnsentBytes = 32 << 20
-	// Beyond maxNodeUnsentBytes in all sessions together, those that have unsent results get refusals instead
-	// of further rows. The limit of each session alone would let many slow clients exhaust the memory.
-	maxNodeUnsentBytes = 8 * MaxUnsentBytes
 	// Sessions count in steps of accountStepBytes, so that ordinary ones share no counter.
 	accountStepBytes = 1 << 20
 )
@@ -52,9 +49,10 @@ type responseQueue struct {
 	queued []*response
 	// resultCount and sizeBytes describe the results in queued.
 	resultCount, sizeBytes int
-	// accountedBytes is this queue's share of nodeBytes.
+	// accountedBytes is this queue's part of account, which all sessions of the node share. While account is full, those with
+	// such a part get refusals instead of further rows.
 	accountedBytes int
-	nodeBytes      *atomic.Int64
+	account        *flow.Account
 }
 
 func (q *responseQueue) hasFullBatch() bool { return q.sizeBytes >= frames.FullBatchBytes }
@@ -64,7 +62,7 @@ func (q *responseQueue) isNearLimit() bool {
 }
 
 func (q *responseQueue) isNodeFull() bool {
-	return q.accountedBytes > 0 && q.nodeBytes.Load() >= maxNodeUnsentBytes
+	return q.accountedBytes > 0 && q.account.GetFreeBytes() <= 0
 }
 
 // appendResult does not retain result.
@@ -76,7 +74,7 @@ func (q *responseQueue) appendResult(result *cutlinev1.Result, isWrite bool) {
 		result = ShrinkResult(result, isWrite, MaxUnsentBytes)
 	}
 	if q.isNodeFull() {
-		result = ShrinkResult(result, isWrite, maxNodeUnsentBytes)
+		result = ShrinkResult(result, isWrite, int(q.account.GetLimitBytes()))
 	}
 	last := q.openResponse()
 	q.extendResponse(last, cutlinev1.AppendResult(last.frame, result))
@@ -122,7 +120,7 @@ func (q *responseQueue) setSize(sizeBytes int) {
 	q.sizeBytes = sizeBytes
 	roundedBytes := sizeBytes &^ (accountStepBytes - 1)
 	if roundedBytes != q.accountedBytes {
-		q.nodeBytes.Add(int64(roundedBytes - q.accountedBytes))
+		q.account.AddBytes(int64(roundedBytes - q.accountedBytes))
 		q.accountedBytes = roundedBytes
 	}
 }

@@ -10,12 +10,13 @@
 package stream
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	CheckRestoreAccess func(attempt string) *cutlinev1.Error
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
+	// Memory bounds unparsed input and unsent results; nil selects new accounts.
+	Memory *flow.NodeMemory
 }
 
 // Server holds the sessions of one node.
@@ -66,10 +69,6 @@ type Server struct {
 	// openedCount numbers the streams.
 	openedCount atomic.Uint32
 	shedCount   atomic.Uint64
-	// unsentBytes is the sum of responseQueue.accountedBytes over all sessions.
-	unsentBytes atomic.Int64
-	// frameInput and excessInput bound the unparsed input of all frameCarriers; see the type frameInput.
-	frameInput, excessInput access.InputBudget
 
 	// assignmentMutex guards clientLoop.assignedCount.
 	assignmentMutex sync.Mutex
@@ -77,6 +76,7 @@ type Server struct {
 
 // NewServer returns a Server without sessions.
 func NewServer(config Config) *Server {
+	config.Memory = cmp.Or(config.Memory, flow.NewNodeMemory())
 	s := &Server{config: config}
 	s.sessions.measuredAt = config.GetElapsed()
 	for _, loop := range config.Loops {
@@ -90,7 +90,7 @@ func NewServer(config Config) *Server {
 func (s *Server) SetOverflowCount(loopCount int) { s.primaryLoops = s.loops[:len(s.loops)-loopCount] }
 
 // NewGatewayServer returns a Server whose operations backend executes on loops.
-func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapsed func() time.Duration) *Server {
+func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, memory *flow.NodeMemory, getElapsed func() time.Duration) *Server {
 	return NewServer(Config{
 		Loops:       loops,
 		GetFrontEnd: func(loop executor.Loop) FrontEnd { return backend.GetFrontEnd(loop) },
@@ -98,6 +98,7 @@ func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapse
 		ClusterID:   backend.GetClusterID(),
 		Region:      backend.GetRegion(),
 		GetElapsed:  getElapsed,
+		Memory:      memory,
 
 		CheckRestoreAccess: backend.CheckRestoreAccess,
 	})
@@ -131,9 +132,6 @@ func (s *Server) announceState() {
 
 // GetShedCount returns the number of operations that were refused as overloaded before routing.
 func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
-
-// GetUnsentBytes returns the size of the results that wait for their clients, rounded down for each session.
-func (s *Server) GetUnsentBytes() int64 { return s.unsentBytes.Load() }
 
 // registerStream returns the number of a new stream, and the loop on which it starts.
 func (s *Server) registerStream() (number uint16, initial *clientLoop) {

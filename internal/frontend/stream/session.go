@@ -94,7 +94,7 @@ func (l *clientLoop) openSession(source carrier, caller *access.Caller, number u
 // resumeSession is openSession for a stream that has state.
 func (l *clientLoop) resumeSession(source carrier, caller *access.Caller, number uint16, state streamState) *session {
 	s := &session{loop: l, carrier: source, caller: caller, number: number, streamState: state}
-	s.responses.nodeBytes = &l.server.unsentBytes
+	s.responses.account = l.server.config.Memory.FrameResponses
 	s.heartbeatTimer = l.NewTimer(s.requestResponse)
 	s.spacing.timer = l.NewTimer(func() { l.markChanged(s) })
 	if caller != nil {

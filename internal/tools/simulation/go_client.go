@@ -116,7 +116,7 @@ func (n *Node) GetStreamServer() *stream.Server {
 		return nil
 	}
 	if n.streams == nil {
-		n.streams = stream.NewGatewayServer(running.Gateway, running.Loops.Client, n.cluster.Scheduler.GetTime)
+		n.streams = stream.NewGatewayServer(running.Gateway, running.Loops.Client, running.Memory, n.cluster.Scheduler.GetTime)
 	}
 	return n.streams
 }
