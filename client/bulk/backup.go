@@ -96,6 +96,9 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	for index := range parts {
 		parts[index].addToManifest(manifest)
 	}
+	if err == nil && parents != nil {
+		err = checkParentRows(parts, parents[0])
+	}
 	if err == nil {
 		manifest.checkUnnamedRows(parts)
 		err = fetchLeases(ctx, store, parts, manifest)

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/cell/namespace"
@@ -31,6 +29,8 @@ type backupPart struct {
 	// parent is at its first row above the last one of the snapshot, if hasParentRow is set.
 	parent       *chainReader
 	hasParentRow bool
+	// parentRows covers the rows that parent has returned.
+	parentRows rowDigest
 	// content is that of pending, the file that is being filled. It is written at maxContentBytes.
 	content         []byte
 	pending         File
@@ -38,8 +38,7 @@ type backupPart struct {
 
 	// These are the part's shares of the fields of the manifest.
 	files           []File
-	rowCount        int64
-	digest          uint64
+	rows            rowDigest
 	highestRevision int64
 	// leaseKeys holds one key of each lease.
 	leaseKeys map[client.LeaseID]string
@@ -65,7 +64,7 @@ func (p *backupPart) copyRows(parent *chainReader, scanRows func(visit func(*cut
 	}
 	p.leaseKeys = map[client.LeaseID]string{}
 	p.parent = parent
-	p.hasParentRow = parent.readRow()
+	p.readParentRow()
 	var addErr error
 	err := scanRows(func(row *cutlinev1.Row) bool {
 		addErr = p.addRow(row)
@@ -74,11 +73,17 @@ func (p *backupPart) copyRows(parent *chainReader, scanRows func(visit func(*cut
 	if err := cmp.Or(addErr, err); err != nil {
 		return err
 	}
-	p.finishedCount.Add(p.rowCount % progressRowCount)
+	p.finishedCount.Add(p.rows.rowCount % progressRowCount)
 	if err := p.addDeletions(nil); err != nil {
 		return err
 	}
 	return p.writeFile()
+}
+
+func (p *backupPart) readParentRow() {
+	if p.hasParentRow = p.parent.readRow(); p.hasParentRow {
+		p.parentRows.addRow(p.parent.encodedRow)
+	}
 }
 
 // addRow takes the next row of the snapshot.
@@ -95,7 +100,7 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 	startOffset := len(p.content)
 	p.content = cutlinev1.AppendRestoredRow(p.content, row)
 	encodedRow := p.content[startOffset:]
-	p.digest += xxh3.Hash(encodedRow)
+	p.rows.addRow(encodedRow)
 	p.highestRevision = max(p.highestRevision, row.Revision)
 	if row.Lease != 0 {
 		p.leaseKeys[client.LeaseID(row.Lease)] = string(row.Key)
@@ -107,13 +112,12 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 			p.loadingPrefixes = append(p.loadingPrefixes, prefix)
 		}
 	}
-	p.rowCount++
-	if p.rowCount%progressRowCount == 0 {
+	if p.rows.rowCount%progressRowCount == 0 {
 		p.finishedCount.Add(progressRowCount)
 	}
 	if p.hasParentRow && bytes.Equal(p.parent.key, row.Key) {
 		isUnchanged := bytes.Equal(p.parent.encodedRow, encodedRow)
-		p.hasParentRow = p.parent.readRow()
+		p.readParentRow()
 		if isUnchanged {
 			p.content = p.content[:startOffset]
 			return nil
@@ -129,7 +133,7 @@ func (p *backupPart) addDeletions(end []byte) error {
 		if err := p.finishRow(p.parent.key); err != nil {
 			return err
 		}
-		p.hasParentRow = p.parent.readRow()
+		p.readParentRow()
 	}
 	return p.parent.err
 }
@@ -167,7 +171,16 @@ func (p *backupPart) writeFile() error {
 
 func (p *backupPart) addToManifest(manifest *Manifest) {
 	manifest.Files = append(manifest.Files, p.files...)
-	manifest.RowCount += p.rowCount
-	manifest.Digest += p.digest
+	manifest.RowCount += p.rows.rowCount
+	manifest.Digest += p.rows.sum
 	manifest.HighestRevision = max(manifest.HighestRevision, p.highestRevision)
+}
+
+// checkParentRows requires that parts, which have read all rows of parent, have found the digest of its manifest.
+func checkParentRows(parts []backupPart, parent *Manifest) error {
+	var total rowDigestTotal
+	for index := range parts {
+		total.addPart(parts[index].parentRows)
+	}
+	return total.checkManifest(parent)
 }

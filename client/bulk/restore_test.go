@@ -32,12 +32,13 @@ func writeBackup(t *testing.T, editManifest func(*Manifest), fileKeys ...string)
 	for _, keys := range fileKeys {
 		for _, key := range []byte(keys) {
 			part.content = append(part.content, encodeRun(string(key))...)
+			part.rows.addRow(encodeRun(string(key)))
 			requireNoError(t, part.finishRow([]byte{key}))
 		}
 		requireNoError(t, part.writeFile())
 	}
-	manifest := &Manifest{FormatVersion: backupFormatVersion, Cut: 1, HighestRevision: 5, Files: part.files}
-	manifest.RowCount, _ = manifest.MeasureFiles()
+	manifest := &Manifest{FormatVersion: backupFormatVersion, Cut: 1, HighestRevision: 5}
+	part.addToManifest(manifest)
 	editManifest(manifest)
 	requireNoError(t, writeManifest(part.directory, manifest))
 	return part.directory

@@ -7,15 +7,14 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
 
-// VerifyBackup checks the manifest and every file of the backup in directory, and of the backups on which it
-// is based.
+// VerifyBackup checks the manifest and every file of the backup in directory and of the backups on which it
+// is based, and the digest of the rows that they give together.
 func VerifyBackup(ctx context.Context, directory string, reportProgress ProgressFunc) (*Manifest, error) {
 	backups, err := readChain(directory)
 	if err != nil {
@@ -32,6 +31,8 @@ type chainCheck struct {
 	sample  keySample
 	// selectedCount is the number of rows of keys in the snapshot.
 	selectedCount atomic.Int64
+	// storedRows sums the rows of all files. Only for a full backup are those the rows of the snapshot.
+	storedRows rowDigestTotal
 }
 
 func (c *chainCheck) checkChain(ctx context.Context, reportProgress ProgressFunc) error {
@@ -48,7 +49,7 @@ func (c *chainCheck) checkChain(ctx context.Context, reportProgress ProgressFunc
 		}
 	}
 	if len(c.backups) == 1 {
-		return nil
+		return c.storedRows.checkManifest(c.backups[0])
 	}
 	return c.checkSnapshot(ctx)
 }
@@ -73,6 +74,10 @@ func (c *chainCheck) checkBackup(ctx context.Context, manifest *Manifest, checke
 	for _, file := range manifest.Files {
 		if bytes.Compare(file.FirstKey, previousKey) <= 0 {
 			return newInvalidError("backup %s is damaged: %s is out of order", manifest.directory, file.Name)
+		}
+		if keys := manifest.getRange(); !keys.Contains(string(file.FirstKey)) || !keys.Contains(string(file.LastKey)) {
+			return newInvalidError("backup %s is damaged: %s has keys outside the range from %q to %q",
+				manifest.directory, file.Name, keys.Start, keys.End)
 		}
 		previousKey = file.LastKey
 	}
@@ -112,9 +117,11 @@ func (c *chainCheck) checkFile(manifest *Manifest, file *File) error {
 func (c *chainCheck) checkRows(content []byte, highestRevision int64) (found File, _ error) {
 	var sampler rowSampler
 	var selectedCount int64
-	rows := cutlinev1.NewRowReader(content)
-	for ; rows.ReadRow(); found.RowCount++ {
-		row := &rows.Row
+	var digest rowDigest
+	cursor := runCursor{rows: cutlinev1.NewRowReader(content)}
+	for ; cursor.readRow(); found.RowCount++ {
+		row := &cursor.rows.Row
+		digest.addRow(cursor.encodedRow)
 		if err := cutlinev1.ValidateRow(row.Key, row.Value); err != nil {
 			return found, fmt.Errorf("row %d: %w", found.RowCount, err)
 		}
@@ -135,29 +142,28 @@ func (c *chainCheck) checkRows(content []byte, highestRevision int64) (found Fil
 	found.LastKey = bytes.Clone(found.LastKey)
 	c.sample.addKeys(sampler.keys)
 	c.selectedCount.Add(selectedCount)
-	return found, rows.Err()
+	c.storedRows.addPart(digest)
+	return found, cursor.rows.Err()
 }
 
 // checkSnapshot requires that the backups together give the rows that the newest one has read from its cluster.
 func (c *chainCheck) checkSnapshot(ctx context.Context) error {
 	newest := c.backups[0]
-	var totalCount atomic.Int64
-	var totalDigest atomic.Uint64
+	var total rowDigestTotal
 	c.selectedCount.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, part := range c.backups.divideRange(newest.getRange()) {
 		group.Go(func() error {
-			var rowCount, selectedCount int64
-			var digest uint64
+			var selectedCount int64
+			var digest rowDigest
 			rows := c.backups.newReader(part)
-			for ; rows.readRow() && ctx.Err() == nil; rowCount++ {
-				digest += xxh3.Hash(rows.encodedRow)
+			for rows.readRow() && ctx.Err() == nil {
+				digest.addRow(rows.encodedRow)
 				if c.keys.Contains(string(rows.key)) {
 					selectedCount++
 				}
 			}
-			totalCount.Add(rowCount)
-			totalDigest.Add(digest)
+			total.addPart(digest)
 			c.selectedCount.Add(selectedCount)
 			return cmp.Or(rows.err, ctx.Err())
 		})
@@ -165,9 +171,5 @@ func (c *chainCheck) checkSnapshot(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if totalCount.Load() != newest.RowCount || totalDigest.Load() != newest.Digest {
-		return newInvalidError("backup %s is damaged: its chain has %d rows with digest %d; expected %d and %d",
-			newest.directory, totalCount.Load(), totalDigest.Load(), newest.RowCount, newest.Digest)
-	}
-	return nil
+	return total.checkManifest(newest)
 }
