@@ -210,7 +210,8 @@ func (c *Client) History(ctx context.Context, key string, options ...ReadOption)
 				},
 				handleResponse: func(response *cutlinev1.HistoryResponse) (isProgress, isLast bool) {
 					for _, change := range c.appendChanges(nil, response.Changes, 0) {
-						if request.AfterRevision = change.Revision; !yield(change, nil) {
+						request.AfterRevision, request.KeyExisted = change.Revision, new(!change.Deleted)
+						if !yield(change, nil) {
 							return true, true
 						}
 					}

@@ -9,6 +9,6 @@
 **Fix.** If a key is absent or recreated at the next retained position, the history has a delete with version 0, at a revision where it was absent.
 The same holds if the floor passes a reader between two pages.
 
-**Cost and limits.** A reader that resumes at a collected position gets that marker whenever the key is absent, since its last version is unknown.
+**Cost and limits.** A reader that resumes at a collected position must [state whether the key existed](history-shows-delete-of-key-that-never-existed.md).
 
 **Tests.** `TestKeyVersionsShowCollectedDeletes`, `TestWindowsAgainstModel`.

@@ -807,7 +807,12 @@ type HistoryRequest struct {
 	// Omits the versions through this revision. To resume, pass the last one received.
 	AfterRevision int64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	// The name of the node whose replica must answer.
-	Replica       string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Whether the key existed at after_revision. To resume, pass true after a put, and
+	// false after a delete. If it is absent and the state at after_revision has been
+	// collected, the call fails with ERROR_CODE_EXPIRED where it cannot tell whether the
+	// key was deleted since.
+	KeyExisted    *bool `protobuf:"varint,4,opt,name=key_existed,json=keyExisted,proto3,oneof" json:"key_existed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +866,13 @@ func (x *HistoryRequest) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *HistoryRequest) GetKeyExisted() bool {
+	if x != nil && x.KeyExisted != nil {
+		return *x.KeyExisted
+	}
+	return false
 }
 
 type HistoryResponse struct {
@@ -996,11 +1008,14 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\frate_limited\x18\x02 \x01(\bR\vrateLimited\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x03 \x01(\bR\n" +
-	"backlogged\"c\n" +
+	"backlogged\"\x99\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x03R\rafterRevision\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\tR\areplica\"[\n" +
+	"\areplica\x18\x03 \x01(\tR\areplica\x12$\n" +
+	"\vkey_existed\x18\x04 \x01(\bH\x00R\n" +
+	"keyExisted\x88\x01\x01B\x0e\n" +
+	"\f_key_existed\"[\n" +
 	"\x0fHistoryResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.cutline.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete2\xd4\x01\n" +
@@ -1074,6 +1089,7 @@ func file_cutline_v1_feed_proto_init() {
 	file_cutline_v1_cutline_proto_init()
 	file_cutline_v1_feed_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cutline_v1_feed_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cutline_v1_feed_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

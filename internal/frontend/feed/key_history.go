@@ -18,8 +18,31 @@ type KeyHistory struct {
 	route   gateway.ChangeRoute
 	// lastRevision is that of a linearizable read at the start.
 	lastRevision int64
-	// mayBeLive is set if the last change that the reader has received may be a put.
-	mayBeLive bool
+	// state is that of the key after the last change that the reader has received.
+	state keyState
+}
+
+// keyState is what a KeyHistory knows about the existence of its key.
+type keyState int
+
+const (
+	keyAbsent keyState = iota
+	keyLive
+	// keyUnknown lasts until the first change of a request that has after_revision, but no key_existed.
+	keyUnknown
+)
+
+func getInitialState(request *cutlinev1.HistoryRequest) keyState {
+	switch {
+	case request.AfterRevision == 0:
+		return keyAbsent
+	case request.KeyExisted == nil:
+		return keyUnknown
+	case *request.KeyExisted:
+		return keyLive
+	default:
+		return keyAbsent
+	}
 }
 
 // OpenHistory passes the reader of request to done, on any goroutine and possibly inline.
@@ -40,7 +63,7 @@ func (h *Hub) OpenHistory(request *cutlinev1.HistoryRequest, done func(*KeyHisto
 		query := history.ChangeQuery{Range: keyspace.NewKeyRange(request.Key), After: request.AfterRevision, MaxBytes: h.config.PageBytes}
 		done(&KeyHistory{
 			hub: h, request: replica.ChangeRequest{ChangeQuery: query, IsKeyHistory: true},
-			route: gateway.ChangeRoute{Replica: request.Replica}, lastRevision: current.Revision, mayBeLive: request.AfterRevision > 0,
+			route: gateway.ChangeRoute{Replica: request.Replica}, lastRevision: current.Revision, state: getInitialState(request),
 		}, nil)
 	})
 }
@@ -61,9 +84,12 @@ func (k *KeyHistory) readPage(deadline time.Duration, done func(*cutlinev1.Histo
 		if err == nil {
 			response.Changes, err = k.hub.decodeChanges(nil, &page, false)
 		}
+		if err == nil {
+			response.Changes, err = k.resolveCollectedDeletes(response.Changes)
+		}
 		switch k.route.RecordOutcome(err == nil); {
 		case err == nil:
-			k.request.After, response.Changes = page.Position, k.omitAssumedDeletes(response.Changes)
+			k.request.After = page.Position
 			done(response, nil)
 		case isFinal(err):
 			done(nil, err)
@@ -75,14 +101,29 @@ func (k *KeyHistory) readPage(deadline time.Duration, done func(*cutlinev1.Histo
 	})
 }
 
-// omitAssumedDeletes removes each collected delete that follows no put from changes, the next ones of the reader. A replica
-// assumes such a put if it no longer has the position at which the previous page has ended.
-func (k *KeyHistory) omitAssumedDeletes(changes []*cutlinev1.Change) []*cutlinev1.Change {
+// resolveCollectedDeletes returns changes, the next ones of the reader, without the collected deletes that follow no put.
+// A replica assumes such a delete if it no longer has the state at the start of the page; see history.View.ReadKeyVersions.
+// If the reader does not know that state either, the delete may or may not have happened, and the error is EXPIRED.
+func (k *KeyHistory) resolveCollectedDeletes(changes []*cutlinev1.Change) ([]*cutlinev1.Change, error) {
 	kept := changes[:0]
 	for _, change := range changes {
-		if k.mayBeLive || !change.Deleted || change.Version != 0 {
-			kept, k.mayBeLive = append(kept, change), !change.Deleted
+		if isCollected := change.Deleted && change.Version == 0; isCollected {
+			isAssumed := change.CreateRevision == 0
+			if k.state == keyAbsent {
+				continue
+			} else if k.state == keyUnknown && isAssumed {
+				return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+					"whether key %q existed at revision %d is no longer retained; set key_existed, or omit after_revision",
+					k.request.Range.Start, k.request.After)
+			}
+			// Only some replicas still have the deleted row, and all must give the same answer.
+			change.CreateRevision = 0
+		}
+		kept = append(kept, change)
+		k.state = keyLive
+		if change.Deleted {
+			k.state = keyAbsent
 		}
 	}
-	return kept
+	return kept, nil
 }

@@ -16,7 +16,10 @@ var ErrRetentionOutdated = errors.New("the node has not received the current pin
 // ReadKeyVersions is ReadChanges for a query of one key, but omits what is no longer
 // retained. Of the versions through floor it returns those that are live at floor or at
 // one of the sorted pinned positions. A delete between two such positions becomes a tombstone
-// with Version 0, whose Revision is an upper bound.
+// with Version 0, whose Revision is an upper bound, and whose CreateRevision is that of the deleted row.
+//
+// If the state at query.After has been collected, the key may or may not have existed there. The page can then start
+// with an assumed tombstone, whose CreateRevision is 0. It is a delete only for a reader that knows that the key existed.
 func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
 	files, err := v.getLayout()
 	if err != nil {
@@ -75,6 +78,10 @@ func (v *View) readRetainedVersions(query ChangeQuery, positions []int64) (Chang
 			continue
 		}
 		live, err := v.readLiveRecord(query.Range, position)
+		tombstone := record.Record{Deleted: true, Revision: position}
+		if previous != nil {
+			tombstone.CreateRevision = previous.CreateRevision
+		}
 		switch {
 		case errors.Is(err, ErrExpired):
 			// The pin was deleted.
@@ -83,13 +90,15 @@ func (v *View) readRetainedVersions(query ChangeQuery, positions []int64) (Chang
 			return ChangePage{}, err
 		case live != nil:
 			if mayBeLive && live.CreateRevision > page.Position {
-				appendVersion(&record.Record{Deleted: true, Revision: live.CreateRevision - 1})
+				tombstone.Revision = live.CreateRevision - 1
+				appendVersion(&tombstone)
 			}
 			appendVersion(live)
 		case mayBeLive:
-			appendVersion(&record.Record{Deleted: true, Revision: position})
+			appendVersion(&tombstone)
 		}
-		page.Position, mayBeLive = position, live != nil
+		page.Position = position
+		previous, mayBeLive = live, live != nil
 	}
 	return page, nil
 }

@@ -94,3 +94,28 @@ func TestKeyVersionsShowCollectedDeletes(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyProvenTombstoneHasCreateRevision(t *testing.T) {
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 1})
+	const interval = 100 * second
+	for _, value := range []string{"1", "", "", ""} {
+		h.revision += interval
+		if h.revision < 3*interval {
+			h.appendVersion("key", value)
+		}
+		h.writeKey("other", "value")
+		h.flushHistory()
+	}
+	pinned := []int64{interval + 9}
+	h.runMaintenance(h.revision, pinned...)
+	view := h.history.NewView()
+	defer view.Release()
+	for after, isProven := range map[int64]bool{interval: true, pinned[0]: true, 2*interval + 9: false} {
+		query := ChangeQuery{Range: keyspace.NewKeyRange([]byte("key")), After: after, MaxBytes: 1 << 20}
+		versions, err := listKeyVersions(view, query, h.revision, pinned, h.revision)
+		requireSuccess(t, err)
+		if len(versions) != 1 || !versions[0].Deleted || (versions[0].CreateRevision != 0) != isProven {
+			t.Errorf("the versions after %d are %+v; expected one tombstone with isProven %t", after, versions, isProven)
+		}
+	}
+}

@@ -171,7 +171,7 @@ func (r *FeedReader) openStream(running *node.Node, respond func(feedStream, err
 		request := &cutlinev1.HistoryRequest{Key: keys.Start, Replica: record.Replica}
 		for _, batch := range record.Batches {
 			for _, change := range batch.Changes {
-				request.AfterRevision = change.Revision
+				request.AfterRevision, request.KeyExisted = change.Revision, new(!change.Deleted)
 			}
 		}
 		running.Feeds.OpenHistory(request, func(versions *feed.KeyHistory, err error) {
