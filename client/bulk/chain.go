@@ -15,6 +15,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/platform/localpath"
 )
 
 // maxChainLength bounds the files that a reader of a chain holds, and its comparisons for each row.
@@ -72,6 +73,9 @@ func (c chain) describeParent(directory string) (*Parent, error) {
 func resolvePath(path string) (string, error) {
 	if path == "" {
 		return "", errors.New("the path of the backup directory is empty")
+	}
+	if err := localpath.RejectURL(path); err != nil {
+		return "", err
 	}
 	parent, name := filepath.Split(strings.TrimRight(path, string(filepath.Separator)))
 	path, err := filepath.EvalSymlinks(path)

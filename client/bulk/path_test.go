@@ -1,9 +1,13 @@
 package bulk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/muralto/cutline/client"
 )
 
 func TestPathIsResolvedAsByTheFileSystem(t *testing.T) {
@@ -22,4 +26,20 @@ func TestPathIsResolvedAsByTheFileSystem(t *testing.T) {
 			t.Errorf("path %q resolves to %q, error %v; expected %q", path, actual, err, root+expected)
 		}
 	}
+}
+
+func TestBackupDirectoryIsNoURL(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const url = "s3://bucket/nightly"
+	_, backupErr := Backup(t.Context(), nil, url, BackupOptions{})
+	_, parentErr := Backup(t.Context(), nil, "child", BackupOptions{ParentDirectory: url})
+	_, restoreErr := Restore(t.Context(), nil, url, RestoreOptions{})
+	for _, err := range []error{backupErr, parentErr, restoreErr} {
+		if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "is a URL") {
+			t.Errorf("the error is %v; expected one that names the URL", err)
+		}
+	}
+	// An earlier release has written its backups to such directories.
+	_, err := resolvePath("./" + url)
+	requireNoError(t, err)
 }

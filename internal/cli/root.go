@@ -164,6 +164,9 @@ func (o *globalOptions) wrapCommand(command *cobra.Command) {
 		if err := o.resolveFlags(command); err != nil {
 			return err
 		}
+		if err := checkPaths(command, arguments); err != nil {
+			return err
+		}
 		o.hasStarted = true
 		return run(command, arguments)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/pflag"
+
+	"github.com/muralto/cutline/internal/platform/localpath"
 )
 
 const (
@@ -54,6 +56,9 @@ func findSetting(flags *pflag.FlagSet, name string) *pflag.Flag {
 }
 
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
+	if err := localpath.RejectURL(path); err != nil {
+		return err
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err

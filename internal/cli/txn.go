@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/platform/localpath"
 )
 
 func newTxnCommand(options *globalOptions) *cobra.Command {
@@ -163,6 +164,9 @@ func (p *txnParser) readFile() []byte {
 	path := p.readArgument("FILE")
 	if path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0" {
 		path = "-"
+	}
+	if err := localpath.RejectURL(path); err != nil {
+		p.recordError("FILE of clause %q: %v", p.clauseName, err)
 	}
 	if _, isRead := p.valuesByPath[path]; !isRead && p.err == nil {
 		p.valuesByPath[path], p.err = readValueFile(path, p.stdin)
