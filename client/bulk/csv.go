@@ -27,8 +27,9 @@ const (
 
 // csvFormat reads the rows below a header. The header decides the dialect.
 type csvFormat struct {
-	delimiter rune
-	padding   Padding
+	delimiter   rune
+	padding     Padding
+	dropsExpiry bool
 	// isPadded is set if the header has spaces around a name.
 	isPadded bool
 	// header holds the trimmed names in lower case, and ends with the last column that has one.
@@ -63,7 +64,7 @@ func (*csvFormat) findRowsEnd(text []byte) int {
 
 func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error) {
 	reader := f.newReader(text, f.padding == PaddingTrim)
-	var fields rowFields
+	fields := rowFields{dropsExpiry: f.dropsExpiry}
 	for {
 		startOffset := reader.InputOffset()
 		record, err := reader.Read()
@@ -142,7 +143,7 @@ func (f *csvFormat) addRecord(record []string, source []byte, fields *rowFields,
 		if column < 0 {
 			continue
 		}
-		if f.isPadded && f.padding == PaddingDefault && field != typeField && hasPadding(record[column]) {
+		if f.isPadded && f.padding == PaddingDefault && !isMetadataField(field) && hasPadding(record[column]) {
 			return fmt.Errorf("the %s %.40q has spaces around it, like a name in the header; "+
 				"give --padding keep to store them, or --padding trim to remove them", fieldNames[field], record[column])
 		}

@@ -71,7 +71,7 @@ func parseCSVHeader(text []byte, delimiter rune) (_ *csvFormat, headerBytes int,
 		if field < 0 {
 			continue
 		}
-		if format.columns[field] >= 0 && field != typeField {
+		if format.columns[field] >= 0 && !isMetadataField(field) {
 			return nil, 0, fmt.Errorf("the header has two columns named %q", name)
 		}
 		format.columns[field] = column

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +43,8 @@ type ImportOptions struct {
 	Padding Padding
 	// HeaderLine, unless it is 0, is the line of the CSV header, from 1 on. The lines above it are skipped unchecked.
 	HeaderLine uint
+	// DropExpiry stores the rows that have a TTL or a lease as permanent keys. Otherwise such a row is an error.
+	DropExpiry bool
 	// CheckOnly ends Import after the check, without using its client.
 	CheckOnly bool
 }
@@ -55,7 +56,8 @@ type ImportOptions struct {
 // of a group share a batch.
 //
 // A row has the fields key and value, or key_base64 and value_base64 in their place. Other
-// fields are ignored. A CSV file names them in a header. A delete from a feed is an error. See also ErrOmittedRows.
+// fields are ignored. A CSV file names them in a header. A delete from a feed is an error, and so is an
+// exported row with a TTL or a lease. See also ErrOmittedRows.
 func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
 	if options.Padding != PaddingDefault && options.Padding != PaddingKeep && options.Padding != PaddingTrim {
 		return WriteResult{}, newInvalidError("padding is %q; it must be keep or trim", options.Padding)
@@ -298,7 +300,7 @@ func readPreamble(text *bufio.Reader, options ImportOptions) (format textFormat,
 	case bytes.IndexByte(content[:min(len(content), 2)], 0) >= 0:
 		return nil, nil, newInvalidError("line 1 has a NUL byte; if the file is UTF-16 without a byte order mark, give its encoding, such as utf-16le")
 	case len(content) == 0 || content[0] == '{':
-		return jsonLinesFormat{}, nil, nil
+		return jsonLinesFormat{dropsExpiry: options.DropExpiry}, nil, nil
 	}
 	csvFormat, headerEnd, err := findCSVHeader(preview, options.HeaderLine)
 	if err != nil {
@@ -307,7 +309,7 @@ func readPreamble(text *bufio.Reader, options ImportOptions) (format textFormat,
 		}
 		return nil, nil, err
 	}
-	csvFormat.padding = options.Padding
+	csvFormat.padding, csvFormat.dropsExpiry = options.Padding, options.DropExpiry
 	_, err = text.Discard(headerEnd)
 	return csvFormat, preview[:headerEnd], err
 }
@@ -383,57 +385,4 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 	if c.run, c.replacedCount = sorter.takeRun(); err != nil {
 		c.err = c.newLineError(line, err)
 	}
-}
-
-// The names of the fields of a row. The base64 form of a field follows at base64Offset.
-var fieldNames = [...]string{"key", "value", "key_base64", "value_base64", "type"}
-
-const (
-	keyField, valueField = 0, 1
-	base64Offset         = 2
-	// typeField is "put" or "delete" in the output of a feed.
-	typeField = 4
-)
-
-// rowFields holds the text of the fields of one row, in the order of fieldNames.
-type rowFields struct {
-	text      [len(fieldNames)][]byte
-	isPresent [len(fieldNames)]bool
-}
-
-// isDelete reports whether the row is a delete from a feed, which would be stored as an empty value.
-// Such a row has no value, so the type of a row that has one is a field of the user's.
-func (f *rowFields) isDelete() bool {
-	hasValue := len(f.text[valueField]) > 0 || len(f.text[valueField+base64Offset]) > 0
-	return !hasValue && bytes.EqualFold(bytes.TrimSpace(f.text[typeField]), []byte("delete"))
-}
-
-// addTo passes the row to addRow, and resets f.
-func (f *rowFields) addTo(addRow func(key, value []byte) error) (err error) {
-	if f.isDelete() {
-		return errors.New(`the row has the type "delete", and an import cannot delete a key; ` +
-			"import the output of scan or list instead of a feed")
-	}
-	for _, field := range [...]int{keyField, valueField} {
-		switch encoded := f.text[field+base64Offset]; {
-		case !f.isPresent[field] && !f.isPresent[field+base64Offset]:
-			return fmt.Errorf("the row has no field %q or %q", fieldNames[field], fieldNames[field+base64Offset])
-		case len(encoded) == 0:
-		case len(f.text[field]) > 0:
-			return fmt.Errorf("the row has both %q and %q", fieldNames[field], fieldNames[field+base64Offset])
-		default:
-			if bytes.HasPrefix(encoded, []byte("'+")) {
-				// A CSV export marks this field as text, because it starts like a formula.
-				encoded = encoded[1:]
-			}
-			if f.text[field], err = base64.StdEncoding.AppendDecode(f.text[field], encoded); err != nil {
-				return fmt.Errorf("field %q: %w", fieldNames[field+base64Offset], err)
-			}
-		}
-	}
-	err = addRow(f.text[keyField], f.text[valueField])
-	for field := range f.text {
-		f.text[field], f.isPresent[field] = f.text[field][:0], false
-	}
-	return err
 }

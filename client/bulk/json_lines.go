@@ -11,14 +11,14 @@ import (
 
 // jsonLinesFormat reads one object per line. Unlike encoding/json, its decoder rejects
 // duplicate names and unpaired surrogates instead of changing the data.
-type jsonLinesFormat struct{}
+type jsonLinesFormat struct{ dropsExpiry bool }
 
 func (jsonLinesFormat) findRowsEnd(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
 
-func (jsonLinesFormat) parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error) {
+func (f jsonLinesFormat) parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error) {
 	var input bytes.Buffer
 	var decoder jsontext.Decoder
-	var fields rowFields
+	fields := rowFields{dropsExpiry: f.dropsExpiry}
 	for content := range bytes.Lines(text) {
 		line++
 		// Concatenated files have byte order marks inside.
@@ -61,9 +61,11 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 			return err
 		case field < 0:
 			continue
-		case field == typeField:
+		case isMetadataField(field):
 			if value.Kind() == '"' {
 				fields.text[field] = appendUnquoted(fields.text[field][:0], value)
+			} else if value.Kind() == '0' {
+				fields.text[field] = append(fields.text[field][:0], value...)
 			}
 		case fields.isPresent[field]:
 			return fmt.Errorf("field %q is repeated", fieldNames[field])

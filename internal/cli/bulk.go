@@ -149,6 +149,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar((*string)(&settings.Padding), "padding", "",
 		"`MODE` for the spaces around CSV fields: keep or trim (default keep, unless the header has them too)")
 	flags.UintVar(&settings.HeaderLine, "header-line", 0, "the CSV header is on line `N`; skip the lines above it")
+	flags.BoolVar(&settings.DropExpiry, "drop-expiry", false, "store the rows that have a TTL or a lease as permanent keys, instead of failing")
 	flags.BoolVar(&settings.CheckOnly, "check", false, "only check the file; needs no cluster")
 	rate := addRateFlag(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {

@@ -12,7 +12,7 @@ import (
 const (
 	// csvAnnotation marks the commands that accept --output csv.
 	csvAnnotation = "csv"
-	csvHeader     = "key,value,revision,create_revision,version,source_revision,key_base64,value_base64\n"
+	csvHeader     = "key,value,revision,create_revision,version,source_revision,key_base64,value_base64,expires_at,lease\n"
 	// csvKeyHeader has no empty column of values, which an import would store.
 	csvKeyHeader = "key,key_base64\n"
 	// base64PlusDigit is the value of "+" in base64.
@@ -36,6 +36,12 @@ func appendCSVRow(line []byte, row client.Row) []byte {
 	}
 	for _, data := range fields {
 		line = appendCSVBase64(append(line, ','), data)
+	}
+	if line = append(line, ','); row.ExpiresAt != 0 {
+		line = strconv.AppendInt(line, row.ExpiresAt, 10)
+	}
+	if line = append(line, ','); row.Lease != 0 {
+		line = append(line, row.Lease.String()...)
 	}
 	return append(line, '\n')
 }

@@ -105,8 +105,9 @@ func listPartWrites(branch string, operations []*cutlinev1.TxnOperation) (writes
 
 // convertFencedRecord omits the writer, whose name only the cluster knows.
 func convertFencedRecord(version *record.Record) *client.Change {
-	return &client.Change{Deleted: version.Deleted, Row: client.Row{
+	return &client.Change{Deleted: version.Deleted, Expired: version.Expired, Row: client.Row{
 		Key: string(version.Key), Value: version.Value, Revision: version.Revision,
 		CreateRevision: version.CreateRevision, Version: version.Version, SourceRevision: version.SourceRevision,
+		ExpiresAt: version.Expiry.ExpiresAt, Lease: client.LeaseID(version.Expiry.Lease),
 	}}
 }
