@@ -259,13 +259,7 @@ func (r *settingsRestorer) restoreRules(ctx context.Context, settings *Settings)
 
 // setMissingRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
 func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, listed []client.Rule) error {
-	existingRules := selectRules(listed, r.keys)
-	rules, err := r.clearRegionalRules(existingRules, rules)
-	if err != nil {
-		return err
-	}
-	unsetRegionalRules(existingRules, rules)
-	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
+	// The status needs a grant for all keys, so it is fetched only for a rule with a region.
 	listRegions := sync.OnceValues(func() (regions []string, _ error) {
 		status, err := r.store.GetStatus(ctx)
 		for _, node := range status.GetNodes() {
@@ -273,6 +267,16 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 		}
 		return regions, err
 	})
+	rules, err := r.respellRegions(rules, listRegions)
+	if err != nil {
+		return err
+	}
+	existingRules := selectRules(listed, r.keys)
+	rules, err = r.clearRegionalRules(existingRules, rules)
+	if err != nil {
+		return err
+	}
+	unsetRegionalRules(existingRules, rules)
 	if err := unsetInitialRegion(existingRules, findRule(rules, ""), listRegions); err != nil {
 		return err
 	}

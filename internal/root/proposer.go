@@ -164,6 +164,12 @@ func (m *machine) proposeChange(incoming *request, change *state.Change) {
 	if m.group.IsLeader() && m.refuseUnsafeChange(incoming, change) {
 		return
 	}
+	if m.group.IsLeader() {
+		if err := m.checkSpellings(change); err != nil {
+			incoming.sendError(err)
+			return
+		}
+	}
 	if change.Access != nil {
 		if err := m.checkNewPrincipals(change.Access); err != nil {
 			incoming.sendError(err)

@@ -11,6 +11,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/location"
 )
 
 const (
@@ -63,6 +64,7 @@ var warningChecks = []func(*Observation) []string{
 	(*Observation).checkLatestCut,
 	(*Observation).checkRootReplicas,
 	(*Observation).checkRedundancy,
+	(*Observation).checkSpellings,
 }
 
 // AddWarnings sets o.Status.Root.CutsAdvancing, and appends to o.Status.Warnings.
@@ -218,6 +220,18 @@ func (o *Observation) checkRootReplicas() (warnings []string) {
 		if reported != nil && reported.Age > maxCutAge && reported.Number < latestNumber {
 			warnings = append(warnings, fmt.Sprintf("the root replica on node %s is lagging: its latest cut is %s old",
 				node.Name, formatDuration(reported.Age)))
+		}
+	}
+	return warnings
+}
+
+// checkSpellings names the regions and zones that differ only by case or white space. Releases up to 0.5 accepted them.
+func (o *Observation) checkSpellings() (warnings []string) {
+	var locations location.Set
+	for _, node := range o.Status.Nodes {
+		if err := locations.AddZone(node.Region, node.Zone); err != nil {
+			warnings = append(warnings, fmt.Sprintf("%v, but count as two failure domains; "+
+				"add nodes with correct names, and decommission those with the wrong spelling", err))
 		}
 	}
 	return warnings

@@ -91,3 +91,16 @@ func TestOnlySidesWithoutRootMajorityAreCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondSpellingsCauseWarnings(t *testing.T) {
+	observation := Observation{Status: &cutlinev1.Status{Root: new(cutlinev1.RootStatus), Nodes: []*cutlinev1.NodeStatus{
+		{Region: "eu", Zone: "a"}, {Region: "eu", Zone: "A"}, {Region: "eu", Zone: "A"}, {Region: "EU", Zone: "a"},
+	}}}
+	observation.AddWarnings()
+	warnings := strings.Join(observation.Status.Warnings, "\n")
+	for _, expected := range []string{`the zones "a" and "A" of region "eu" differ`, `the regions "eu" and "EU" differ`} {
+		if strings.Count(warnings, expected) != 1 {
+			t.Errorf("the warnings are %q; expected one with %q", warnings, expected)
+		}
+	}
+}

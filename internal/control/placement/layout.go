@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/location"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/policy"
 )
@@ -60,6 +61,7 @@ func buildNodes(identities []*cutlinev1.NodeIdentity) ([]directory.Node, error) 
 	})
 	type attribute struct{ kind, value string }
 	owners := make(map[attribute]string)
+	var locations location.Set
 	nodes := make([]directory.Node, len(sorted))
 	for index, identity := range sorted {
 		node := directory.Node{
@@ -70,6 +72,9 @@ func buildNodes(identities []*cutlinev1.NodeIdentity) ([]directory.Node, error) 
 		}
 		if node.Region == "" || node.Zone == "" {
 			return nil, newInvalid("node %q has region %q and zone %q; both are required", node.Name, node.Region, node.Zone)
+		}
+		if err := locations.AddZone(node.Region, node.Zone); err != nil {
+			return nil, newInvalid("node %q: %v; restart it with the same spelling, or with a distinct name", node.Name, err)
 		}
 		for _, unique := range []attribute{
 			{"name", node.Name}, {"disk ID", node.DiskID}, {"address", node.PeerAddress}, {"address", node.ClientAddress},

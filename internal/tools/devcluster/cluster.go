@@ -83,7 +83,8 @@ func (c *Cluster) prepareDirectory() error {
 		return err
 	}
 	c.nodes = selected.listNodes(config.Directory)
-	if err := checkPlan(config.Plan, c.nodes); err != nil {
+	// The added nodes have joined, so the plan does not apply to them.
+	if err := checkPlan(config.Plan, c.nodes[:len(c.nodes)-len(selected.AddedNodes)]); err != nil {
 		return err
 	}
 	c.nodes = slices.DeleteFunc(c.nodes, isDecommissioned)

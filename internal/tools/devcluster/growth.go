@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/location"
 	"github.com/muralto/cutline/internal/platform/jsonfile"
 	"github.com/muralto/cutline/internal/server"
 )
@@ -54,6 +55,9 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 		return Node{}, newInvalid("the cluster has no region %q", region)
 	}
 	added := nodeSpec{Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: cmp.Or(zone, fmt.Sprintf("z%d", regionIndex%zoneCount))}
+	if err := checkSpelling(slices.DeleteFunc(all, isDecommissioned), added); err != nil {
+		return Node{}, err
+	}
 	if added.Port, err = c.ports.reserveAddedNode(stored); err != nil {
 		return Node{}, err
 	}
@@ -72,6 +76,18 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 		return Node{}, err
 	}
 	return c.nodes[index], c.writeDescription()
+}
+
+// checkSpelling returns the error with which the cluster of members would refuse the zone of added.
+func checkSpelling(members []Node, added nodeSpec) error {
+	var locations location.Set
+	for _, member := range members {
+		_ = locations.AddZone(member.Region, member.Zone) // The status warns of a conflict between members.
+	}
+	if err := locations.AddZone(added.Region, added.Zone); err != nil {
+		return newInvalid("%v", err)
+	}
+	return nil
 }
 
 // isDecommissioned reports whether node has left its cluster.
