@@ -31,12 +31,16 @@ DEV_FLAGS ?=
 BENCH_FLAGS ?=
 SCENARIO_FLAGS ?=
 
+# The variables of `make bench-region`.
+SCENARIOS ?= none stalls zone-cpu
+REGION_FLAGS ?=
+
 # The variables of `make release`.
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
+.PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench bench-region
 .PHONY: analyze test-units test-simulation test-clusters test-portable-poller test-comparison
 .PHONY: test-race-units test-race-models test-race-clusters build-earlier-releases test-known-bug-scripts test-power-loss
 
@@ -166,7 +170,12 @@ bench: build
 		CELLS='$(CELLS)' WARMUP='$(WARMUP)' DURATION='$(DURATION)' RETENTION='$(RETENTION)' CPUS_PER_NODE='$(CPUS_PER_NODE)' \
 		DEV_FLAGS='$(DEV_FLAGS)' BENCH_FLAGS='$(BENCH_FLAGS)' scripts/bench.sh
 
-bench-scaling bench-cut-scaling bench-weak-node: override SCENARIO_FLAGS := -nodes 12 $(SCENARIO_FLAGS)
+bench-scaling bench-cut-scaling: override SCENARIO_FLAGS := -nodes 12 $(SCENARIO_FLAGS)
+
+# Its defaults suit 32 cores, so it takes none of the variables above. It needs root; see docs/benchmarking.md.
+bench-region: build
+	@go build -o bin/region ./tests/benchmarks/region
+	@bin/region $(REGION_FLAGS) $(SCENARIOS)
 
 # One scenario, such as bench-kill; see docs/benchmarking.md.
 bench-%: build

@@ -24,8 +24,8 @@ type moveTotals struct {
 func (e *environment) readMoveTotals(ctx context.Context) (totals moveTotals, _ error) {
 	for _, node := range e.cluster.ListNodes() {
 		log, logErr := os.ReadFile(node.LogFile)
-		copiedBytes, copiedErr := readMetric(ctx, node, "cutline_move_copied_bytes_total")
-		storedBytes, storedErr := readMetric(ctx, node, "cutline_history_bytes")
+		copiedBytes, copiedErr := node.ReadMetric(ctx, "cutline_move_copied_bytes_total")
+		storedBytes, storedErr := node.ReadMetric(ctx, "cutline_history_bytes")
 		if err := errors.Join(logErr, copiedErr, storedErr); err != nil {
 			return moveTotals{}, fmt.Errorf("count the moves of node %s: %w", node.Name, err)
 		}

@@ -15,6 +15,14 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
+// The measured time consists of these phases.
+const (
+	baselineSeconds = 5
+	reactionSeconds = 5
+	steadySeconds   = 10
+	faultEndSecond  = baselineSeconds + reactionSeconds + steadySeconds
+)
+
 const (
 	// otherCellsRate is the rate of small puts to all cells but the first, together.
 	otherCellsRate  = 2000
@@ -86,7 +94,7 @@ func (c *cellIsolation) measureOtherCells(ctx context.Context, rate float64, pau
 		var running sync.WaitGroup
 		running.Go(func() { c.others.runOpenLoop(ctx, start, slices.Repeat([]float64{otherCellsRate}, faultEndSecond)) })
 		running.Go(func() {
-			c.affected.runOpenLoop(ctx, faultStart, slices.Repeat([]float64{rate}, reactionSeconds+slowSeconds))
+			c.affected.runOpenLoop(ctx, faultStart, slices.Repeat([]float64{rate}, reactionSeconds+steadySeconds))
 		})
 		sleepUntil(ctx, faultStart)
 		for _, name := range pausedNodes {
@@ -107,9 +115,9 @@ func (c *cellIsolation) measureOtherCells(ctx context.Context, rate float64, pau
 	before := mergeSeconds(others, 1, baselineSeconds-1)
 	reaction := mergeSeconds(others, baselineSeconds, baselineSeconds+reactionSeconds)
 	steady := mergeSeconds(others, baselineSeconds+reactionSeconds, faultEndSecond)
-	affected := mergeSeconds([]*putSender{c.affected}, reactionSeconds, reactionSeconds+slowSeconds)
+	affected := mergeSeconds([]*putSender{c.affected}, reactionSeconds, reactionSeconds+steadySeconds)
 	return fmt.Sprintf("cell_goodput_per_s=%d p99_before_ms=%.1f p99_reaction_ms=%.1f p99_steady_ms=%.1f "+
 		"failed=%d elections=%d",
-		affected.completedCount/slowSeconds, getQuantile(before.served, 0.99), getQuantile(reaction.served, 0.99),
+		affected.completedCount/steadySeconds, getQuantile(before.served, 0.99), getQuantile(reaction.served, 0.99),
 		getQuantile(steady.served, 0.99), reaction.failedCount+steady.failedCount, used.electionCount), nil
 }

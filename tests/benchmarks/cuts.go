@@ -81,7 +81,7 @@ func (e *environment) measureRates(ctx context.Context, action func(), metrics .
 	readAll := func() (values []float64, times []time.Time) {
 		for _, metric := range metrics {
 			for _, node := range e.cluster.ListNodes() {
-				value, readErr := readMetric(ctx, node, metric)
+				value, readErr := node.ReadMetric(ctx, metric)
 				values, times, err = append(values, value), append(times, time.Now()), errors.Join(err, readErr)
 			}
 		}

@@ -108,18 +108,10 @@ func (e *environment) startCluster(ctx context.Context, plan provision.Plan) (er
 	return e.pinGenerator(ctx)
 }
 
-// waitForPreferredLeaders sets status, once the leadership transfers that follow the
-// first elections are over.
+// waitForPreferredLeaders sets status.
 func (e *environment) waitForPreferredLeaders(ctx context.Context) (err error) {
-	for sleepUntil(ctx, time.Now().Add(pollInterval)) {
-		if e.status, err = e.client.GetStatus(ctx); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(e.status.Cells, func(cell *cutlinev1.CellStatus) bool { return cell.Leader != cell.Replicas[0] }) {
-			return nil
-		}
-	}
-	return fmt.Errorf("wait until the first replica leads each cell: %w", ctx.Err())
+	e.status, err = devcluster.WaitForPreferredLeaders(ctx, e.client)
+	return err
 }
 
 // pinGenerator moves this process to the CPUs after those of the nodes.

@@ -114,7 +114,7 @@ func measureRestart(ctx context.Context, e *environment) (string, error) {
 
 // timeRestart kills node, and returns the time from its start until all its replicas serve.
 func (e *environment) timeRestart(ctx context.Context, node devcluster.Node) (time.Duration, error) {
-	replicaCount, err := readMetric(ctx, node, "cutline_replicas")
+	replicaCount, err := node.ReadMetric(ctx, "cutline_replicas")
 	if err != nil {
 		return 0, err
 	}

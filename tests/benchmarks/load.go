@@ -39,7 +39,7 @@ func measureLoad(ctx context.Context, e *environment) (string, error) {
 	}
 	var throttledMilliseconds float64
 	for _, node := range e.cluster.ListNodes() {
-		milliseconds, err := readMetric(ctx, node, "cutline_background_throttled_milliseconds_total")
+		milliseconds, err := node.ReadMetric(ctx, "cutline_background_throttled_milliseconds_total")
 		if err != nil {
 			return "", err
 		}
@@ -58,5 +58,5 @@ func readLoopbackBytes() (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return parseField(counters, "lo:")
+	return devcluster.ParseField(counters, "lo:")
 }

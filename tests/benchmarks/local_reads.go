@@ -124,7 +124,7 @@ func (r *policyReader) sumMetrics(ctx context.Context, names ...string) ([]float
 	sums := make([]float64, len(names))
 	for _, node := range r.cluster.ListNodes() {
 		for index := 0; index < len(names) && node.Region == r.region; index++ {
-			value, err := readMetric(ctx, node, names[index])
+			value, err := node.ReadMetric(ctx, names[index])
 			if err != nil {
 				return nil, err
 			}

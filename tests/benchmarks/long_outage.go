@@ -64,7 +64,7 @@ func measureLongOutage(ctx context.Context, e *environment) (string, error) {
 	}
 	receivedBytes, receivedErr := readReceivedBytes(ctx, follower.PID)
 	status, statusErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", follower.PID))
-	peakKiB, peakErr := parseField(status, "VmHWM:")
+	peakKiB, peakErr := devcluster.ParseField(status, "VmHWM:")
 	log, logErr := os.ReadFile(follower.LogFile)
 	if err := errors.Join(receivedErr, statusErr, peakErr, logErr); err != nil {
 		return "", err

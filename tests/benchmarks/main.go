@@ -32,7 +32,6 @@ type settings struct {
 	regionNodeCount             int
 	basePort                    int
 	downtime                    time.Duration
-	slowNodeCount               int
 	loadFactor                  float64
 	filter                      string
 	caseDuration                time.Duration
@@ -59,7 +58,6 @@ var scenarios = map[string]scenario{
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
 	"scaling":    measureScaling,
-	"weak-node":  measureWeakNode,
 
 	"peak":            measurePeak,
 	"stall":           newOutageScenario(pauseAllNodes),
@@ -67,12 +65,6 @@ var scenarios = map[string]scenario{
 	"rolling-restart": newOutageScenario(restartEachNode),
 	"zone-loss":       newOutageScenario(restartZone),
 	"long-outage":     measureLongOutage,
-
-	"slow-cpu":    newSlowNodeScenario(newPeriodicStop(70*time.Millisecond, 110*time.Millisecond)),
-	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
-	"slow-link":   newSlowNodeScenario(delayPackets),
-
-	"slow-and-silent": newSlowNodeScenario(starveBesideSilentNode),
 
 	"mirror":      measureMirror,
 	"recover":     measureRecovery,
@@ -121,7 +113,6 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.basePort, "base-port", 0, "the first of three consecutive ports for each node; 0 selects free ports")
 	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of the scenarios that do not always have three")
 	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start, 1m for zone-loss and 5m for long-outage")
-	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk, put-overload and watch-burst")
 	flag.Float64Var(&s.loadFactor, "load-factor", 0, "the load as a multiple of the capacity; 0 selects 2 for overload, and otherwise 4")

@@ -109,7 +109,7 @@ func measureChurn(ctx context.Context, e *environment) (string, error) {
 			return "", err
 		}
 		used, usageErr := e.readUsage(ctx)
-		accountedBytes, err := readMetric(ctx, e.cluster.ListNodes()[0], "cutline_memory_bytes")
+		accountedBytes, err := e.cluster.ListNodes()[0].ReadMetric(ctx, "cutline_memory_bytes")
 		if err := errors.Join(err, usageErr); err != nil {
 			return "", err
 		}

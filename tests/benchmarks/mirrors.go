@@ -81,8 +81,8 @@ func (e *environment) runMirrorPhase(ctx context.Context, spec *workload.Workloa
 	}})
 	finalCounts, countsErr := e.readLagCounts(ctx)
 	source := e.cluster.ListNodes()[0]
-	residentBytes, residentErr := readMetric(ctx, source, "process_resident_memory_bytes")
-	logBytes, logErr := readMetric(ctx, source, "cutline_wal_bytes")
+	residentBytes, residentErr := source.ReadMetric(ctx, "process_resident_memory_bytes")
+	logBytes, logErr := source.ReadMetric(ctx, "cutline_wal_bytes")
 	if err := errors.Join(err, sampler.Wait(), countsErr, residentErr, logErr); err != nil {
 		return "", err
 	}
@@ -97,12 +97,12 @@ var lagBounds = []string{"0.064", "0.128", "0.256", "+Inf"}
 func (e *environment) readLagCounts(ctx context.Context) ([]float64, error) {
 	counts := make([]float64, len(lagBounds))
 	for _, node := range e.cluster.ListNodes()[nodeCount:] {
-		metrics, err := readMetrics(ctx, node)
+		metrics, err := node.ReadMetrics(ctx)
 		if err != nil {
 			return nil, err
 		}
 		for index, bound := range lagBounds {
-			count, err := parseField(metrics, fmt.Sprintf("cutline_mirror_apply_lag_seconds_bucket{le=%q}", bound))
+			count, err := devcluster.ParseField(metrics, fmt.Sprintf("cutline_mirror_apply_lag_seconds_bucket{le=%q}", bound))
 			if err != nil {
 				return nil, err
 			}

@@ -56,7 +56,7 @@ func measureOldCuts(ctx context.Context, e *environment) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	fileCount, err := readMetric(ctx, e.cluster.ListNodes()[0], "cutline_history_files")
+	fileCount, err := e.cluster.ListNodes()[0].ReadMetric(ctx, "cutline_history_files")
 	figures := []string{fmt.Sprintf("history_files=%.0f cuts=%d; median µs at the latest cut, the oldest, and an old one that was not read before", fileCount, latest.Number-oldest)}
 	unreadCuts := rand.Perm(int(min(oldCutSpan, latest.Number-oldest)))
 	for _, rowCount := range []int64{1, min(200, e.keyCount), e.keyCount} {

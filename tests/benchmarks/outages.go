@@ -85,7 +85,7 @@ func (e *environment) restartNodes(
 	replicaCounts := make([]float64, len(nodes))
 	for index, node := range nodes {
 		var err error
-		if replicaCounts[index], err = readMetric(ctx, node, "cutline_replicas"); err != nil {
+		if replicaCounts[index], err = node.ReadMetric(ctx, "cutline_replicas"); err != nil {
 			return err
 		}
 	}
@@ -107,7 +107,7 @@ func waitUntilServing(ctx context.Context, node devcluster.Node, replicaCount fl
 	defer cancel()
 	for sleepUntil(ctx, time.Now().Add(metricsPollInterval)) {
 		// The request fails until the node listens.
-		if servingCount, _ := readMetric(ctx, node, "cutline_serving_replicas"); servingCount >= replicaCount {
+		if servingCount, _ := node.ReadMetric(ctx, "cutline_serving_replicas"); servingCount >= replicaCount {
 			return nil
 		}
 	}
@@ -172,11 +172,11 @@ func (e *environment) printNodeStates(ctx context.Context, start time.Time) {
 		line := fmt.Sprintf("Second %d: %.1f", second, getCores("", bench.GetCPUSeconds()))
 		for _, node := range e.cluster.ListNodes() {
 			// A node that does not answer shows with zeros.
-			metrics, _ := readMetrics(readContext, node)
-			leaderCount, _ := parseField(metrics, "cutline_leaders")
-			servingCount, _ := parseField(metrics, "cutline_serving_replicas")
-			underReplicatedCount, _ := parseField(metrics, "cutline_under_replicated_groups")
-			cpuSeconds, _ := parseField(metrics, "process_cpu_seconds_total")
+			metrics, _ := node.ReadMetrics(readContext)
+			leaderCount, _ := devcluster.ParseField(metrics, "cutline_leaders")
+			servingCount, _ := devcluster.ParseField(metrics, "cutline_serving_replicas")
+			underReplicatedCount, _ := devcluster.ParseField(metrics, "cutline_under_replicated_groups")
+			cpuSeconds, _ := devcluster.ParseField(metrics, "process_cpu_seconds_total")
 			line += fmt.Sprintf(" %.1f/%.0f/%.0f/%.0f", getCores(node.Name, cpuSeconds), leaderCount, servingCount, underReplicatedCount)
 		}
 		cancel()

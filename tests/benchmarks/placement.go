@@ -89,11 +89,11 @@ func (e *environment) measureCPUDeviation(ctx context.Context, end time.Time) (d
 	cores, mean := make([]float64, len(nodes)), 0.0
 	for index, node := range nodes {
 		// A node that does not listen yet has used no CPU.
-		cores[index], _ = readMetric(ctx, node, "process_cpu_seconds_total")
+		cores[index], _ = node.ReadMetric(ctx, "process_cpu_seconds_total")
 	}
 	sleepUntil(ctx, end)
 	for index, node := range nodes {
-		seconds, err := readMetric(ctx, node, "process_cpu_seconds_total")
+		seconds, err := node.ReadMetric(ctx, "process_cpu_seconds_total")
 		if err != nil {
 			return 0, err
 		}

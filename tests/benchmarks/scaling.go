@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // The scaling scenario gives each core the same data and clients in a region of any size.
@@ -37,7 +38,7 @@ func measureScaling(ctx context.Context, e *environment) (string, error) {
 	for _, regionNodeCount := range []int{nodeCount, e.regionNodeCount} {
 		region := &environment{settings: e.settings}
 		region.regionNodeCount = regionNodeCount
-		rate, err := region.saturateRegion(ctx, nil)
+		rate, err := region.saturateRegion(ctx)
 		if err := errors.Join(err, region.stopCluster(err != nil)); err != nil {
 			return "", err
 		}
@@ -47,15 +48,8 @@ func measureScaling(ctx context.Context, e *environment) (string, error) {
 		e.regionNodeCount, rates[1], rates[0], rates[1]/rates[0]), nil
 }
 
-// measureWeakNode saturates a region of -nodes, of which the last loses a third of its CPU time.
-func measureWeakNode(ctx context.Context, e *environment) (string, error) {
-	rate, err := e.saturateRegion(ctx, newPeriodicStop(10*time.Millisecond, 30*time.Millisecond))
-	return fmt.Sprintf("nodes=%d requests_per_core=%.0f", e.regionNodeCount, rate), err
-}
-
 // saturateRegion starts the cluster of e, prints the costs of a request, and returns the requests per second and core.
-// slowDown, unless it is nil, applies to the last node.
-func (e *environment) saturateRegion(ctx context.Context, slowDown slowdown) (float64, error) {
+func (e *environment) saturateRegion(ctx context.Context) (float64, error) {
 	e.useRegionNodeCount()
 	e.cpusPerNode = max(1, e.cpusPerNode)
 	coreCount := e.regionNodeCount * e.cpusPerNode
@@ -75,17 +69,9 @@ func (e *environment) saturateRegion(ctx context.Context, slowDown slowdown) (fl
 		return err
 	})
 	options := bench.Options{Workload: spec, SkipLoad: true, InFlight: scalingInFlightPerCore * coreCount}
-	faultContext, endFault := context.WithCancel(ctx)
-	defer endFault()
-	if slowDown != nil {
-		tasks.Go(func() error {
-			return slowDown(faultContext, e.cluster, e.cluster.ListNodes()[e.regionNodeCount-1].Name)
-		})
-	}
 	var report *bench.Report
 	used, err := e.measureUsage(ctx, func() (err error) {
 		report, err = e.runGenerator(ctx, options)
-		endFault()
 		return errors.Join(err, tasks.Wait())
 	})
 	if err != nil {
@@ -110,12 +96,12 @@ func (e *environment) measureCostRates(ctx context.Context) ([]float64, error) {
 	for sampleIndex, sign := range []float64{-1, 1} {
 		sleepUntil(ctx, startAt.Add(time.Duration(sampleIndex)*interval))
 		for _, node := range e.cluster.ListNodes() {
-			metrics, err := readMetrics(ctx, node)
+			metrics, err := node.ReadMetrics(ctx)
 			if err != nil {
 				return nil, err
 			}
 			for index, cost := range requestCosts {
-				total, err := parseField(metrics, cost.metric)
+				total, err := devcluster.ParseField(metrics, cost.metric)
 				if err != nil {
 					return nil, err
 				}

@@ -54,6 +54,17 @@ func (h *Histogram) addHistogram(other *Histogram) {
 
 func (h *Histogram) getCount() int64 { return h.getFinite().TotalCount() + h.infiniteCount }
 
+// CountAbove returns the number of samples that exceed threshold, which includes those of failed requests.
+func (h *Histogram) CountAbove(threshold time.Duration) int64 {
+	count := h.infiniteCount
+	for _, bucket := range h.getFinite().Distribution() {
+		if bucket.From > threshold.Microseconds() {
+			count += bucket.Count
+		}
+	}
+	return count
+}
+
 // getQuantile returns the smallest duration that at least share of the samples do
 // not exceed, or 0 without samples.
 func (h *Histogram) getQuantile(share float64) time.Duration {

@@ -107,3 +107,13 @@ func TestResultsOfFullPeakAreSmallAndMerge(t *testing.T) {
 		t.Fatalf("the merged report has %d requests and the generators %+v", report.RequestCount, report.Generators)
 	}
 }
+
+func TestCountAboveIncludesFailures(t *testing.T) {
+	var histogram Histogram
+	for _, duration := range []time.Duration{time.Millisecond, 50 * time.Millisecond, 51 * time.Millisecond, time.Second, infiniteDuration} {
+		histogram.addDuration(duration)
+	}
+	if actual := histogram.CountAbove(50 * time.Millisecond); actual != 3 {
+		t.Errorf("%d samples exceed 50 ms; expected 3", actual)
+	}
+}

@@ -74,12 +74,24 @@ func (t *Timeline) getSecond(offset time.Duration) *Second {
 
 func (t *Timeline) addTimeline(other Timeline) {
 	for index := range other {
-		second := t.getSecond(time.Duration(index) * time.Second)
-		second.AchievedCount += other[index].AchievedCount
-		second.ErrorCount += other[index].ErrorCount
-		for bucket, count := range other[index].LatencyCounts {
-			second.LatencyCounts[bucket] += count
-		}
+		t.getSecond(time.Duration(index) * time.Second).addSecond(&other[index])
+	}
+}
+
+// GetP99 returns the p99 of the in-region requests of all seconds of t, rounded up by at most 7%.
+func (t Timeline) GetP99() Milliseconds {
+	var total Second
+	for index := range t {
+		total.addSecond(&t[index])
+	}
+	return convertDuration(total.getP99())
+}
+
+func (s *Second) addSecond(other *Second) {
+	s.AchievedCount += other.AchievedCount
+	s.ErrorCount += other.ErrorCount
+	for bucket, count := range other.LatencyCounts {
+		s.LatencyCounts[bucket] += count
 	}
 }
 

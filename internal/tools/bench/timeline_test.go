@@ -30,3 +30,15 @@ func TestTimelineMergesSeconds(t *testing.T) {
 		t.Fatalf("the timeline is %v; expected %v", actual, expected)
 	}
 }
+
+func TestTimelineP99CoversAllSeconds(t *testing.T) {
+	var timeline Timeline
+	for range 98 {
+		timeline.getSecond(0).addLatency(10 * time.Microsecond)
+	}
+	timeline.getSecond(time.Second).addLatency(20 * time.Microsecond)
+	timeline.getSecond(2 * time.Second).addLatency(infiniteDuration)
+	if actual := timeline.GetP99(); actual != 0.02 {
+		t.Errorf("the p99 is %v; expected 0.02 ms", actual)
+	}
+}

@@ -7,11 +7,13 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -84,7 +86,7 @@ func (c *Cluster) prepareDirectory() error {
 	}
 	c.nodes = selected.listNodes(config.Directory)
 	// The added nodes have joined, so the plan does not apply to them.
-	if err := checkPlan(config.Plan, c.nodes[:len(c.nodes)-len(selected.AddedNodes)]); err != nil {
+	if err := errors.Join(assignHosts(c.nodes, config.Hosts), checkPlan(config.Plan, c.nodes[:len(c.nodes)-len(selected.AddedNodes)])); err != nil {
 		return err
 	}
 	c.nodes = slices.DeleteFunc(c.nodes, isDecommissioned)
@@ -102,6 +104,7 @@ func (c *Cluster) setCommand(index int) {
 	node := &c.nodes[index]
 	if node.Command = buildCommand(c.config, c.nodes, index); c.config.UsesTLS {
 		node.MetricsURL = "https://" + node.metricsAddress + "/metrics"
+		node.adminFiles = c.GetAdminFiles()
 	}
 }
 
@@ -115,17 +118,17 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 				c.reportExit(reason)
 				return
 			}
-			cancel(fmt.Errorf("%w, and ends with:\n%s", reason, readLogTail(node.LogFile)))
+			cancel(fmt.Errorf("%w, and ends with:\n%s", reason, ReadLogTail(node.LogFile)))
 		})
 		if err != nil {
 			return err
 		}
 	}
-	err := provision.Initialize(startCtx, c.ListEndpoints(), c.config.Plan)
+	err := c.initializeNodes(startCtx)
 	if err == nil || errors.Is(err, provision.ErrAlreadyInitialized) {
 		err = provision.WaitUntilReady(startCtx, c.ListEndpoints(), c.config.Plan.TLS)
 	}
-	if err == nil && c.config.UsesTLS && c.config.Plan.IsForRestore {
+	if err == nil && c.config.UsesTLS && (c.config.Plan.IsForRestore || len(c.config.Hosts) > 0) {
 		err = c.bindAdminCertificate(startCtx)
 	}
 	switch {
@@ -135,6 +138,17 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		return fmt.Errorf("%w (the logs are in %s)", err, c.config.Directory)
 	}
 	return c.writeDescription()
+}
+
+func (c *Cluster) initializeNodes(ctx context.Context) error {
+	if len(c.config.InitArguments) == 0 {
+		return provision.Initialize(ctx, c.ListEndpoints(), c.config.Plan)
+	}
+	arguments := slices.Concat([]string{"init"}, c.config.InitArguments, c.ListClientArguments())
+	if output, err := exec.CommandContext(ctx, c.config.Binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("run %s init: %w: %s", c.config.Binary, err, bytes.TrimSpace(output))
+	}
+	return nil
 }
 
 // startNode and writeDescription require mutex once Start has returned.

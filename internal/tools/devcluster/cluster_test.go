@@ -208,3 +208,18 @@ func TestCommandPinsAndJoins(t *testing.T) {
 		t.Fatalf("command is %q, expected %q", actual, expected)
 	}
 }
+
+func TestCommandRunsOnHost(t *testing.T) {
+	nodes := topology{BasePort: 7400, RegionCount: 1, NodesPerRegion: 3}.listNodes("/d")
+	hosts := []Host{{Address: "10.0.0.1"}, {Address: "10.0.0.2", CommandPrefix: []string{"enter", "host2"}}, {Address: "10.0.0.3"}}
+	checkErrorText(t, assignHosts(nodes, hosts[:2]), "3 nodes, but 2 hosts")
+	if err := assignHosts(nodes, hosts); err != nil {
+		t.Fatal(err)
+	}
+	actual := strings.Join(buildCommand(Config{Binary: "/cutline", Directory: "/d", CPUsPerNode: 1, Hosts: hosts}, nodes, 1), " ")
+	const expected = "enter host2 taskset -c 1-1 /cutline server --name r00-n1 --region r00 --zone z1 --data-dir /d/r00-n1 --listen 10.0.0.2:7403 " +
+		"--peer-listen 10.0.0.2:7404 --metrics-listen 10.0.0.2:7405 --join 10.0.0.3:7406,10.0.0.1:7400 --insecure"
+	if actual != expected {
+		t.Fatalf("command is %q, expected %q", actual, expected)
+	}
+}

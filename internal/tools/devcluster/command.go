@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,25 +17,38 @@ const maxJoinEndpoints = 8
 
 // buildCommand returns the arguments that start nodes[index].
 func buildCommand(config Config, nodes []Node, index int) []string {
-	var command, joinEndpoints []string
+	node := nodes[index]
+	command := slices.Clone(node.host.CommandPrefix)
+	var joinEndpoints []string
 	if config.CPUsPerNode > 0 {
 		firstCPU := config.FirstCPU + index*config.CPUsPerNode
 		lastCPU := firstCPU + config.CPUsPerNode - 1
 		if index < config.SmallNodeCount {
 			lastCPU -= config.CPUsPerNode / 2
 		}
-		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", firstCPU, lastCPU)}
+		command = append(command, "taskset", "-c", fmt.Sprintf("%d-%d", firstCPU, lastCPU))
 	}
 	for offset := range min(len(nodes)-1, maxJoinEndpoints) {
 		joinEndpoints = append(joinEndpoints, nodes[(index+1+offset)%len(nodes)].Endpoint)
 	}
-	node := nodes[index]
 	command = append(command, config.Binary, "server",
 		"--name", node.Name, "--region", node.Region, "--zone", node.Zone, "--data-dir", node.DataDirectory,
 		"--listen", node.Endpoint, "--peer-listen", node.PeerAddress, "--metrics-listen", node.metricsAddress,
-		"--join", strings.Join(joinEndpoints, ","), "--link-file", filepath.Join(config.Directory, linkFileName))
+		"--join", strings.Join(joinEndpoints, ","))
+	if len(config.Hosts) == 0 {
+		command = append(command, "--link-file", filepath.Join(config.Directory, linkFileName))
+	}
 	command = append(command, listSecurityArguments(config, node)...)
 	return append(command, config.ServerArguments...)
+}
+
+// ListClientArguments returns the flags with which a command of Config.Binary connects to all nodes as the administrator.
+func (c *Cluster) ListClientArguments() []string {
+	arguments := []string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}
+	if !c.config.UsesTLS {
+		return arguments
+	}
+	return append(arguments, listTLSArguments(c.GetAdminFiles())...)
 }
 
 // checkPinning verifies that the highest CPU that a node is pinned to is usable.

@@ -44,6 +44,12 @@ type Config struct {
 	UsesTLS bool
 	// ServerArguments are appended to the command of every node.
 	ServerArguments []string
+	// Hosts is empty, or has one element for each node. It requires UsesTLS. The network between the hosts
+	// replaces the emulated links, so Partition and SetNodeDelay have no effect, and no node can be added.
+	Hosts []Host
+	// InitArguments, unless it is empty, makes the init command of Binary create the cluster with these flags,
+	// instead of this process with Plan. Binary can then be an earlier release.
+	InitArguments []string
 	// Plan.Progress also receives the messages of this package, from any goroutine.
 	Plan provision.Plan
 }
@@ -64,6 +70,9 @@ func (c *Config) applyDefaults() (err error) {
 	}
 	if c.CPUsPerNode < 0 {
 		return newInvalid("CPUs per node is %d; it must not be negative", c.CPUsPerNode)
+	}
+	if len(c.Hosts) > 0 && !c.UsesTLS {
+		return newInvalid("nodes on %d hosts require TLS", len(c.Hosts))
 	}
 	c.RegionCount, c.NodesPerRegion = cmp.Or(c.RegionCount, DefaultRegionCount), cmp.Or(c.NodesPerRegion, DefaultNodesPerRegion)
 	c.Plan.Progress = cmp.Or(c.Plan.Progress, io.Discard)
@@ -105,13 +114,18 @@ func (t topology) listNodes(clusterDirectory string) []Node {
 	for index := range nodes {
 		region, regionIndex := fmt.Sprintf("r%02d", index/t.NodesPerRegion), index%t.NodesPerRegion
 		nodes[index] = nodeSpec{
-			Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount), Port: t.BasePort + index*portsPerNode,
+			Name: FormatNodeName(region, regionIndex), Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount), Port: t.BasePort + index*portsPerNode,
 		}.describeNode(clusterDirectory)
 	}
 	for _, added := range t.AddedNodes {
 		nodes = append(nodes, added.describeNode(clusterDirectory))
 	}
 	return nodes
+}
+
+// FormatNodeName returns the name of a node, which is also that of its data directory within Config.Directory.
+func FormatNodeName(region string, regionIndex int) string {
+	return fmt.Sprintf("%s-n%d", region, regionIndex)
 }
 
 func (n nodeSpec) describeNode(clusterDirectory string) Node {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/network/linkemulation"
+	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/workloads"
 )
 
@@ -46,6 +47,9 @@ type Node struct {
 	Command []string `json:"command"`
 
 	metricsAddress string
+	// host is zero on loopback, and adminFiles is zero without TLS.
+	host       Host
+	adminFiles certificates.Files
 }
 
 // lockDirectory creates clusterDirectory, and excludes other launchers from it

@@ -48,13 +48,16 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 	if err != nil || c.directoryLock == nil {
 		return Node{}, cmp.Or(err, newInvalid("the cluster is stopped"))
 	}
+	if len(c.config.Hosts) > 0 {
+		return Node{}, newInvalid("the cluster has no host for another node")
+	}
 	all := stored.listNodes(c.config.Directory)
 	region = cmp.Or(region, all[0].Region)
 	regionIndex := len(listEndpoints(all, []string{region}))
 	if !slices.ContainsFunc(all, func(node Node) bool { return node.Region == region }) {
 		return Node{}, newInvalid("the cluster has no region %q", region)
 	}
-	added := nodeSpec{Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: cmp.Or(zone, fmt.Sprintf("z%d", regionIndex%zoneCount))}
+	added := nodeSpec{Name: FormatNodeName(region, regionIndex), Region: region, Zone: cmp.Or(zone, fmt.Sprintf("z%d", regionIndex%zoneCount))}
 	if err := checkSpelling(slices.DeleteFunc(all, isDecommissioned), added); err != nil {
 		return Node{}, err
 	}

@@ -88,8 +88,8 @@ func (p *process) stopAndWait() {
 	p.killAndWait()
 }
 
-// readLogTail returns the end of the log file at path, or nothing if it is unreadable.
-func readLogTail(path string) []byte {
+// ReadLogTail returns the end of the log file at path, or nothing if it is unreadable.
+func ReadLogTail(path string) []byte {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil
@@ -103,7 +103,7 @@ func readLogTail(path string) []byte {
 // FormatLogTails returns the end of the log of each node.
 func (c *Cluster) FormatLogTails() (tails string) {
 	for _, node := range c.ListNodes() {
-		tails += fmt.Sprintf("the log of %s ends with:\n%s\n", node.Name, readLogTail(node.LogFile))
+		tails += fmt.Sprintf("the log of %s ends with:\n%s\n", node.Name, ReadLogTail(node.LogFile))
 	}
 	return tails
 }

@@ -34,26 +34,29 @@ func (c *Cluster) issueCertificates(nodes []Node) error {
 	if !c.config.UsesTLS {
 		return nil
 	}
-	authority, identities := GetAuthority(c.config.Directory), []certificates.Identity{adminIdentity}
+	authority := GetAuthority(c.config.Directory)
 	if _, err := authority.Create(certificates.DefaultAuthorityLifetime); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	for _, node := range nodes {
-		identities = append(identities, certificates.Identity{Role: certificates.RoleNode, Name: node.Name})
-	}
-	for _, identity := range identities {
-		if identity == adminIdentity && len(nodes) < len(c.nodes) {
-			// Clients are using these files.
-			continue
+	// While a node is added, clients are using the files of the administrator.
+	if len(nodes) == len(c.nodes) {
+		if _, err := authority.Issue(adminIdentity, nil, certificates.DefaultLifetime); err != nil {
+			return err
 		}
-		if _, err := authority.Issue(identity, nil, certificates.DefaultLifetime); err != nil {
+	}
+	for _, node := range nodes {
+		var hosts []string
+		if node.host.Address != "" {
+			hosts = []string{node.host.Address}
+		}
+		if _, err := authority.Issue(certificates.Identity{Role: certificates.RoleNode, Name: node.Name}, hosts, certificates.DefaultLifetime); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// bindAdminCertificate makes the certificate of the administrator name the cluster, as a restore requires.
+// bindAdminCertificate makes the certificate of the administrator name the cluster, as a restore and a client outside loopback require.
 func (c *Cluster) bindAdminCertificate(ctx context.Context) error {
 	clusterID, err := provision.FetchClusterID(ctx, c.ListEndpoints(), c.GetAdminFiles(), 0)
 	if err != nil {
@@ -71,7 +74,10 @@ func listSecurityArguments(config Config, node Node) []string {
 	if !config.UsesTLS {
 		return []string{"--insecure"}
 	}
-	files := GetAuthority(config.Directory).GetFiles(certificates.Identity{Role: certificates.RoleNode, Name: node.Name})
+	return listTLSArguments(GetAuthority(config.Directory).GetFiles(certificates.Identity{Role: certificates.RoleNode, Name: node.Name}))
+}
+
+func listTLSArguments(files certificates.Files) []string {
 	return []string{"--tls-ca", files.CAFile, "--tls-cert", files.CertFile, "--tls-key", files.KeyFile}
 }
 
