@@ -55,12 +55,12 @@ func newAuditCommand(options *globalOptions) *cobra.Command {
 func addPastTimeFlag(command *cobra.Command, name, usage string, target *int64) {
 	usage += " `TIME`: an RFC 3339 time, a revision, or an age such as 15m"
 	command.Flags().Func(name, usage, func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil && age > 0 {
+		if age, err := parseDuration(text); err == nil && age > 0 {
 			*target = max(1, time.Now().Add(-age).UnixMicro())
 			return nil
 		}
 		if *target, err = parseTime(text); err != nil {
-			return fmt.Errorf("%w; an age such as 15m or 720h is also accepted", err)
+			return fmt.Errorf("%w; an age such as 15m or 30d is also accepted", err)
 		}
 		return nil
 	})

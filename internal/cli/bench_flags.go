@@ -27,7 +27,7 @@ type secondsValue time.Duration
 func (s *secondsValue) Set(text string) error {
 	seconds, err := strconv.ParseFloat(text, 64)
 	if err != nil {
-		parsed, err := time.ParseDuration(text)
+		parsed, err := parseDuration(text)
 		if err != nil {
 			return errors.New("it must be seconds, such as 30, or a duration, such as 2m")
 		}

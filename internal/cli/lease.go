@@ -185,7 +185,7 @@ func newLeaseListCommand(options *globalOptions) *cobra.Command {
 func addExpiryFlags(command *cobra.Command) *[]client.WriteOption {
 	var options []client.WriteOption
 	command.Flags().Func("ttl", "delete the key after `DURATION`", func(text string) error {
-		ttl, err := time.ParseDuration(text)
+		ttl, err := parseDuration(text)
 		options = append(options, client.WithTTL(ttl))
 		return err
 	})

@@ -23,7 +23,7 @@ func addBoundFlags(command *cobra.Command, excludedFlags ...string) *boundFlags 
 	bounds := &boundFlags{}
 	const stalenessUsage = "let a replica or mirror in this region answer if it is at most `DURATION` behind"
 	command.Flags().Func("max-staleness", stalenessUsage, func(text string) error {
-		maxStaleness, err := time.ParseDuration(text)
+		maxStaleness, err := parseDuration(text)
 		if err != nil || maxStaleness < time.Millisecond {
 			return errors.New("it must be a duration of at least 1ms, such as 500ms or 2s")
 		}

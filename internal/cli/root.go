@@ -138,6 +138,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	flags.DurationVar(&options.timeout, "timeout", cutlinev1.DefaultTimeout, "limit of a request, or of the time without progress")
 	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json; for list and scan also csv")
 	options.addTLSFlags(flags)
+	flags.VisitAll(extendDurationFlag)
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand(options))
 	}
@@ -148,14 +149,16 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	return root
 }
 
-// wrapCommand makes command and its subcommands validate the global options first.
-// A command that only groups others fails without a valid subcommand.
+// wrapCommand makes command and its subcommands accept every duration of parseDuration, and validate
+// the global options and the paths first. A command that only groups others fails without a valid subcommand.
 func (o *globalOptions) wrapCommand(command *cobra.Command) {
 	var names []string
 	for _, subcommand := range command.Commands() {
 		o.wrapCommand(subcommand)
 		names = append(names, subcommand.Name())
 	}
+	command.Flags().VisitAll(extendDurationFlag)
+	command.PersistentFlags().VisitAll(extendDurationFlag)
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if run == nil {

@@ -203,7 +203,11 @@ func TestExitCodes(t *testing.T) {
 }
 
 func TestByteSizeParsesUnits(t *testing.T) {
-	for text, expected := range map[string]byteSize{"7": 7, "2GiB": 2 << 30, "3mb": 3e6, "": -1, "GiB": -1, "-1": -1, "1.5GB": -1, "9000000TiB": -1} {
+	for text, expected := range map[string]byteSize{
+		"7": 7, "2GiB": 2 << 30, "3mb": 3e6, "": -1, "GiB": -1, "-1": -1, "9000000TiB": -1,
+		"8G": 8e9, "16Gi": 16 << 30, "1.5GB": 15e8, "1.5GiB": 3 << 29, " 512 MiB ": 512 << 20, "010k": 1e4, "010": 10, ".5Ki": 512, "0.1KiB": 102,
+		"8e+09": 8e9, "0": 0, "9223372036854775807": 1<<63 - 1, "1,5GiB": -1, "1.5": -1, "0.0001k": -1, "8i": -1, "8Gbit": -1,
+	} {
 		size := byteSize(-1)
 		if err := size.Set(text); size != expected || (err != nil) != (expected < 0) {
 			t.Errorf("%q is %d bytes, and the error is %v", text, size, err)

@@ -13,6 +13,9 @@ import (
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
+// minBudgetBytes excludes a number of MiB or GiB without its unit.
+const minBudgetBytes = 1 << 20
+
 // Options configure a node.
 type Options struct {
 	Name, Region, Zone string
@@ -65,6 +68,14 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 	}
 	if o.MemoryBudgetBytes < 0 || o.DiskReserveBytes < 0 {
 		return nil, newInvalid("--memory-budget %d and --disk-reserve %d must not be negative", o.MemoryBudgetBytes, o.DiskReserveBytes)
+	}
+	for _, budget := range []struct {
+		flag      string
+		byteCount int64
+	}{{"--memory-budget", o.MemoryBudgetBytes}, {"--disk-reserve", o.DiskReserveBytes}} {
+		if budget.byteCount != 0 && budget.byteCount < minBudgetBytes {
+			return nil, newInvalid("%s is %d bytes; it must be at least 1MiB, so give a unit, as in 8GiB", budget.flag, budget.byteCount)
+		}
 	}
 	if o.Insecure && o.TLS.IsSet() {
 		return nil, newInvalid("--insecure excludes --tls-ca, --tls-cert and --tls-key")
