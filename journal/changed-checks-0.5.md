@@ -157,3 +157,14 @@ It covers the changes after 4de92270. No reviewer wrote the check that it read.
 | `buildSurvivingHistory` | `TestMirroredRegionIsRecoveredAndReturns` failed once at 15d0dfa3: a row that counted as refused was stored 6.5 s later, after the recovery. The checker so counts a row whose failed condition is in a lost interval, although the workload repeats such requests, and their results are lost too. The history was not kept, so that cause is inferred from the report. | Such a row has an unknown outcome if its request is lost, and a repetition has another revision or an unknown outcome. The revision of the row is not compared with that of the repetition. `TestRepetitionMayStoreKeptRowOnlyAfterLossOfItsResult` has the reported violations without that rule. |
 
 Seeds 156, 323 and 352 of `TestRandomDisasters` are inconclusive at e705b55f: the search for an order of one contended key exceeds its limit of steps. They show no violation, and the other 497 of the first 500 pass.
+
+## Restored after the release
+
+| Check | Result of its original form | State |
+| --- | --- | --- |
+| The relayed scan that 38c7b4fe removed | 10 of 10 seeds pass. | `TestRelayedScanOfIdleReplicaReachesFloorRate` |
+| The restarted voter before 614437c1 | 10 of 10 seeds pass. | `TestRestartedVoterOfIdleCellIsAdmitted` |
+| `TestLostIntervalCoversStepBelowDowntimeOfSource` | It read the clock after the recovery, and needed a slack of 5 s. | It reads the clock at the call of `recover`, without a slack. 10 of 10 seeds pass. |
+| The invariants that `hasRepeatedEpochs` turns off | They fail, because terms are reused. | Still off. `TestReplicasConvergeAfterRepeatedEpochs` checks the rows of each replica instead. |
+| `TestRecoveredRootPinsNoSnapshotOfLostPinDeletion` without the pin `last` | Seeds 48 and 54 of 60 fail: a read at a first cut of the recovered root is expired, which is a known issue. | Unchanged |
+| The list of one page in `lost_merge_test.go` | A correct first page can end with its cell. | Unchanged |

@@ -169,8 +169,9 @@ func TestDriftMarginDelaysWritesAndShortensNoTTL(t *testing.T) {
 }
 
 // recoverFromRestartedSource stops the only replica that will survive while its region is ahead, and starts it after
-// 13 s and extraDowntime. It returns the end of the interval, and the last revision of the lost voters.
-func (s *scenario) recoverFromRestartedSource(extraDowntime time.Duration) (lostThrough, revision int64) {
+// 13 s and extraDowntime. It returns the end of the interval, the last revision of the lost voters, and the time of
+// their region at the call of recover.
+func (s *scenario) recoverFromRestartedSource(extraDowntime time.Duration) (lostThrough, revision, lostTime int64) {
 	s.StopLoad()
 	region := s.ListRegionNodes(2)
 	source := excludeNodes(region, s.ListReplicaNodes(rootID)...)[0]
@@ -182,12 +183,13 @@ func (s *scenario) recoverFromRestartedSource(extraDowntime time.Duration) (lost
 	revision = s.destroyNodes(excludeNodes(region, source))
 	source.Start()
 	s.Scheduler.RunFor(2 * time.Second)
-	return s.recoverCell(s.ListRegionNodes(1)...).LostThrough, revision
+	lostTime = s.GetTrueTime() + lostRegionLead.Microseconds()
+	return s.recoverCell(s.ListRegionNodes(1)...).LostThrough, revision, lostTime
 }
 
 func TestLostIntervalCoversStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
 	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
-		lostThrough, revision := s.recoverFromRestartedSource(0)
+		lostThrough, revision, _ := s.recoverFromRestartedSource(0)
 		s.require(lostThrough >= revision, "the interval ends at %d, and omits revision %d", lostThrough, revision)
 	})
 }
@@ -195,9 +197,8 @@ func TestLostIntervalCoversStepThatOnlyRestartedSourceHasSeen(t *testing.T) {
 // The cluster time has passed the log of the source, so only its wall clock shows the lead.
 func TestLostIntervalCoversStepBelowDowntimeOfSource(t *testing.T) {
 	runSeeds(t, newIntervalEndOptions(), func(s *scenario) {
-		lostThrough, revision := s.recoverFromRestartedSource(lostRegionLead)
+		lostThrough, revision, lostTime := s.recoverFromRestartedSource(lostRegionLead)
 		// The lost voters have answered a get, and the recovery must also cover their time since then.
-		lostTime := s.GetTrueTime() + (lostRegionLead - 5*time.Second).Microseconds()
 		s.require(lostThrough >= max(revision, lostTime), "the interval ends at %d, and omits revision %d or time %d", lostThrough, revision, lostTime)
 	})
 }

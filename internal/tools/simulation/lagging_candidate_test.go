@@ -86,3 +86,20 @@ func TestRollbackIsDetectedThroughRelay(t *testing.T) {
 		s.waitForValues([]*checker.Operation{write}, leader)
 	})
 }
+
+// No write follows the restart for four failover timeouts, and the first attempt of the next one must succeed.
+func TestRestartedVoterOfIdleCellIsAdmitted(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{NodesPerRegion: 5, ReplicaCount: 5}}, func(s *scenario) {
+		s.StopLoad()
+		center, followers := s.getRoles(s.cell.ID)
+		key := formatKey(s.cell, "key")
+		cutPower(followers[2:])
+		s.blockLinks(followers[:1], followers[1:2])
+		s.waitForPut(2*failoverTimeout, key, center)
+		restartNodes(followers[0])
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.requireAcknowledged(s.putKey(key, center))
+		s.Network.Heal()
+		s.waitForPut(2*failoverTimeout, key, center)
+	})
+}

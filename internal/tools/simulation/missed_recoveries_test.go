@@ -3,11 +3,13 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -245,6 +247,38 @@ func TestNodesOfSupersededRootReportRevocations(t *testing.T) {
 		for _, checked := range s.Nodes {
 			prefixes, expected := listPrefixes(checked), []string{"added/", "kept/", "regranted/"}
 			s.require(slices.Equal(prefixes, expected), "%s has the grants %q; expected %q", checked.Identity.Name, prefixes, expected)
+		}
+	})
+}
+
+// Both recoveries write at the same log indexes and terms. Each replica must end with only the rows of the later one.
+func TestReplicasConvergeAfterRepeatedEpochs(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		startOthers, _, _ := s.recoverRootTwice(0, func() {
+			for index := range 20 {
+				s.waitForPut(RecoveryTimeout, formatKey(s.cell, fmt.Sprint("both/earlier", index)), s.ListRegionNodes(2)...)
+			}
+		})
+		unaware := s.ListRegionNodes(1)
+		startOthers()
+		var last *checker.Operation
+		for index := range 40 {
+			last = s.waitForPut(RecoveryTimeout, formatKey(s.cell, fmt.Sprint("both/later", index)), unaware...)
+			s.Scheduler.RunFor(100 * time.Millisecond)
+		}
+		s.Scheduler.RunFor(12 * failoverTimeout)
+		replicas := s.ListReplicaNodes(s.cell.ID)
+		s.require(len(replicas) >= 3, "the cell has %d replicas", len(replicas))
+		for _, replica := range replicas {
+			var read *checker.SnapshotRead
+			keys := keyspace.NewPrefixRange([]byte(formatKey(s.cell, "both/")))
+			options := ScanOptions{Target: Target{AsOf: last.Revision}, Keys: keys, Replica: replica.Identity.Name}
+			s.NewClient("scenario", replica).Scan(options, func(finished *checker.SnapshotRead) { read = finished })
+			s.WaitUntil(RecoveryTimeout, "the scan has ended", func() bool { return read != nil })
+			s.require(read.Outcome == checker.OutcomeOK && len(read.Rows) == 40, "%s has %d rows: %s", replica.Identity.Name, len(read.Rows), read.Error)
+			for _, row := range read.Rows {
+				s.require(strings.Contains(string(row.Key), "later"), "%s has the row %v", replica.Identity.Name, row)
+			}
 		}
 	})
 }

@@ -107,3 +107,32 @@ func TestRelayedScanOccupiesNarrowLinkBriefly(t *testing.T) {
 		s.require(delay <= maxDelay, "a page of %d bytes occupies the link for %v; expected at most %v", maxPageBytes, delay, maxDelay)
 	})
 }
+
+// Unlike in measureRelayedScan, the scan is shorter and names no replica, and only its gateway serves gets.
+func TestRelayedScanOfIdleReplicaReachesFloorRate(t *testing.T) {
+	const putCount, valueBytes, floorBytesPerSecond = 256, 4 << 10, 512 << 10
+	runSeeds(t, relayedScanOptions, func(s *scenario) {
+		s.StopLoad()
+		owners, gateway := s.ListReplicaNodes(s.cell.ID), s.ListRegionNodes(0)[0]
+		prefix := formatKey(s.cell, "scanned")
+		for index := range putCount {
+			s.putRandomValue(fmt.Sprint(prefix, index), valueBytes, owners[0])
+		}
+		target := Target{AsOf: s.requireAcknowledged(s.putKey(formatKey(s.cell, "end"), owners...)).Revision}
+		var read *checker.SnapshotRead
+		runGetsUntil := func(isDone func() bool) {
+			for !isDone() {
+				s.getKey(formatKey(s.Initial.Cells[s.Initial.FindCellIndex([]byte("r00/"))], "read"), gateway)
+				s.Scheduler.RunFor(10 * time.Millisecond)
+			}
+		}
+		startAt := s.Scheduler.GetTime() + 6*time.Second
+		runGetsUntil(func() bool { return s.Scheduler.GetTime() >= startAt })
+		options := ScanOptions{Target: target, Keys: keyspace.NewPrefixRange([]byte(prefix))}
+		s.NewClient("scenario", gateway).Scan(options, func(finished *checker.SnapshotRead) { read = finished })
+		runGetsUntil(func() bool { return read != nil })
+		s.require(read.Outcome == checker.OutcomeOK, "the scan ended as %s: %s", read.Outcome, read.Error)
+		rate := putCount * valueBytes / (s.Scheduler.GetTime() - startAt).Seconds()
+		s.require(rate >= floorBytesPerSecond, "the scan has %.0f B/s; expected at least %d", rate, floorBytesPerSecond)
+	})
+}
