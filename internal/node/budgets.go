@@ -14,8 +14,6 @@ import (
 
 const (
 	budgetInterval = 200 * time.Millisecond
-	// The free pages of the arena that stay resident take at most 1/idlePageDivisor of the free memory.
-	idlePageDivisor = 4
 	// The fill rate of the disk is averaged over about fillRateSampleCount intervals.
 	fillRateSampleCount = 600
 	// Replicas move off a disk that has less than lowDiskReserveFactor times its reserve free.
@@ -203,7 +201,7 @@ func (n *Node) measureMemory() {
 	if n.config.GetPeerQueueBytes != nil {
 		memory.PeerQueues.SetHeldBytes(n.config.GetPeerQueueBytes())
 	}
-	n.Replicas.GetArena().LimitIdleBytes(memory.Total.GetFreeBytes() / idlePageDivisor)
+	n.Replicas.ResizeCaches()
 }
 
 func (n *Node) checkBudgets() {

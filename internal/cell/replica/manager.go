@@ -140,7 +140,7 @@ func NewManager(config Config) *Manager {
 	config.Splits = config.Splits.addDefaults()
 	config.Accounts = cmp.Or(config.Accounts, flow.NewNodeMemory())
 	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
-	manager.indexCache.LimitBytes = max(minIndexCacheBytes, config.Accounts.GetBudgetBytes()/indexCacheBudgetDivisor)
+	manager.ResizeCaches()
 	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
 	// The zero Retention retains everything.
 	manager.retention.Store(&cut.Retention{})

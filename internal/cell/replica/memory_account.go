@@ -17,12 +17,20 @@ const (
 	// The cached indexes of history files take at most 1/indexCacheBudgetDivisor of the budget, or minIndexCacheBytes.
 	indexCacheBudgetDivisor = 16
 	minIndexCacheBytes      = 64 << 20
+	// The free pages of the arena that stay resident take at most 1/idlePageDivisor of the free memory.
+	idlePageDivisor = 4
 )
 
 // memoryAccount holds sums over the started replicas of a node.
 type memoryAccount struct {
 	// totalBytes includes the unflushed history as of the last tick of each replica.
 	totalBytes, unflushedBytes atomic.Int64
+}
+
+// ResizeCaches applies the present limits of Config.Accounts to the memory that no account counts.
+func (m *Manager) ResizeCaches() {
+	m.indexCache.SetLimit(max(minIndexCacheBytes, m.config.Accounts.GetBudgetBytes()/indexCacheBudgetDivisor))
+	m.memory.LimitIdleBytes(m.config.Accounts.Total.GetFreeBytes() / idlePageDivisor)
 }
 
 func (r *replica) publishMemoryBytes() {

@@ -125,3 +125,10 @@ func TestExceededNodeRefusesWritesOnlyUntilTheFlush(t *testing.T) {
 	f.writeCheckpoint()
 	requireBacklog(false)
 }
+
+func TestIndexCacheFollowsResizedBudget(t *testing.T) {
+	f := newBudgetFixture(t, 32<<30)
+	if f.manager.ResizeCaches(); f.manager.indexCache.LimitBytes != 2<<30 {
+		t.Fatalf("the index cache may take %d bytes; expected %d", f.manager.indexCache.LimitBytes, 2<<30)
+	}
+}

@@ -33,6 +33,8 @@ const (
 	// The runtime and the arenas may take runtimePercent of the limit of the process. The remainder is for the executable,
 	// sockets and dirty pages.
 	runtimePercent = 85
+	// Beyond that, garbage may still take the live heap divided by minHeadroomDivisor, and burstLiveBytes.
+	minHeadroomDivisor = 10
 	// minGarbagePercent is the lowest percentage that the budget can require.
 	minGarbagePercent = 25
 	// maxGarbagePercent bounds the growth after a sudden rise of the live heap, until the next tuning.
@@ -132,7 +134,7 @@ func (u heapUsage) getMappedBytes() int64 {
 // getRuntimeLimit returns the soft memory limit of the runtime. It leaves room for garbage even if the live heap exceeds
 // the limit of the process, because the runtime would otherwise collect continuously.
 func (u heapUsage) getRuntimeLimit() int64 {
-	return max(u.processBytes/100*runtimePercent-u.arenaBytes, u.liveBytes*(100+minGarbagePercent)/100+burstLiveBytes)
+	return max(u.processBytes/100*runtimePercent-u.arenaBytes, u.liveBytes+u.liveBytes/minHeadroomDivisor+burstLiveBytes)
 }
 
 // Limits are the sizes that bound the heap.

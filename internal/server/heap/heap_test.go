@@ -100,7 +100,7 @@ func TestRuntimeLimitExcludesArenasAndLeavesRoomForGarbage(t *testing.T) {
 	for name, test := range map[string]struct{ arenaMiB, liveMiB, expectedMiB int64 }{
 		"empty":      {0, 10, 1700},
 		"much data":  {1200, 100, 500},
-		"over limit": {2000, 400, 564},
+		"over limit": {2000, 400, 504},
 	} {
 		usage := heapUsage{processBytes: 2000 * mebibyte, arenaBytes: test.arenaMiB * mebibyte, liveBytes: test.liveMiB * mebibyte}
 		if actual := usage.getRuntimeLimit() / mebibyte; actual != test.expectedMiB {

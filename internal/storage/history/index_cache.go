@@ -13,7 +13,7 @@ const minChargedIndexBytes = 1 << 10
 // index, so a hit takes no lock. The cache evicts the oldest ones, and passes over an index once if it was reused.
 // An index that its file has dropped counts until it is the oldest. IndexCache is safe for concurrent use.
 type IndexCache struct {
-	// LimitBytes must not change after the first read.
+	// After the first read, only SetLimit may change LimitBytes.
 	LimitBytes int64
 
 	mutex sync.Mutex
@@ -31,6 +31,13 @@ type cachedIndex struct {
 
 func (i *tableIndex) getMemoryBytes() int64 {
 	return int64(len(i.encoded) + cap(i.blocks)*int(unsafe.Sizeof(blockHandle{})))
+}
+
+// SetLimit changes LimitBytes. The next read of an index evicts the excess.
+func (c *IndexCache) SetLimit(limitBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.LimitBytes = limitBytes
 }
 
 // addIndex stores index in file. c may be nil, which is no limit.
