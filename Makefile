@@ -124,7 +124,7 @@ test-upgrade: build-earlier-releases
 	go test -count=1 $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
 
 # Needs the history of the repository.
-build-earlier-releases: $(addprefix bin/releases/cutline-,a6f3282a 14cca3b a30d092 7bd288b 33a7810)
+build-earlier-releases: $(addprefix bin/releases/cutline-,4a555cb9 a6f3282a 14cca3b a30d092 7bd288b 33a7810)
 
 bin/releases/cutline-%:
 	mkdir -p '$@.source'

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -30,8 +28,7 @@ func (c *Client) FetchBackupSettings(ctx context.Context) (Settings, *cutlinev1.
 		// This refreshes the directory of the node, from which it then answers ListAccess.
 		request := &cutlinev1.ListNamespacesRequest{SkipsRoot: !settings.Confirmed}
 		namespaces, err := cutlinev1.NewNamespacesClient(channel).ListNamespaces(attemptContext, request)
-		// A cluster with a node of v0.3 has no namespaces.
-		if err != nil && status.Code(err) != codes.Unimplemented {
+		if err != nil {
 			return err
 		}
 		access, err := cutlinev1.NewAccessClient(channel).ListAccess(attemptContext, new(cutlinev1.ListAccessRequest))

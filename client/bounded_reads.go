@@ -86,34 +86,14 @@ func (c *Client) getWithinBounds(ctx context.Context, key string, settings *read
 }
 
 // awaitRead is awaitOperation for a get, or a page of a list, with bounds.
-//
-// A node of v0.3 ignores both bounds. Its result is linearizable, but can be below min_revision. The cell is then
-// advanced, and read again. Its page may also span cells, and then has only the highest of their revisions.
 func (c *Client) awaitRead(
 	ctx context.Context, operation *cutlinev1.Operation, bounds *readBounds, readResult func(*cutlinev1.Result),
 ) error {
-	const lowestPossibleRevision = 1
 	var revision int64
-	readRevision := func(result *cutlinev1.Result) {
+	err := c.awaitOperation(ctx, operation, func(result *cutlinev1.Result) {
 		revision = result.Revision
-		if spansCells := result.Counter > 0; spansCells {
-			revision = lowestPossibleRevision
-		}
 		readResult(result)
-	}
-	err := c.awaitOperation(ctx, operation, readRevision)
-	if err == nil && revision < bounds.minRevision {
-		_, err = c.executeOperation(ctx, &cutlinev1.Operation{
-			Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: operation.Key,
-			AfterRevision: bounds.minRevision - 1,
-		})
-		if err == nil {
-			err = c.awaitOperation(ctx, operation, readRevision)
-		}
-	}
-	if err == nil && revision < bounds.minRevision {
-		return ConvertError(newUnavailable("the node has ignored min_revision %d; upgrade it", bounds.minRevision))
-	}
+	})
 	if err == nil {
 		bounds.reportRevision(revision)
 	}

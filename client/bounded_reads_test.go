@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,33 +68,6 @@ func TestRevocationRaisesOnlyLeasedKeys(t *testing.T) {
 	if leased, other := findKeyRevision(c, "lock"), findKeyRevision(c, "policy"); leased != 20 || other != 11 {
 		t.Fatalf("the leased key has revision %d, and the other one %d; expected 20 and 11", leased, other)
 	}
-}
-
-// The node ignores the bounds, as one of v0.3 does.
-func TestClientEnforcesMinRevisionOnEarlierRelease(t *testing.T) {
-	var revision atomic.Int64
-	node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
-		if operation.Type.IsWrite() {
-			revision.Store(operation.AfterRevision + 1)
-		}
-		result := &cutlinev1.Result{Revision: revision.Load()}
-		if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
-			result.Counter = 1
-		}
-		return result
-	}})
-	c := connectClient(t, node)
-	var reported int64
-	_, err := c.Get(t.Context(), "key", MinRevision(100), ReportRevision(&reported))
-	checkError(t, err, ErrNotFound)
-	if reported != 100 {
-		t.Errorf("the reported revision is %d; expected 100", reported)
-	}
-	err = nil
-	for _, listErr := range c.List(t.Context(), Prefix(""), 0, MinRevision(100)) {
-		err = listErr
-	}
-	checkError(t, err, ErrRefused)
 }
 
 func TestCacheProbeWithPrepareNeedsLaterRevision(t *testing.T) {

@@ -54,10 +54,11 @@ func (o streamOwner) checkCluster(clusterID string) error {
 
 // GetRequestMetadata implements credentials.PerRPCCredentials.
 func (b *clusterBinding) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	headers := map[string]string{cutlinev1.ClientReleaseHeader: cutlinev1.Release}
 	if id := b.id.Load(); id != nil {
-		return map[string]string{cutlinev1.ClusterIDHeader: *id}, nil
+		headers[cutlinev1.ClusterIDHeader] = *id
 	}
-	return nil, nil
+	return headers, nil
 }
 
 // RequireTransportSecurity implements credentials.PerRPCCredentials.

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -57,10 +56,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 		// MarshalVT fails only for a nested message, and Snapshot has none.
 		encoded, _ := snapshot.MarshalVT()
 		operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET, Value: encoded}
-		// A node of v0.3 rejects the operation type, and serves the unary call.
-		if row, err := c.awaitRow(ctx, key, operation); !errors.Is(err, ErrInvalid) {
-			return row, err
-		}
+		return c.awaitRow(ctx, key, operation)
 	}
 	request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
 	if failure := cutlinev1.ValidateKey(request.Key); failure != nil {

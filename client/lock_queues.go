@@ -96,7 +96,7 @@ func (c *Client) waitForTurnAtNode(ctx context.Context, cancel func(), key strin
 			watchdog.Reset(lockQueueTimeout)
 			response, err = stream.Recv()
 		}
-		// The following calls report an error that lasts. A node of v0.3 lacks the method.
+		// The following calls report an error that lasts.
 		return nil
 	})
 }

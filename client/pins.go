@@ -101,7 +101,6 @@ func (c *Client) GetPin(ctx context.Context, name string) (Pin, error) {
 	if err != nil {
 		return Pin{}, err
 	}
-	// A node of v0.3 ignores the name.
 	index := slices.IndexFunc(pins, func(pin Pin) bool { return pin.Name == name })
 	if index < 0 {
 		return Pin{}, ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", name))

@@ -86,17 +86,6 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 		return Rule{}, err
 	}
 	storeMaximum(&c.directoryVersion, int64(message.DirectoryVersion))
-	const ignoredFormat = "a node of an earlier release has ignored %s, and applied the other settings; upgrade all nodes"
-	switch {
-	case request.CrossCell && !message.CrossCell:
-		return Rule{}, newInvalidError(ignoredFormat, "cross_cell")
-	case request.GetQuotaBytes() != 0 && message.QuotaBytes == 0:
-		return Rule{}, newInvalidError(ignoredFormat, "quota_bytes")
-	case len(request.GetVoterRegions().GetRegions()) > 0 && len(message.VoterRegions) == 0:
-		return Rule{}, newInvalidError(ignoredFormat, "voter_regions")
-	case request.GetReplicaCount() != 0 && message.ReplicaCount != request.GetReplicaCount():
-		return Rule{}, newInvalidError(ignoredFormat, "replica_count")
-	}
 	return convertRule(message), nil
 }
 

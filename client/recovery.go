@@ -7,9 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -17,14 +14,12 @@ const (
 	// minRecoveryTimeout covers two surveys of unreachable nodes, and the wait between them.
 	minRecoveryTimeout   = 20 * time.Second
 	recoveryPollInterval = 200 * time.Millisecond
-	// minCoordinatorLevel is the lowest feature level of a node that checks RecoverRequest.StoppedNodes.
-	minCoordinatorLevel = 9
 )
 
 // Recover continues the cells of a prefix, or the root, that have lost their majority. Without
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
-// It fails with ErrConditionFailed if no group needs a recovery or has had one, if request.StoppedNodes lacks one of
-// the SilentNodes of the plan or names a node that answers, or if the called node runs an earlier release.
+// It fails with ErrConditionFailed if no group needs a recovery or has had one, or if request.StoppedNodes lacks one of
+// the SilentNodes of the plan or names a node that answers.
 // It may be repeated after any error. If the root has its majority, a request for it with StoppedNodes and without
 // AcceptDataLoss confirms that those nodes have not recovered it, and returns no groups.
 // If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.
@@ -69,27 +64,7 @@ func (c *Client) callRecover(
 ) (*cutlinev1.RecoverResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.getRecoveryTimeout())
 	defer cancel()
-	var change any = request
-	if request.AcceptDataLoss {
-		change = guardedChange{request: request, checkNode: checkCoordinator}
-	}
-	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, change)
-}
-
-// checkCoordinator fails if the node of channel would ignore RecoverRequest.StoppedNodes.
-func checkCoordinator(ctx context.Context, channel *grpc.ClientConn) error {
-	described, err := cutlinev1.NewClusterClient(channel).DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest))
-	switch identity := described.GetIdentity(); {
-	case cutlinev1.FindError(err) != nil:
-		return err
-	case err != nil:
-		return newUnavailable("the request was not sent: %s", status.Convert(err).Message())
-	case identity.GetFeatureLevel() < minCoordinatorLevel:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"node %q runs an earlier release, which does not check that the named nodes are stopped; "+
-				"upgrade it, or send the command to an upgraded node", identity.GetName())
-	}
-	return nil
+	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, request)
 }
 
 // newUnfinishedRecoveryError includes pollErr, the error of the last poll, unless that is nil.

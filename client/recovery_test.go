@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // recoveringNode answers each request for a recovery with the next of states, and with an error for state 0.
@@ -38,7 +37,7 @@ func TestRecoverWaitsForRestartingSource(t *testing.T) {
 		0,
 		cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED,
 	}}
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node, cluster: currentNode}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
 	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
 	response, err := store.Recover(t.Context(), request)
 	if err != nil || response.Groups[0].State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED {
@@ -53,7 +52,7 @@ func TestUnfinishedRecoveryReturnsItsGroups(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	node := &startingNode{onPoll: cancel}
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node, cluster: currentNode}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
 	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
 	if response, err := store.Recover(ctx, request); !errors.Is(err, ErrOutcomeUnknown) || len(response.GetGroups()) != 1 {
 		t.Fatalf("Recover returned {%v} and error %v", response, err)
@@ -76,38 +75,6 @@ func (n *startingNode) Recover(
 	return &cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{group}}, nil
 }
 
-// describedNode advertises featureLevel.
-type describedNode struct {
-	cutlinev1.UnimplementedClusterServer
-	featureLevel directory.FeatureLevel
-}
-
-var currentNode = describedNode{featureLevel: directory.SupportedFeatureLevel}
-
-func (n describedNode) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
-	return &cutlinev1.DescribeNodeResponse{Identity: &cutlinev1.NodeIdentity{FeatureLevel: uint32(n.featureLevel)}}, nil
-}
-
-func TestRecoveryRefusesCoordinatorOfEarlierRelease(t *testing.T) {
-	for level, expected := range map[directory.FeatureLevel]struct {
-		err           error
-		acceptedCount int64
-	}{
-		directory.FeatureLevelCheckedState:  {err: ErrConditionFailed},
-		directory.FeatureLevelExtendedState: {err: ErrConditionFailed},
-		directory.SupportedFeatureLevel:     {acceptedCount: 1},
-	} {
-		node := &recoveringNode{states: []cutlinev1.RecoveryState{cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED}}
-		address := startNode(t, &fakeNode{placement: node, cluster: describedNode{featureLevel: level}}).address
-		request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: true}, AcceptDataLoss: true}
-		_, err := newTestClient(t, Config{Endpoints: []string{address}}).Recover(t.Context(), request)
-		if count := node.acceptedCount.Load(); !errors.Is(err, expected.err) || count != expected.acceptedCount {
-			t.Errorf("at feature level %d, the error is %v after %d requests; expected %v after %d",
-				level, err, count, expected.err, expected.acceptedCount)
-		}
-	}
-}
-
 // refusingNode refuses the first request for a recovery, and answers no later one.
 type refusingNode struct {
 	cutlinev1.UnimplementedPlacementServer
@@ -127,7 +94,7 @@ func (n *refusingNode) Recover(ctx context.Context, _ *cutlinev1.RecoverRequest)
 func TestInterruptedChangeReportsEarlierRefusal(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: &refusingNode{onRepetition: cancel}, cluster: currentNode}).address}})
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: &refusingNode{onRepetition: cancel}}).address}})
 	_, err := store.Recover(ctx, &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true})
 	if !errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "node n2") {
 		t.Fatalf("Recover returned %v, expected an unknown outcome that names node n2", err)

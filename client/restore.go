@@ -10,12 +10,7 @@ import (
 
 // GetRestore returns the state of the restore that creates the cluster, as far as the answering node knows it.
 func (c *Client) GetRestore(ctx context.Context) (*cutlinev1.RestoreStatus, error) {
-	status, err := callUnary[cutlinev1.RestoreStatus](ctx, c, cutlinev1.Bulk_GetRestore_FullMethodName, new(cutlinev1.GetRestoreRequest))
-	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL {
-		// A node of v0.3 lacks the call, and cannot belong to a cluster that was created for a restore.
-		return new(cutlinev1.RestoreStatus), nil
-	}
-	return status, err
+	return callUnary[cutlinev1.RestoreStatus](ctx, c, cutlinev1.Bulk_GetRestore_FullMethodName, new(cutlinev1.GetRestoreRequest))
 }
 
 // UpdateRestore runs a step of the restore that creates the cluster.

@@ -268,20 +268,8 @@ func invokeUnary[Response any](ctx context.Context, c *Client, method string, re
 	return response, nil
 }
 
-// guardedChange is a request that invokeChange sends only to a node for which checkNode returns nil.
-type guardedChange struct {
-	request   any
-	checkNode func(context.Context, *grpc.ClientConn) error
-}
-
 // invokeChange is channel.Invoke, but returns a refusal if it fails before gRPC has been given request.
 func invokeChange(ctx context.Context, channel *grpc.ClientConn, method string, request, response any) error {
-	if guarded, isGuarded := request.(guardedChange); isGuarded {
-		if err := guarded.checkNode(ctx, channel); err != nil {
-			return err
-		}
-		request = guarded.request
-	}
 	stream, err := channel.NewStream(ctx, new(grpc.StreamDesc), method)
 	if err != nil {
 		return newUnavailable("the request was not sent: %s", status.Convert(err).Message())

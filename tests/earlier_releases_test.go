@@ -2,16 +2,18 @@ package tests
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -21,10 +23,10 @@ import (
 var releaseDirectory = flag.String("earlier-releases", "", "the `DIRECTORY` with the binaries cutline-RELEASE")
 
 const (
-	// previousRelease is the oldest release that can share a cluster with this one.
-	previousRelease = "14cca3b"
-	// latestRelease is the commit of release 0.4.
-	latestRelease = "a6f3282a"
+	// previousRelease is the commit of release 0.5, the oldest that can share a cluster with this one.
+	previousRelease = "4a555cb9"
+	release04       = "a6f3282a"
+	release03       = "14cca3b"
 )
 
 func getReleasePath(t *testing.T, release string) string {
@@ -57,109 +59,143 @@ func (c *testCluster) runRelease(path string, arguments ...string) commandResult
 	return runBinaryAt(c.t, path, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}, arguments...)...)
 }
 
-func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
-	t.Parallel()
-	// In previousRelease, transactions across cells need the end of the upgrade.
-	for release, accountCount := range map[string]int{previousRelease: 0, latestRelease: 3} {
-		t.Run(release, func(t *testing.T) { upgradeUnderLoad(t, release, accountCount) })
+// upgradedCluster is a cluster whose nodes start from linkPath.
+type upgradedCluster struct {
+	*testCluster
+	linkPath string
+}
+
+func startEarlierRelease(t *testing.T, release string, config devcluster.Config) upgradedCluster {
+	config.Binary = filepath.Join(t.TempDir(), "cutline")
+	installBinary(t, config.Binary, getReleasePath(t, release))
+	return upgradedCluster{testCluster: startCluster(t, config), linkPath: config.Binary}
+}
+
+// replaceBinary is the procedure of docs/runbooks.md for one node.
+func (c upgradedCluster) replaceBinary(name, path string) {
+	c.runCommand("node", "safe-to-stop", name, "--wait", "60s").requireExitCode(c.t, 0)
+	requireNoError(c.t, c.StopNode(name))
+	installBinary(c.t, c.linkPath, path)
+	c.restartNodes(name)
+	c.waitUntilReplicated()
+}
+
+// requireUpgradeStatus requires that each node reports the same status. The first upgradedCount nodes run this release.
+func (c *testCluster) requireUpgradeStatus(upgradedCount int, expectedStep string) {
+	c.t.Helper()
+	expectedReleases := map[string]string{}
+	for index, name := range c.listNames() {
+		expectedReleases[name] = cutlinev1.MinPeerRelease
+		if index < upgradedCount {
+			expectedReleases[name] = cutlinev1.Release
+		}
+	}
+	for _, endpoint := range c.ListEndpoints() {
+		waitUntil(c.t, "the upgrade status of "+endpoint+" is complete", func() error {
+			var status struct {
+				Finalized   bool
+				PendingStep string `json:"pending_step"`
+				Nodes       []struct{ Name, Release string }
+			}
+			output := c.runCommand("upgrade", "status", "--output", "json", "--endpoints", endpoint).requireExitCode(c.t, 0).stdout
+			requireNoError(c.t, json.Unmarshal([]byte(output), &status))
+			releases := map[string]string{}
+			for _, node := range status.Nodes {
+				releases[node.Name] = node.Release
+			}
+			if status.Finalized != (expectedStep == "") || !strings.Contains(status.PendingStep, expectedStep) || !maps.Equal(releases, expectedReleases) {
+				return fmt.Errorf("it is %s; expected the releases %v and the step %q", output, expectedReleases, expectedStep)
+			}
+			return nil
+		})
 	}
 }
 
-func upgradeUnderLoad(t *testing.T, release string, accountCount int) {
+func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 	t.Parallel()
-	previousPath, linkPath := getReleasePath(t, release), filepath.Join(t.TempDir(), "cutline")
-	installBinary(t, linkPath, previousPath)
-	c := startCluster(t, devcluster.Config{Binary: linkPath, RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 4}})
-	c.splitCount = 8
-	replaceBinary := func(name, path string) {
-		c.runCommand("node", "safe-to-stop", name, "--wait", "60s").requireExitCode(t, 0)
-		requireNoError(t, c.StopNode(name))
-		installBinary(t, linkPath, path)
-		c.restartNodes(name)
-		c.waitUntilReplicated()
-	}
+	previousPath := getReleasePath(t, previousRelease)
+	c := startEarlierRelease(t, previousRelease, devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 4}})
+	c.splitCount, c.accountCount = 8, 3
 	names := c.listNames()
-	c.accountCount = accountCount
+	upgradeAllNodes := func() {
+		for index, name := range names {
+			c.runCommand("upgrade", "finalize").requireMessage(t, 4, "cannot be finalized")
+			c.replaceBinary(name, binaryPath)
+			if index+1 < len(names) {
+				c.requireUpgradeStatus(index+1, names[index+1])
+			}
+			time.Sleep(time.Second) // The load runs on each mixture of releases.
+		}
+		time.Sleep(5 * time.Second) // Release 0.5 has enabled its level within a second.
+		c.requireUpgradeStatus(len(names), "cutline upgrade finalize")
+	}
 	c.recordAndVerify(1, func() {
-		// The first node goes back once, as an operator may until all nodes are upgraded.
-		replaceBinary(names[0], binaryPath)
-		replaceBinary(names[0], previousPath)
+		upgradeAllNodes()
+		c.runFixtureCommands("rule set upgraded/ --quota 1GiB", "cell split upgraded/", "put upgraded/key 1 --ttl 1h")
+		c.createFixturePin("upgraded")
 		for _, name := range names {
-			replaceBinary(name, binaryPath)
-			time.Sleep(2 * time.Second) // The load runs on each mixture of releases.
+			c.replaceBinary(name, previousPath)
 		}
+		c.requireUpgradeStatus(0, "")
+		c.runRelease(previousPath, "verify").requireExitCode(t, 0)
+		c.runRelease(previousPath, "get", "upgraded/key").requireExitCode(t, 0)
+
+		upgradeAllNodes()
+		for range 2 {
+			c.runCommand("upgrade", "finalize").requireExitCode(t, 0)
+		}
+		c.requireUpgradeStatus(len(names), "")
 		for _, name := range names {
-			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.MaxAutomaticFeatureLevel))
+			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.SupportedFeatureLevel))
 		}
+		time.Sleep(5 * time.Second) // The load runs at the new level.
 	})
 	c.runCommand("verify").requireExitCode(t, 0)
+	auditLog := c.runCommand("audit").requireExitCode(t, 0).stdout
+	requireEqual(t, "the number of audited upgrades", strings.Count(auditLog, cutlinev1.AuditClusterUpgrade), 1)
 
 	requireNoError(t, c.StopNode(names[0]))
 	runBinaryAt(t, previousPath, c.getNode(names[0]).Command[1:]...).requireMessage(t, 1, "release")
 }
 
-// Each node takes the locks from the leases that have used them through the previous node.
-func TestEarlierReleaseSharesLocksWithUpgradedNode(t *testing.T) {
+// Release 0.3 records the first lock of a lease in one table, and the second in another.
+func TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade(t *testing.T) {
 	t.Parallel()
-	previousPath, linkPath := getReleasePath(t, previousRelease), filepath.Join(t.TempDir(), "cutline")
-	installBinary(t, linkPath, previousPath)
-	c, ctx := startCluster(t, devcluster.Config{Binary: linkPath}), t.Context()
-	upgraded := c.listNames()[0]
-	requireNoError(t, c.StopNode(upgraded))
-	// The put makes another node lead the cell of the locks.
-	_, err := c.client.Put(ctx, "lock/leader", nil)
-	requireNoError(t, err)
-	installBinary(t, linkPath, binaryPath)
-	c.restartNodes(upgraded)
-	// v0.3 records the first lock of a lease in one table, and the second in another.
-	keys := []string{"lock/first \"\n\xff", "lock/second"}
-	tokens := map[string]client.FencingToken{}
-	for _, endpoint := range slices.Repeat(c.ListEndpoints(), 3) {
-		store, err := client.New(client.Config{Endpoints: []string{endpoint}})
+	c, ctx := startEarlierRelease(t, release03, devcluster.Config{}), t.Context()
+	grantLease := func() client.LeaseID {
+		granted, err := c.client.GrantLease(ctx, time.Hour)
 		requireNoError(t, err)
-		t.Cleanup(func() { _ = store.Close() })
-		granted, err := store.GrantLease(ctx, time.Hour)
+		return granted.ID
+	}
+	acquireLock := func(key string, id client.LeaseID, previousRevision int64) client.FencingToken {
+		revision, err := c.client.Put(ctx, key, nil, client.WithLease(id), client.IfRevision(previousRevision))
 		requireNoError(t, err)
-		for _, key := range keys {
-			revision, err := store.Put(ctx, key, nil, client.WithLease(granted.ID), client.IfRevision(tokens[key].Revision))
-			requireNoError(t, err)
-			if former, exists := tokens[key]; exists {
-				_, err = store.Put(ctx, "data", nil, client.WithFence(former))
-				requireErrorClass(t, "a put of the former holder", err, client.ErrConditionFailed)
-			}
-			tokens[key] = client.FencingToken{Lease: granted.ID, Key: key, Revision: revision}
-			_, err = store.Put(ctx, "data", nil, client.WithFence(tokens[key]))
-			requireNoError(t, err)
+		return client.FencingToken{Lease: id, Key: key, Revision: revision}
+	}
+	writeFenced := func(token client.FencingToken) error {
+		_, err := c.client.Put(ctx, "data", nil, client.WithFence(token))
+		return err
+	}
+	var tokens []client.FencingToken
+	for _, prefix := range []string{"lock/used/", "lock/idle/"} {
+		holder := grantLease()
+		for _, key := range []string{"first \"\n\xff", "second"} {
+			tokens = append(tokens, acquireLock(prefix+key, holder, 0))
+			requireNoError(t, writeFenced(tokens[len(tokens)-1]))
 		}
 	}
-}
-
-func TestEarlierReleaseConfirmsNoIgnoredRuleSetting(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease)})
-	c.runCommand("rule", "set", "a/", "--cross-cell").requireMessage(t, 2, "has ignored cross_cell")
-	c.runCommand("rule", "set", "a/", "--quota", "1GiB").requireMessage(t, 2, "has ignored quota_bytes")
-	c.runCommand("rule", "set", "a/", "--quota", "0").requireExitCode(t, 0)
-}
-
-func TestEarlierReleaseWithoutLockQueueServesWaiters(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease)})
-	c.startLockWaiters("lock", c.listLockClients(6), 3)()
-}
-
-func TestEarlierReleaseServesGetsAtASnapshot(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{Binary: getReleasePath(t, previousRelease), UsesTLS: true})
-	tenant := c.newPrincipal("tenant", c.ListEndpoints(), "s/", "read")
-	revision, err := c.client.Put(t.Context(), formatSnapshotKey(0), []byte("value"))
-	requireNoError(t, err)
-	containing, err := c.client.FindCut(t.Context(), revision)
-	requireNoError(t, err)
-	for _, store := range []*client.Client{c.client, tenant.Client} {
-		for _, snapshot := range []client.Snapshot{client.AsOf(revision), client.AtCut(containing.Number)} {
-			requireEqual(t, "the row count", compareGetsWithScan(t, store, snapshot), 1)
+	c.killNodes(c.listNames()...)
+	installBinary(t, c.linkPath, binaryPath)
+	c.restartNodes(c.listNames()...)
+	c.requireUpgradeStatus(replicaCount, "")
+	c.runFixtureCommands("cell split lock/used/", "cell merge lock/used/ --timeout 1m")
+	for _, former := range tokens {
+		if strings.HasPrefix(former.Key, "lock/used/") {
+			requireNoError(t, writeFenced(former))
 		}
+		successor := acquireLock(former.Key, grantLease(), former.Revision)
+		requireErrorClass(t, "a put of the former holder", writeFenced(former), client.ErrConditionFailed)
+		requireNoError(t, writeFenced(successor))
 	}
 }
 
@@ -169,7 +205,7 @@ func TestEarlierReleaseClients(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	c.runFixtureCommands("put expiring 1 --ttl 1h", "put leased 1 --lease "+c.grantFixtureLease())
 	cutNumber := fmt.Sprint(c.waitForCompleteCut().GetCut())
-	for release, isSafe := range map[string]bool{"33a7810": false, "7bd288b": false, "a30d092": true, previousRelease: true, latestRelease: true} {
+	for release, isSafe := range map[string]bool{"33a7810": false, "7bd288b": false, "a30d092": true, release03: true, release04: true, previousRelease: true} {
 		path, backupDirectory := getReleasePath(t, release), filepath.Join(t.TempDir(), "backup")
 		c.runRelease(path, "put", "written/"+release, "1").requireExitCode(t, 0)
 		result := c.runRelease(path, "backup", backupDirectory, "--cut", cutNumber)
@@ -187,7 +223,7 @@ func TestEarlierReleaseClients(t *testing.T) {
 
 func TestEarlierReleaseCannotBackUpEmptiedNamespace(t *testing.T) {
 	t.Parallel()
-	path := getReleasePath(t, latestRelease)
+	path := getReleasePath(t, release04)
 	c := startCluster(t, devcluster.Config{RegionCount: 3, NoDelay: true, Plan: provision.Plan{CellCount: 3}})
 	c.runNamespaceCommand("create", "acme", "--region", "r02")
 	c.openAsAdministrator("acme").putValue("key", "1")
@@ -250,7 +286,7 @@ func (c *outdatedCluster) waitForLogRecord(index int, expected string) {
 
 func TestEarlierReleaseBelowMinimumIsRefusedAsPeer(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"7bd288b", "a30d092"} {
+	for _, release := range []string{"7bd288b", release03, release04} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			outdatedPath := getReleasePath(t, release)
@@ -265,14 +301,14 @@ func TestEarlierReleaseBelowMinimumIsRefusedAsPeer(t *testing.T) {
 				endpoints = append(endpoints, c.getEndpoint(index))
 			}
 			initArguments := []string{"init", "--endpoints", strings.Join(endpoints, ",")}
-			runBinary(t, initArguments...).requireMessage(t, 2, "precedes 0.3")
+			runBinary(t, initArguments...).requireMessage(t, 2, "precedes 0.5")
 			runBinaryAt(t, outdatedPath, initArguments...).requireExitCode(t, 0)
 			runThrough(outdatedPath, 0, "put", "key", "1").requireExitCode(t, 0)
 
 			// Both sides log the reason, and the others keep serving. The node can go back.
 			c.restartNode(0, binaryPath)
-			c.waitForLogRecord(0, "first upgrade all nodes to 0.3")
-			c.waitForLogRecord(1, "first upgrade all nodes to 0.3")
+			c.waitForLogRecord(0, "first upgrade all nodes to 0.5")
+			c.waitForLogRecord(1, "first upgrade all nodes to 0.5")
 			runThrough(binaryPath, 0, "get", "key", "--timeout", "2s").requireExitCode(t, 5)
 			runThrough(outdatedPath, 1, "put", "key", "2").requireExitCode(t, 0)
 			c.restartNode(0, outdatedPath)

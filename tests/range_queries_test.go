@@ -330,36 +330,6 @@ func TestDiffAndRevertBetweenPinsOutliveRetention(t *testing.T) {
 	admin.requireOutput("list p/", 0, "p/a|1", "p/b|1", "p/z|1")
 }
 
-func TestEarlierReleaseRefusesRangeQueriesUntilUpgraded(t *testing.T) {
-	t.Parallel()
-	linkPath := filepath.Join(t.TempDir(), "cutline")
-	installBinary(t, linkPath, getReleasePath(t, previousRelease))
-	c := startCluster(t, devcluster.Config{Binary: linkPath})
-	admin := principal{c.client, c, c.GetAdminFiles()}
-	admin.runCommandLines("put p/a 1")
-	c.pinAfterWrites("first", "p")
-	admin.runCommandLines("put p/b 2")
-	installBinary(t, linkPath, binaryPath)
-	upgradeNode := func(name string) {
-		requireNoError(t, c.StopNode(name))
-		c.restartNodes(name)
-		c.waitUntilReplicated()
-	}
-	upgradeNode(c.listNames()[0])
-	for _, commandLine := range []string{
-		"list p/ --reverse", "list p/ --count", "scan p/ --limit 1", "scan p/ --count", "diff p/ --from-pin first",
-		"revert p/ --to-pin first",
-	} {
-		arguments := append(strings.Fields(commandLine), "--timeout", "3s", "--endpoints")
-		runBinary(t, append(arguments, c.ListEndpoints()[0])...).requireMessage(t, 5, "need all nodes to be upgraded")
-		runBinary(t, append(arguments, c.ListEndpoints()[1])...).requireMessage(t, 1, "needs an upgrade")
-	}
-	admin.requireOutput("list p/ --after p/a --limit 1", 0, "p/b|2")
-	upgradeNode(c.listNames()[1])
-	upgradeNode(c.listNames()[2])
-	admin.requireOutput("revert p/ --to-pin first --timeout 30s", 0, "reverted|delete|p/b||2")
-}
-
 func TestRevertAndDeletePrefixSurviveKills(t *testing.T) {
 	t.Parallel()
 	const rowCount = 30_000

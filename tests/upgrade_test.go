@@ -171,3 +171,12 @@ func TestNodeRefusesNewerPeer(t *testing.T) {
 		return nil
 	})
 }
+
+func TestNewClusterIsFinalized(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Config{UsesTLS: true})
+	cluster.requireUpgradeStatus(replicaCount, "")
+	cluster.runCommand("upgrade", "finalize").requireExitCode(t, 0)
+	reader := cluster.newPrincipal("reader", cluster.ListEndpoints(), "", "read")
+	requireErrorClass(t, "the finalization by a reader", reader.FinalizeUpgrade(t.Context()), client.ErrPermissionDenied)
+}

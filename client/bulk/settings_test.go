@@ -69,6 +69,14 @@ func (n *scriptedNode) SetRule(_ context.Context, request *cutlinev1.SetRuleRequ
 	return new(cutlinev1.Rule), n.setRuleError
 }
 
+type emptyNamespaces struct {
+	cutlinev1.UnimplementedNamespacesServer
+}
+
+func (emptyNamespaces) ListNamespaces(context.Context, *cutlinev1.ListNamespacesRequest) (*cutlinev1.ListNamespacesResponse, error) {
+	return new(cutlinev1.ListNamespacesResponse), nil
+}
+
 // fakeServer is a scriptedNode, or a type that embeds one.
 type fakeServer interface {
 	cutlinev1.StoreServer
@@ -91,6 +99,7 @@ func connectScriptedNodes(t *testing.T, nodes ...fakeServer) *client.Client {
 		cutlinev1.RegisterPlacementServer(server, node)
 		cutlinev1.RegisterClusterServer(server, node)
 		cutlinev1.RegisterLeasesServer(server, node)
+		cutlinev1.RegisterNamespacesServer(server, emptyNamespaces{})
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		config.Endpoints = append(config.Endpoints, listener.Addr().String())

@@ -8,9 +8,8 @@ import (
 // BuildRestoreStatus describes the restore that creates cluster.
 func BuildRestoreStatus(cluster *directory.Directory) *cutlinev1.RestoreStatus {
 	status := &cutlinev1.RestoreStatus{
-		CutOffset: cluster.GetCutOffset(), AcceptsRemainingTtl: cluster.FeatureLevel >= directory.FeatureLevelRestoredClusters,
+		CutOffset: cluster.GetCutOffset(), AcceptsRemainingTtl: true, AcceptsSuspendedLeases: true,
 	}
-	status.AcceptsSuspendedLeases = cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply
 	if cluster.Restore == nil {
 		return status
 	}

@@ -33,8 +33,7 @@ func (p *copyProgress) observeStatus(status *cutlinev1.Status) (hasAdvanced bool
 			continue
 		}
 		key := copyKey{cell: cell.Id, replicas: fmt.Sprint(cell.Replicas, cell.Learners)}
-		// An earlier release reports no bytes, so any of its learners may be copying.
-		if cell.CopiedBytes == nil || *cell.CopiedBytes > p.highestBytes[key] {
+		if cell.GetCopiedBytes() > p.highestBytes[key] {
 			hasAdvanced, p.highestBytes[key] = true, cell.GetCopiedBytes()
 		}
 	}

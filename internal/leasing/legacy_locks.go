@@ -8,10 +8,9 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// The legacy files hold the apply rules for locks up to v0.3. Released logs replay with them, and replicas of that
-// release apply the same entries during an upgrade, so they must not change.
+// The legacy files hold the apply rules for locks up to v0.3. Released logs replay with them, so they must not change.
 
-// The nodes of v0.3 recognize rejections by these texts.
+// These texts are those of v0.3.
 const (
 	staleCheckMessage   = "a lease of the transaction may have ended since it was checked"
 	lockHolderMessage   = "the key is a lock, whose former holder is not yet fenced: "
@@ -55,24 +54,6 @@ func (l *legacyLocks) describeRejection(rejection Rejection, failure *cutlinev1.
 		failure.Message = verifiedKeyMessage + id
 	default:
 		failure.Message = untrackedKeyMessage + id
-	}
-}
-
-// RestoreRejectionFields sets the reason, the lease and the key of a rejection by a leader of v0.3, which has them only
-// in its message.
-func RestoreRejectionFields(failure *cutlinev1.Error) {
-	if failure.Reason != cutlinev1.ErrorReason_ERROR_REASON_UNSPECIFIED {
-		return
-	}
-	var id uint64
-	var key string
-	if _, err := fmt.Sscanf(failure.Message, lockHolderMessage+"%x %q", &id, &key); err == nil {
-		failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_LEGACY_LOCK_HOLDER
-		failure.Lease = int64(id)
-		failure.Key = []byte(key)
-	} else if _, err := fmt.Sscanf(failure.Message, verifiedKeyMessage+"%x", &id); err == nil {
-		failure.Reason = cutlinev1.ErrorReason_ERROR_REASON_LEGACY_VERIFIED_KEY
-		failure.Lease = int64(id)
 	}
 }
 

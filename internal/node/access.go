@@ -33,12 +33,6 @@ const (
 // saved it, so that no restart brings back a revoked grant. A revocation also needs confirmRevocation.
 // done runs once, on any goroutine.
 func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error)) {
-	if len(request.DefaultNamespaces) > 0 {
-		if err := n.requireFeatureLevel(directory.FeatureLevelNamespaces, "default namespaces"); err != nil {
-			done(nil, err)
-			return
-		}
-	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
 		deadline = min(deadline, n.clock.GetElapsed()+confirmationTimeout)

@@ -41,22 +41,6 @@ func (d *Disk) LoadNode() (*directory.Node, error) {
 	return saved.FindNodeByDisk(d.GetID()), nil
 }
 
-// ListEndpointsForLevelQuery returns the saved client addresses of the other members, if the node with identity has moved
-// and its saved directory does not permit that yet. Otherwise isNeeded is false. The disk must be initialized.
-func (d *Disk) ListEndpointsForLevelQuery(identity *cutlinev1.NodeIdentity) (endpoints []string, isNeeded bool) {
-	saved, err := d.loadDirectory()
-	if err != nil || saved.FeatureLevel >= directory.FeatureLevelChangedAddresses {
-		return nil, false // Start reports the error.
-	}
-	self := saved.FindNodeByDisk(d.GetID())
-	for _, other := range saved.Nodes {
-		if other.DiskID != d.GetID() && !other.Retired {
-			endpoints = append(endpoints, other.ClientAddress)
-		}
-	}
-	return endpoints, self != nil && HasMoved(self, identity)
-}
-
 func (n *Node) newGossipNetwork() transport.Network {
 	config := &n.config
 	n.addresses.gossip = addresses.NewGossip(addresses.Config{
@@ -84,8 +68,7 @@ func (n *Node) recordAddresses(unrecorded []directory.Address) {
 			"if all nodes have moved, join must list new addresses", "node_count", len(unrecorded))
 	}
 	rootReplica := n.Host.GetGroup(directory.RootGroupID)
-	hasLevel := n.GetDirectory().FeatureLevel >= directory.FeatureLevelChangedAddresses
-	if n.addresses.isRecording || !hasLevel || rootReplica == nil || !rootReplica.IsLeader() {
+	if n.addresses.isRecording || rootReplica == nil || !rootReplica.IsLeader() {
 		return
 	}
 	n.addresses.isRecording = true

@@ -138,7 +138,7 @@ func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
 
 // needsFullFollower is multiraft.Config.NeedsFullFollower. checkQuorumGrowth refuses puts while it is true.
 func (n *Node) needsFullFollower(leader *multiraft.Group, follower directory.ReplicaID) bool {
-	if !n.endpoint.IsPeerFull(follower.GetNode()) || n.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+	if !n.endpoint.IsPeerFull(follower.GetNode()) {
 		return false
 	}
 	membership := leader.GetMembership()

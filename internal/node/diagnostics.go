@@ -4,7 +4,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // ListAuditRecords returns a page of the root's audit log. done runs once, on any goroutine.
@@ -12,10 +11,6 @@ func (n *Node) ListAuditRecords(
 	request *cutlinev1.ListAuditRecordsRequest, timeout time.Duration,
 	done func(*cutlinev1.ListAuditRecordsResponse, error),
 ) {
-	if err := n.requireFeatureLevel(directory.FeatureLevelAuditLog, "the audit log"); err != nil {
-		done(nil, err)
-		return
-	}
 	n.Root.ListAuditRecords(request, timeout, done)
 }
 
@@ -23,10 +18,6 @@ func (n *Node) ListAuditRecords(
 func (n *Node) GetTopLoad(
 	request *cutlinev1.GetTopLoadRequest, timeout time.Duration, done func(*cutlinev1.GetTopLoadResponse, error),
 ) {
-	if err := n.requireFeatureLevel(directory.FeatureLevelAuditLog, "samples of the load"); err != nil {
-		done(nil, err)
-		return
-	}
 	n.traces.GetTopLoad(request, timeout, done)
 }
 
@@ -35,9 +26,5 @@ func (n *Node) ListSlowRequests(
 	request *cutlinev1.ListSlowRequestsRequest, timeout time.Duration,
 	done func(*cutlinev1.ListSlowRequestsResponse, error),
 ) {
-	if err := n.requireFeatureLevel(directory.FeatureLevelAuditLog, "records of slow requests"); err != nil {
-		done(nil, err)
-		return
-	}
 	n.traces.ListSlowRequests(request, timeout, done)
 }

@@ -34,8 +34,7 @@ func (n *Node) handleSync(current *directory.Directory, retention *cut.Retention
 			return
 		}
 		n.Replicas.SetRetention(retention)
-		n.advertiseFeatureLevel(cmp.Or(current, n.GetDirectory()))
-		n.endLegacyFeatureLevel(cmp.Or(current, n.GetDirectory()))
+		n.reconcileFeatureLevel(cmp.Or(current, n.GetDirectory()))
 		if current != nil {
 			n.setDirectory(current)
 		}
@@ -78,7 +77,6 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	n.followRecoveries(current)
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
-	n.Replicas.SetFeatureLevel(current.FeatureLevel)
 	n.Replicas.ObserveRecoveries(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())
 	n.updateDrained(current)
@@ -105,7 +103,7 @@ func (n *Node) updateDiskLazily() {
 	n.upgradeLogManifest()
 }
 
-// upgradeLogManifest waits until no operator can go back to release 0.4.
+// upgradeLogManifest lets a node go back to release 0.4 after its peers of that release have refused it.
 func (n *Node) upgradeLogManifest() {
 	if n.GetDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply {
 		n.log.PadManifest()

@@ -113,9 +113,6 @@ func TestAbandonKeepsDataAndJoinEndpoints(t *testing.T) {
 
 func TestCheckIdentityNamesTheMismatch(t *testing.T) {
 	current := &directory.Directory{Nodes: []directory.Node{{DiskID: "disk", Name: "node", Zone: "z0"}}}
-	if CheckIdentity(current, "disk", &cutlinev1.NodeIdentity{Name: "node", Zone: "z0", PeerAddress: "new"}) == nil {
-		t.Error("a new address is accepted below FeatureLevelChangedAddresses")
-	}
 	err := CheckIdentity(current, "disk", &cutlinev1.NodeIdentity{Name: "node", Zone: "z1"})
 	if expected := `the data directory belongs to a node with zone "z0", not "z1"`; fmt.Sprint(err) != expected {
 		t.Fatalf("error is %v, expected %s", err, expected)

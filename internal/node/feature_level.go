@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
@@ -17,9 +15,22 @@ func (n *Node) checkFeatureLevel(current *directory.Directory) error {
 	return current.CheckFeatureLevel(n.config.Identity.Name, n.getSupportedFeatureLevel())
 }
 
-// advertiseFeatureLevel tells the root which level this node supports, until the directory shows it. It follows each sync
-// with the root, on any goroutine. Once would not be enough: a delayed update of the previous process can be applied after
-// that of this one.
+// getMinPeerFeatureLevel is lower than directory.MinPeerFeatureLevel only for a simulated node of an earlier release.
+func (n *Node) getMinPeerFeatureLevel() directory.FeatureLevel {
+	return min(n.getSupportedFeatureLevel(), directory.MinPeerFeatureLevel)
+}
+
+// reconcileFeatureLevel follows each sync with the root, on controlLoop. The next sync repeats a change that has failed.
+func (n *Node) reconcileFeatureLevel(current *directory.Directory) {
+	if current.FeatureLevel < n.getMinPeerFeatureLevel() {
+		n.finalizeStoppedUpgrade()
+	} else {
+		n.advertiseFeatureLevel(current)
+	}
+}
+
+// advertiseFeatureLevel tells the root which level this node supports, until the directory shows it. Once would not be
+// enough: a delayed update of the previous process can be applied after that of this one.
 func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	update := state.FeatureLevelUpdate{Node: n.endpoint.GetNodeID(), Level: n.getSupportedFeatureLevel()}
 	if current.FeatureLevel <= directory.MaxAutomaticFeatureLevel {
@@ -30,37 +41,21 @@ func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	// A recovered root relies on this node having adopted its epoch; see Directory.RetryBarrier.
 	hasEpoch := current.Root.GetEpoch() == n.GetDirectory().Root.GetEpoch()
 	if self != nil && hasEpoch && self.FeatureLevel != update.Level {
-		// The next sync repeats an update that has failed.
 		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
 	}
 }
 
-// endLegacyFeatureLevel makes the root leader advertise its own level for all other nodes, if the cluster is below
-// Config.MinPeerFeatureLevel. The handshake then admits no node of an earlier release, so those that are down can return
-// only with this one, and need not delay its level. It follows each sync with the root, on any goroutine.
-func (n *Node) endLegacyFeatureLevel(current *directory.Directory) {
-	rootReplica := n.Host.GetGroup(directory.RootGroupID)
-	if current.FeatureLevel >= n.config.MinPeerFeatureLevel || rootReplica == nil || rootReplica.GetLeader() != n.endpoint.GetNodeID() {
+// finalizeStoppedUpgrade makes the root leader enable its own level in a cluster below directory.MinPeerFeatureLevel.
+// The handshake admits no earlier release there, so nodes that are down can return only with this one. The cluster skips
+// directory.MinPeerFeatureLevel, at which the handshake cannot tell release 0.4 from release 0.5.
+func (n *Node) finalizeStoppedUpgrade() {
+	if rootReplica := n.Host.GetGroup(directory.RootGroupID); rootReplica == nil || rootReplica.GetLeader() != n.endpoint.GetNodeID() {
 		return
 	}
-	// The cluster must skip MinPeerFeatureLevel, at which the handshake admits earlier releases. Nodes with that level
-	// are therefore updated first.
-	level := min(n.getSupportedFeatureLevel(), directory.MaxAutomaticFeatureLevel)
-	hasMinLevel := func(other directory.Node) bool { return other.FeatureLevel == n.config.MinPeerFeatureLevel }
-	updatesOnlyMinLevel := slices.ContainsFunc(current.Nodes, hasMinLevel)
-	for _, other := range current.Nodes {
-		if other.FeatureLevel < level && (hasMinLevel(other) || !updatesOnlyMinLevel) {
-			// The next sync repeats an update that has failed.
-			n.Root.UpdateFeatureLevel(state.FeatureLevelUpdate{Node: other.ID, Level: level}, rootCallTimeout, func(error) {})
+	// A new leader may not yet have applied the end of the upgrade to release 0.5, and must not finalize a rolling one.
+	n.fetchConfirmedDirectory(func(err error) {
+		if err == nil && n.GetDirectory().FeatureLevel < n.getMinPeerFeatureLevel() {
+			n.enableSupportedLevel(0, rootCallTimeout, func(*cutlinev1.UpgradeStatus, error) {})
 		}
-	}
-}
-
-// requireFeatureLevel refuses a request for feature until the cluster has enabled level.
-func (n *Node) requireFeatureLevel(level directory.FeatureLevel, feature string) error {
-	if enabled := n.GetDirectory().FeatureLevel; enabled < level {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the cluster has feature level %d, and needs level %d for %s; upgrade all nodes, and run `cutline upgrade finalize`", enabled, level, feature)
-	}
-	return nil
+	})
 }

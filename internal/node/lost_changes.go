@@ -131,10 +131,6 @@ func (n *Node) reportLostChanges() {
 	if len(queue.pending) == 0 || queue.isReporting {
 		return
 	}
-	if queue.pending[0].Namespaces != nil && n.GetDirectory().FeatureLevel < directory.FeatureLevelNamespaces {
-		// The recovery has also lost the feature level, which the root enables again.
-		return
-	}
 	queue.isReporting = true
 	n.Root.MergeLostChanges(queue.pending[0], rootCallTimeout, func(err error) {
 		n.diskLoop.Post(func() {

@@ -32,7 +32,6 @@ func (n *Node) startMergeService() {
 func (n *Node) RequestMerge(
 	authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.MergeCellResponse, error),
 ) {
-	authorID = n.GetDirectory().LimitAuthor(authorID)
 	n.Merges.MergeCell(authorID, key, timeout, func(owner *directory.Cell, err *cutlinev1.Error) {
 		if err != nil {
 			done(nil, err)

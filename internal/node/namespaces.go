@@ -55,10 +55,6 @@ func (n *Node) GetRegion() string { return n.config.Identity.Region }
 func (n *Node) ChangeNamespace(
 	change state.NamespaceChange, timeout time.Duration, done func(*directory.Directory, error),
 ) {
-	if err := n.requireFeatureLevel(directory.FeatureLevelNamespaces, "namespaces"); err != nil {
-		done(nil, err)
-		return
-	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeNamespace(change, timeout, func(version uint64, err error) {
 		if err != nil {
@@ -128,7 +124,7 @@ func (n *Node) startRefresh() {
 func (n *Node) fetchConfirmedDirectory(done func(error)) {
 	deadline := n.clock.GetElapsed() + refreshTimeout
 	n.fetchDirectory(refreshTimeout, func(err error) {
-		if err != nil || n.GetDirectory().FeatureLevel < directory.FeatureLevelNamespaces {
+		if err != nil {
 			done(err)
 			return
 		}

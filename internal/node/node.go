@@ -89,9 +89,6 @@ type Config struct {
 	Disk *Disk
 	// Identity must match the directory's description of the node, except in its feature level and addresses.
 	Identity *cutlinev1.NodeIdentity
-	// RunningFeatureLevel is the lowest level that the running members support, or 0 if it is unknown. It only permits
-	// new addresses.
-	RunningFeatureLevel directory.FeatureLevel
 	// JoinEndpoints and ExchangeAddresses are addresses.Config.JoinEndpoints and addresses.Config.Exchange.
 	JoinEndpoints     []string
 	ExchangeAddresses func(endpoint string, announced []directory.Address, done func([]directory.Address))
@@ -110,8 +107,6 @@ type Config struct {
 	// GetPeerQueueBytes, if set, returns the size of the messages that wait in Network.
 	GetPeerQueueBytes func() int64
 	Tuning            Tuning
-	// MinPeerFeatureLevel is supported by every release that can connect through Network.
-	MinPeerFeatureLevel directory.FeatureLevel
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
 	UsesTLS      bool
@@ -219,10 +214,7 @@ func (n *Node) recoverState() error {
 		return err
 	}
 	self := current.FindNodeByDisk(disk.GetID())
-	// The saved directory may precede the end of an upgrade.
-	upgraded := current.Clone()
-	upgraded.FeatureLevel = max(current.FeatureLevel, config.RunningFeatureLevel)
-	if err := CheckIdentity(upgraded, disk.GetID(), config.Identity); err != nil {
+	if err := CheckIdentity(current, disk.GetID(), config.Identity); err != nil {
 		return err
 	}
 	if err := n.checkFeatureLevel(current); err != nil {
@@ -294,7 +286,6 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		HasDiskSpace: n.hasDiskSpace, Accounts: n.Memory, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
 		GetDiskPressure: n.getDiskPressure, HasSpace: n.hasSpace,
 	})
-	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	directoryWorkers := executors.NewExecutor("directory", workerCount)
@@ -311,7 +302,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	})
 	n.Root = root.NewClient(root.ClientConfig{
 		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(),
-		GetDirectory: n.GetDirectory, MinFeatureLevel: n.config.MinPeerFeatureLevel,
+		GetDirectory: n.GetDirectory, MinFeatureLevel: n.getMinPeerFeatureLevel(),
 		TreeLoop: executors.NewExecutor("tree", 1), ReadWorkers: executors.NewExecutor(ReadExecutor, 1),
 		DirectoryWorkers: directoryWorkers, FanIn: tuning.Reports.FanIn, CoreCount: config.CoreCount,
 	})
@@ -424,10 +415,6 @@ func CheckIdentity(current *directory.Directory, diskID string, identity *cutlin
 			return cutlinev1.Errorf(code, "the data directory belongs to a node with %s %q, not %q",
 				setting[0], setting[1], setting[2])
 		}
-	}
-	if HasMoved(described, identity) && current.FeatureLevel < directory.FeatureLevelChangedAddresses {
-		return cutlinev1.Errorf(code, "the data directory belongs to a node with client address %q and peer address %q, "+
-			"which can change only once all nodes have been upgraded; if they are, --join must name one that is running", described.ClientAddress, described.PeerAddress)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -30,7 +29,7 @@ func (n *Node) UpdateRestore(
 		Begins:   request.Step == cutlinev1.RestoreStep_RESTORE_STEP_BEGIN,
 		Finishes: request.Step == cutlinev1.RestoreStep_RESTORE_STEP_FINISH,
 	}
-	change.IsInexact = request.IsInexact && n.GetDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply
+	change.IsInexact = request.IsInexact
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeRestore(authorID, change, timeout, func(version uint64, err error) {
 		if err != nil {

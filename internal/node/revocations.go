@@ -90,12 +90,8 @@ func (n *Node) ConfirmNodeStopped(
 	authorID uint32, request *cutlinev1.ConfirmNodeStoppedRequest, timeout time.Duration,
 	done func(*cutlinev1.ConfirmNodeStoppedResponse, error),
 ) {
-	err := n.requireFeatureLevel(directory.FeatureLevelCorrectedApply, "confirmations of stopped nodes")
 	if request.Name == "" {
-		err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the name of the node is empty")
-	}
-	if err != nil {
-		done(nil, err)
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the name of the node is empty"))
 		return
 	}
 	change := state.PlacementChange{AuthorID: authorID, ConfirmStop: request.Name, MaxRetiredVersion: request.DirectoryVersion}

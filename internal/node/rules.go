@@ -5,7 +5,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/state"
@@ -26,26 +25,13 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 		return
 	}
 	if request.CrossCell {
-		if err := n.requireFeatureLevel(directory.FeatureLevelCrossCellTransactions, "transactions across cells"); err != nil {
-			done(nil, err)
-			return
-		}
 		update.DeclaresCrossCell = true
 	}
 	if request.QuotaBytes != nil {
-		if err := n.requireFeatureLevel(directory.FeatureLevelPrefixQuotas, "quotas"); err != nil {
-			done(nil, err)
-			return
-		}
 		update.QuotaBytes = request.QuotaBytes
 		done = n.addConfirmation(n.clock.GetElapsed()+timeout, done)
 	}
 	if request.VoterRegions != nil || request.ReplicaCount != nil {
-		const feature = "voter regions and replica counts"
-		if err := n.requireFeatureLevel(directory.FeatureLevelVoterRules, feature); err != nil {
-			done(nil, err)
-			return
-		}
 		update.VoterRegions = convertRegionList(request.VoterRegions)
 		update.ReplicaCount = request.ReplicaCount
 	}

@@ -54,7 +54,6 @@ func (n *Node) SplitCell(key []byte, done func(*cutlinev1.Error)) {
 func (n *Node) RequestSplit(
 	authorID uint32, key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error),
 ) {
-	authorID = n.GetDirectory().LimitAuthor(authorID)
 	n.Gateway.SplitCell(authorID, key, timeout, func(child *directory.Cell, err *cutlinev1.Error) {
 		if err != nil {
 			done(nil, err)

@@ -22,8 +22,6 @@ func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cut
 	}
 	left, right := &cluster.Cells[index-1], &cluster.Cells[index]
 	switch boundaryError := CheckBoundaryRemoval(cluster.Rules, key); {
-	case cluster.FeatureLevel < directory.FeatureLevelCellMerges:
-		return nil, cutlinev1.Errorf(conditionFailed, "cells merge only once all nodes have been upgraded")
 	case boundaryError != nil:
 		return nil, boundaryError
 	case left.Membership.GetEpoch() != right.Membership.GetEpoch():

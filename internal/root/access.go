@@ -3,7 +3,6 @@ package root
 import (
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -24,7 +23,7 @@ func (c *Client) ChangeAccess(change state.AccessChange, timeout time.Duration, 
 func (c *Client) ChangeRestore(
 	authorID uint32, change state.RestoreChange, timeout time.Duration, done func(version uint64, err error),
 ) {
-	c.changeDirectory(state.Change{AuthorID: c.limitAuthor(authorID), Restore: &change}, timeout, done)
+	c.changeDirectory(state.Change{AuthorID: authorID, Restore: &change}, timeout, done)
 }
 
 // ChangeNamespace applies change at most once, and returns the version of a directory that shows it.
@@ -34,14 +33,6 @@ func (c *Client) ChangeNamespace(change state.NamespaceChange, timeout time.Dura
 
 func (c *Client) changeDirectory(change state.Change, timeout time.Duration, done func(version uint64, err error)) {
 	startCall(c, nil, timeout, newChange(change), decodeVersion, done)
-}
-
-// checkNewPrincipals is state.State.CheckNewPrincipals for a leader, which may not have applied its recovery yet.
-func (m *machine) checkNewPrincipals(change *state.AccessChange) *cutlinev1.Error {
-	if !m.hasCaughtUp {
-		return newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID())
-	}
-	return m.state.CheckNewPrincipals(change)
 }
 
 func decodeVersion(body []byte) (uint64, error) {

@@ -34,11 +34,6 @@ func (c *Client) ListAuditRecords(
 	})
 }
 
-// limitAuthor returns state.Change.AuthorID.
-func (c *Client) limitAuthor(authorID uint32) uint32 {
-	return c.config.GetDirectory().LimitAuthor(authorID)
-}
-
 func (m *machine) serveListAuditRecords(incoming *request, argument []byte) {
 	query, err := unmarshalMessage[cutlinev1.ListAuditRecordsRequest](argument)
 	if err != nil {

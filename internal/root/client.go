@@ -133,7 +133,7 @@ func newChange(change state.Change) func(*call) { return newIdentifiedChange(cha
 func newIdentifiedChange(change state.Change, authorID uint32, id *cutlinev1.ChangeId) func(*call) {
 	return func(commit *call) {
 		config := &commit.client.config
-		if level := config.GetDirectory().FeatureLevel; level < config.MinFeatureLevel && change.FeatureLevel == nil && !change.IsRecoveryBarrier() {
+		if level := config.GetDirectory().FeatureLevel; level < config.MinFeatureLevel && change.FinalizeUpgrade == 0 && !change.IsRecoveryBarrier() {
 			commit.done(nil, newUnavailable("the cluster has feature level %d, and the root must first enable level %d; "+
 				"start a majority of the root with this release", level, config.MinFeatureLevel))
 			return

@@ -34,7 +34,7 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 func TestLegacyRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
 	c := startCluster(t)
 	c.reportPosition(200)
-	c.enableFeatureLevel(directory.MinPeerFeatureLevel)
+	c.enableFeatureLevel(directory.FeatureLevelExtendedState)
 	snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: 70}}
 	runCall(c, codeOK, func(done func(*cutlinev1.Pin, error)) {
 		c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
@@ -53,7 +53,7 @@ func TestEstimatedCreationTimeIsRaisedToFirstWatermark(t *testing.T) {
 		c := startCluster(t)
 		watermark := c.getTime()
 		c.reportPosition(2 * watermark)
-		c.enableFeatureLevel(directory.MinPeerFeatureLevel)
+		c.enableFeatureLevel(directory.FeatureLevelExtendedState)
 		expected := watermark - margin.Microseconds()
 		c.client.applyChange(nil, state.Change{CreationTime: expected}, testTimeout, func(err error) { assertEqual(t, "error", err, nil) })
 		c.scheduler.RunFor(2 * time.Second)

@@ -261,8 +261,7 @@ func (m *machine) isCurrent() bool {
 // answers, because its caller may have no better one.
 func (m *machine) isDelayed(leader directory.NodeID) bool {
 	endpoint := m.service.config.Endpoint
-	return m.state.Directory.FeatureLevel >= directory.FeatureLevelCorrectedApply &&
-		leader != 0 && leader != endpoint.GetNodeID() && endpoint.GetRoundTrip(leader) > maxLeaderRoundTrip
+	return leader != 0 && leader != endpoint.GetNodeID() && endpoint.GetRoundTrip(leader) > maxLeaderRoundTrip
 }
 
 func (m *machine) handleRequest(incoming *request) {

@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -134,21 +133,13 @@ func (c *Client) DeletePin(name string, expected *state.PinScope, timeout time.D
 func (c *Client) DeletePinAs(
 	authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error),
 ) {
-	change := state.Change{AuthorID: c.limitAuthor(authorID), DeletePin: &name, ExpectedScope: c.limitScope(expected)}
+	change := state.Change{AuthorID: authorID, DeletePin: &name, ExpectedScope: expected}
 	c.applyChange(validatePinName(name), change, timeout, done)
-}
-
-// limitScope omits the deleter while a root replica may not support it.
-func (c *Client) limitScope(scope *state.PinScope) *state.PinScope {
-	if scope == nil || c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRetentionBounds {
-		return scope
-	}
-	return &state.PinScope{Keys: scope.Keys, IsTemporary: scope.IsTemporary}
 }
 
 // RenewPin restarts the TTL of a temporary pin.
 func (c *Client) RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}, ExpectedScope: c.limitScope(expected)}
+	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}, ExpectedScope: expected}
 	startCall(c, validatePinName(name), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
 }
 
@@ -201,8 +192,8 @@ func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeou
 func (c *Client) DeletePinScheduleAs(
 	authorID uint32, name string, expected *state.PinScope, timeout time.Duration, done func(error),
 ) {
-	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: c.limitScope(expected)}
-	change.AuthorID = c.limitAuthor(authorID)
+	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: expected}
+	change.AuthorID = authorID
 	c.applyChange(validateName("schedule", name, state.MaxScheduleNameBytes), change, timeout, done)
 }
 

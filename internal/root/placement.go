@@ -67,7 +67,7 @@ func decodePlacementResult(body []byte, update *policy.RuleUpdate) (result Place
 		return result, err
 	}
 	if result.Rule == nil {
-		// The root stores no rule below directory.FeatureLevelRetentionBounds.
+		// The stored result of a request from before directory.FeatureLevelRetentionBounds has no rule.
 		result.Rule = apimodel.DescribeRule(result.Directory, update.Prefix)
 	}
 	result.Rule.Prefix = update.Prefix

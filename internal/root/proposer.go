@@ -170,12 +170,6 @@ func (m *machine) proposeChange(incoming *request, change *state.Change) {
 			return
 		}
 	}
-	if change.Access != nil {
-		if err := m.checkNewPrincipals(change.Access); err != nil {
-			incoming.sendError(err)
-			return
-		}
-	}
 	now, isValid := m.prepareEntryTime()
 	if !isValid && (change.CreatePin != nil || change.Retention != nil || change.Restore != nil || len(change.RecoverCells) > 0) {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))

@@ -23,7 +23,7 @@ func (c *Client) RecoverCells(
 func (c *Client) RecoverCellsAs(
 	authorID uint32, recoveries []state.CellRecovery, timeout time.Duration, done func(*directory.Directory, error),
 ) {
-	change := state.Change{AuthorID: c.limitAuthor(authorID), RecoverCells: recoveries}
+	change := state.Change{AuthorID: authorID, RecoverCells: recoveries}
 	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
 }
 

@@ -196,5 +196,5 @@ func (c *Client) ServeChild(from directory.NodeID, payload []byte, respond func(
 
 func (c *Client) usesTree() bool {
 	cluster := c.config.GetDirectory()
-	return cluster.FeatureLevel >= directory.FeatureLevelPushedCuts && !cluster.IsRestoring()
+	return !cluster.IsRestoring()
 }

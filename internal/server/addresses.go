@@ -3,8 +3,6 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -35,46 +33,6 @@ func (e *enrollment) checkFormerAddress(ctx context.Context) error {
 	}
 	return newInvalid("node %q still runs at %s, and %s is a copy of its data directory; stop that node first",
 		former.Name, former.ClientAddress, e.options.DataDirectory)
-}
-
-// findRunningFeatureLevel returns node.Config.RunningFeatureLevel. It asks other nodes only if the start depends on it.
-func (e *enrollment) findRunningFeatureLevel(ctx context.Context) directory.FeatureLevel {
-	endpoints, isNeeded := e.disk.ListEndpointsForLevelQuery(e.identity)
-	if !isNeeded {
-		return 0
-	}
-	return e.queryLowestFeatureLevel(ctx, append(endpoints, e.options.Join...))
-}
-
-// queryLowestFeatureLevel returns the lowest level of the other members that answer at endpoints, or 0 if none does. A
-// node that is down must be upgraded before it returns.
-func (e *enrollment) queryLowestFeatureLevel(ctx context.Context, endpoints []string) directory.FeatureLevel {
-	descriptions := make([]*cutlinev1.DescribeNodeResponse, len(endpoints))
-	var queries sync.WaitGroup
-	for index, endpoint := range endpoints {
-		queries.Go(func() {
-			e.callMember(ctx, endpoint, func(ctx context.Context, member cutlinev1.ClusterClient) {
-				// A node that is down has no description.
-				descriptions[index], _ = member.DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
-			})
-		})
-	}
-	queries.Wait()
-	return e.findLowestFeatureLevel(descriptions)
-}
-
-// findLowestFeatureLevel ignores nil elements, this node and the nodes of other clusters.
-func (e *enrollment) findLowestFeatureLevel(descriptions []*cutlinev1.DescribeNodeResponse) directory.FeatureLevel {
-	var levels []directory.FeatureLevel
-	for _, description := range descriptions {
-		if description != nil && description.ClusterId == e.getClusterID() && description.GetIdentity().GetDiskId() != e.diskID {
-			levels = append(levels, directory.FeatureLevel(description.GetIdentity().GetFeatureLevel()))
-		}
-	}
-	if len(levels) == 0 {
-		return 0
-	}
-	return slices.Min(levels)
 }
 
 // callMember runs call against endpoint, which refuses it unless it belongs to the cluster of this node.

@@ -23,7 +23,6 @@ import (
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/grpcapi"
 	"github.com/muralto/cutline/internal/frontend/stream"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/monitor"
 	"github.com/muralto/cutline/internal/network/linkemulation"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -222,9 +221,9 @@ func (i *instance) runNode(
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		Memory: i.memory, GetPeerQueueBytes: i.mesh.GetQueuedBytes,
-		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
+		AcceptedTime:  i.options.AcceptedTime,
 		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
-		UsesTLS: i.guard != nil, RunningFeatureLevel: enrollment.findRunningFeatureLevel(ctx),
+		UsesTLS: i.guard != nil,
 		Tuning: node.Tuning{
 			Splits:   replica.SplitPolicy{MaxCellBytes: i.options.SplitBytes, MergeDelay: i.options.MergeDelay},
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),

@@ -107,12 +107,6 @@ var mergeMutations = []mutation{
 		replacement: "left.getPhase(); phase != cell.MergeCommitted {",
 	},
 	{
-		name: "resume_without_abort_before_upgrade", path: "internal/control/merge/attempt.go",
-		scenario:    "TestFrozenCellAwaitsAbortBeforeUpgradeIsComplete",
-		original:    "a.canExcludeCommit = hasUniqueCoordinator",
-		replacement: "a.canExcludeCommit = true",
-	},
-	{
 		name: "resume_after_requested_commit", path: "internal/control/merge/attempt.go",
 		scenario:    "TestKnownBugFrozenCellWaitsForLeftCellOnceCommitIsRequested",
 		original:    "a.canExcludeCommit = false",

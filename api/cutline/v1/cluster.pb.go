@@ -7,11 +7,12 @@
 package cutlinev1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -397,7 +398,7 @@ type CellStatus struct {
 	RetiredReplicas []string `protobuf:"bytes,17,rep,name=retired_replicas,json=retiredReplicas,proto3" json:"retired_replicas,omitempty"`
 	// The region of each voter, retired or not, in the order of preference for leadership. region is the first.
 	VoterRegions []string `protobuf:"bytes,18,rep,name=voter_regions,json=voterRegions,proto3" json:"voter_regions,omitempty"`
-	// The bytes that the learners have copied so far. It is absent if one of them runs release 0.4 or an earlier one.
+	// The bytes that the learners have copied so far.
 	CopiedBytes   *uint64 `protobuf:"varint,19,opt,name=copied_bytes,json=copiedBytes,proto3,oneof" json:"copied_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,9 @@ package cutlinev1
 // Store.Scan and Store.Digest always do.
 const ClusterIDHeader = "cutline-cluster-id"
 
+// ClientReleaseHeader holds the Release of the client. Nodes also serve a request without it.
+const ClientReleaseHeader = "cutline-client-release"
+
 // LeaseRegionHeader is a request header of Leases.GrantLease, with the name of the region that stores the lease. It is a
 // part of the request, and so equal in all attempts. A cluster of several regions requires it with a request ID.
 const LeaseRegionHeader = "cutline-lease-region-bin"

@@ -16,10 +16,6 @@ const (
 	MaxLeaseKeyBytes = 3 << 20
 )
 
-// FirstAttemptHeader is a request header of Leases.GrantLease, with any value, by which clients of v0.3 state that
-// only their retries have LeaseRegionHeader. Where that is required, the node makes them retry at once.
-const FirstAttemptHeader = "cutline-first-attempt"
-
 // LockCheckHeader is a request header of Store.Get, with any value, by which the holder of a lock checks its key. The
 // rate limit counts such calls separately from all others, and their rows have no value.
 const LockCheckHeader = "cutline-lock-check"

@@ -2,7 +2,7 @@ package cutlinev1
 
 import "strings"
 
-// The clients and nodes of v0.3 recognize errors by these texts, and their own errors have no reason.
+// The errors that cells have stored in the format of v0.3 have these texts, and no reason.
 const (
 	leaseNotFoundMessage = "the lease does not exist, or has ended: "
 	foreignLeaseMessage  = "the lease belongs to another principal: "

@@ -30,7 +30,6 @@ func (f *fixture) attachKeys(id int64, keyCount int) {
 // The cell of lease 1 is unavailable, and lease 5 has ended and waits for its release.
 func TestFailedRepairDelaysNoOtherLease(t *testing.T) {
 	f := newFixture(t)
-	f.manager.SetFeatureLevel(directory.SupportedFeatureLevel)
 	f.replica.loop.executor = immediateTimers{f}
 	keyCounts := map[int64]int{1: 4 * repairBatchSize, 5: repairBatchSize, 6: repairBatchSize + 1}
 	for _, id := range []int64{1, 5, 6} {

@@ -5,7 +5,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -31,7 +30,7 @@ type applySample struct {
 
 // detectStall follows the apply of each entry.
 func (r *replica) detectStall() {
-	if !r.cell.HasExpiries() || !r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply) {
+	if !r.cell.HasExpiries() {
 		return
 	}
 	detector := &r.expiry.stalls

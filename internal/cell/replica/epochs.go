@@ -50,10 +50,7 @@ func (r *replica) BuildEpochEntries(
 		advance = cell.AppendCommand(advance, cell.NewKeyGroupsOperation(groups))
 	}
 	uncommitted = r.settleMergeInEpoch(cluster, uncommitted, firstRevision)
-	loss := cell.EncodeLossEntry(firstRevision - 1)
-	if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
-		loss = cell.EncodeExactLossEntry(firstRevision-1, !r.group.HasProposedAllUncommitted())
-	}
+	loss := cell.EncodeExactLossEntry(firstRevision-1, !r.group.HasProposedAllUncommitted())
 	isContinued := func(other *directory.Cell) bool {
 		return other.Recovery != nil && other.Recovery.SourceCell == r.id && other.Membership.Generation == first.Generation
 	}

@@ -34,7 +34,6 @@ func newExpiryFixture(t *testing.T) *fixture {
 	f.store.Close()
 	f.replica.Close()
 	f.startReplica(checkpoint.Create(f.fs, storePath+"-expiry", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
-	f.manager.featureLevel.Store(uint32(directory.SupportedFeatureLevel))
 	return f
 }
 

@@ -100,7 +100,7 @@ func (r *replica) appendCommitReport(entry []byte, entryTime int64, attempts []A
 	hasAny, hasSlow := r.cell.HasUnreportedCommits()
 	isUrgent := hasSlow || r.cell.NeedsLegacyExpire()
 	isDue := hasAny && (isUrgent || entryTime >= timing.lastReportTime+minReportInterval)
-	if !isDue || !r.manager.hasFeatureLevel(directory.FeatureLevelExpiryGrace) {
+	if !isDue {
 		return entry
 	}
 	timing.lastReportTime = entryTime

@@ -106,7 +106,7 @@ func (r *replica) classifyRenewal(attempt *Attempt) {
 	if !isRecovered || !r.mayProposeLeaseCommands() {
 		return
 	}
-	isFirst := !recovered.IsConfirmed && r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
+	isFirst := !recovered.IsConfirmed
 	attempt.isUnconfirmedRenewal = r.awaitsAnnouncement() && !r.mayConfirmRenewal(recovered.Ranges, isFirst)
 	if !isFirst || attempt.isUnconfirmedRenewal {
 		return

@@ -21,7 +21,6 @@ func TestDecideChecksEpochsOfItsLeases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.manager.SetFeatureLevel(directory.SupportedFeatureLevel)
 			recovered := directory.Cell{ID: testCellID, Membership: directory.Membership{Generation: directory.Epoch(1).GetFirstGeneration()}}
 			f.manager.ObserveRecoveries(&directory.Directory{RecoveryVersion: 2, Cells: []directory.Cell{recovered}})
 			if test.isRecovered {

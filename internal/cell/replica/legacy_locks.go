@@ -2,7 +2,6 @@ package replica
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -11,7 +10,7 @@ const migrationCommandCount = 16
 
 // migrateLegacyLocks proposes keyed commands of no lease while the cell has locks of v0.3, which prevent its merge.
 func (r *replica) migrateLegacyLocks() {
-	if r.expiry.isBusy || !r.cell.NeedsLockMigration() || !r.manager.hasFeatureLevel(directory.FeatureLevelKeyedFences) {
+	if r.expiry.isBusy || !r.cell.NeedsLockMigration() {
 		return
 	}
 	arguments := lease.Arguments{Action: lease.ActionCloseFences, End: r.cell.GetRange().End}

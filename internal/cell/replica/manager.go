@@ -91,8 +91,7 @@ type Manager struct {
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
 
-	featureLevel atomic.Uint32
-	mirrorLags   latency.Histogram
+	mirrorLags latency.Histogram
 	// expiriesReservedUntil and overloadedUntil are elapsed times.
 	expiriesReservedUntil, overloadedUntil atomic.Int64
 	// smallBatchesReservedUntil omits the batches that complete a key group.

@@ -155,7 +155,7 @@ func (r *replica) proposeMergeEntry(entry cell.MergeEntry) {
 		return
 	}
 	entry.Time = entryTime
-	entry.HasCorrectedRules = r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
+	entry.HasCorrectedRules = true
 	if r.group.ProposeSplit(entry.Encode()) == nil {
 		s.proposedID = entry.Merge.ID
 		s.proposedStep = entry.Step
@@ -169,17 +169,13 @@ func (r *replica) proposeMergeEntry(entry cell.MergeEntry) {
 // a merge has removed that boundary.
 func (r *replica) keepFirstKey(authorID uint32) *cutlinev1.Error {
 	switch state := r.cell.GetMergeState(); {
-	case !r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges):
-		return nil
 	case !r.group.IsLeader():
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	case state.IsFrozen():
 		return r.newFrozenError()
 	case state.IsAutomaticChild:
 		entry := cell.MergeEntry{Step: cell.KeepStep}
-		if r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply) {
-			entry.Merge.AuthorID = authorID
-		}
+		entry.Merge.AuthorID = authorID
 		r.proposeMergeEntry(entry)
 		return newUnavailableError("cell %d is exempting its first key from automatic merges", r.id)
 	}

@@ -35,7 +35,6 @@ func TestApplyNotifiesListenerOfItsNamespace(t *testing.T) {
 	f.replica.Close()
 	manifest := checkpoint.Manifest{State: NewInitialState(directory.Cell{})}
 	f.startReplica(checkpoint.Create(f.fs, storePath+"-namespaces", manifest))
-	f.manager.SetFeatureLevel(directory.SupportedFeatureLevel)
 	notificationCount := 0
 	stopReplaced := f.manager.ListenToNamespace(namespaceTarget.Prefix, t.Fail)
 	stop := f.manager.ListenToNamespace(namespaceTarget.Prefix, func() { notificationCount++ })

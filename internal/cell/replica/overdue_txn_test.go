@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestExcessOfOverdueTxnRefusesNoProposedRetry(t *testing.T) {
 	f := newFixture(t)
-	f.manager.SetFeatureLevel(directory.FeatureLevelBoundedTxn)
 	f.commitWrite(f.newPut("key", strings.Repeat("v", 300<<10)))
 	f.writeCheckpoint()
 	txn, err := client.Txn{Then: []client.Op{client.OpGet("key"), client.OpPut("key", []byte("txn"))}}.BuildOperation()

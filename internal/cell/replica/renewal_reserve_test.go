@@ -16,7 +16,6 @@ func TestRenewalIsAdmittedDuringFlushBacklog(t *testing.T) {
 	f.replica.Close()
 	manifest := checkpoint.Manifest{State: NewInitialState(directory.Cell{})}
 	f.startReplica(checkpoint.Create(f.fs, storePath+"-leases", manifest))
-	f.manager.SetFeatureLevel(directory.SupportedFeatureLevel)
 	key, arguments := string(lease.BuildKey(7)), string((&lease.Arguments{ID: 7, TTL: 1e6}).Encode())
 	f.commitWrite(f.newWrite(cutlinev1.OperationGrantLease, key, arguments))
 	value := strings.Repeat("v", cutlinev1.MaxValueBytes)

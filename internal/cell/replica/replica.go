@@ -79,8 +79,6 @@ type replica struct {
 	// position is the revision of the last applied entry.
 	position    atomic.Int64
 	memoryBytes atomic.Int64
-	// acknowledgedRevision is stored before each result of a write, whereas position follows the whole entry.
-	acknowledgedRevision atomic.Int64
 	// mirrorLag is the age of the last entry when a mirror applied it.
 	mirrorLag atomic.Int64
 	logClock  logClock

@@ -85,9 +85,7 @@ func (r *replica) buildReopeningEntries(
 		entry = cell.AppendCommand(entry, operation)
 		cell.EnableFingerprint(entry[commandStart:])
 		cell.EnableCheckedRules(entry[commandStart:])
-		if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
-			cell.EnableCorrectedRules(entry[commandStart:])
-		}
+		cell.EnableCorrectedRules(entry[commandStart:])
 		entries = append(entries, entry)
 	}
 	return entries

@@ -72,8 +72,6 @@ func (r *replica) requestSplit(authorID uint32, key []byte) *cutlinev1.Error {
 	switch keys := r.cell.GetRange(); {
 	case bytes.Equal(key, keys.Start):
 		return r.keepFirstKey(authorID)
-	case bytes.Equal(key, keys.End) && !r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges):
-		return nil
 	case !keys.Contains(key):
 		return newUnavailableError("cell %d does not own key %q", r.id, key)
 	case !r.group.IsLeader():
@@ -120,7 +118,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 		return
 	}
 	split := directory.Split{Parent: r.id, Key: s.requestedKey, AuthorID: s.authorID}
-	split.IsAutomatic = s.isAutomatic && r.manager.hasFeatureLevel(directory.FeatureLevelCellMerges)
+	split.IsAutomatic = s.isAutomatic
 	if isPrepared {
 		split.Child, split.Membership = r.group.NewChildID(), r.group.GetMembership().NewChildMembership()
 	}

@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestWaitingWriteDoesNotGetOutcomeOfAnotherWithItsRequestID(t *testing.T) {
 	for _, isOverdue := range []bool{false, true} {
 		f := newFixture(t)
-		f.manager.featureLevel.Store(uint32(directory.FeatureLevelStrictApply))
 		put := f.newPut("key", "value")
 		deletion := put.CloneVT()
 		deletion.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -137,9 +136,6 @@ func (r *replica) checkCommitStep(step *cutlinev1.Operation) *cutlinev1.Error {
 	}
 	if step.Type.IsCleanupStep() {
 		return nil
-	}
-	if !r.manager.hasFeatureLevel(directory.FeatureLevelCrossCellTransactions) {
-		return newUnavailableError("cell %d commits across key groups only once all nodes have been upgraded", r.id)
 	}
 	commits := r.cell.GetCommitState()
 	if stateBytes := commits.GetMemoryBytes(); stateBytes > maxCommitStateBytes {

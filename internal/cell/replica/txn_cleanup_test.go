@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -14,7 +13,6 @@ func TestLeaderLeavesIntentToSlowCoordinator(t *testing.T) {
 	// Each delay counts from the commit. The cell advances its revision once a second.
 	for timeoutMs, minDelay := range map[uint32]time.Duration{0: tick, 5000: 5*time.Second - commitDelay} {
 		f, isSettling := newFixture(t), false
-		f.manager.SetFeatureLevel(directory.SupportedFeatureLevel)
 		f.replica.config.TxnCleanup = TxnCleanup{SettleIntent: func(*twophase.Intent, func()) { isSettling = true }}
 		prepare := twophase.Prepare{HomeKey: []byte("a"), IsOnlyPrepare: true}
 		prepare.Part, _ = (&cutlinev1.PutRequest{Key: []byte("key")}).BuildTxn().MarshalVT()

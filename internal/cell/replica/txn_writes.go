@@ -6,7 +6,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/twophase"
 )
 
@@ -27,17 +26,8 @@ const (
 	maxProposalCount = 8
 )
 
-// SetFeatureLevel permits the entries of level, which the cluster has enabled.
-func (m *Manager) SetFeatureLevel(level directory.FeatureLevel) { m.featureLevel.Store(uint32(level)) }
-
-func (m *Manager) hasFeatureLevel(level directory.FeatureLevel) bool {
-	return directory.FeatureLevel(m.featureLevel.Load()) >= level
-}
-
 // txnState is the part of a replica that tracks transactions.
 type txnState struct {
-	// classReservedUntil is the elapsed time until which admitToRevisionClass has reserved revisions.
-	classReservedUntil time.Duration
 	// proposed is in the order of the log. A proposal stays in it after its attempt has timed out,
 	// because its entry can still add a result.
 	proposed []*txnProposal
@@ -60,8 +50,6 @@ type txnProposal struct {
 	request       cell.RequestKey
 	entryTime     int64
 	isReleased    bool
-	// revisionClass is nil unless admitToRevisionClass has set it.
-	revisionClass *directory.RevisionClass
 	// excess is set if the command has exceeded costLimit.
 	excess cell.CostExcess
 }
@@ -80,7 +68,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 	proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
 	proposal.reservation = txnReservation{principal: attempt.Operation.Principal, resultBytes: proposal.costLimit}
 	*attempt = proposal.getAttempt()
-	return proposal.reserveCost() && r.admitToRevisionClass(proposal)
+	return proposal.reserveCost()
 }
 
 // reserveCost finishes the attempt if it returns false.
@@ -117,7 +105,6 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 		return
 	}
 	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
-	next.revisionClass = p.revisionClass
 	// The margin covers the writes that are applied in between.
 	next.costLimit = p.excess.Cost + p.excess.Cost/8
 	next.reservation = txnReservation{principal: p.reservation.principal, raisedCost: next.costLimit}
@@ -138,12 +125,7 @@ func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []b
 	proposal.entryTime = entryTime
 	r.txns.dropReleased()
 	r.txns.proposed = append(r.txns.proposed, proposal)
-	commandStart := len(entry)
-	entry = cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
-	if proposal.revisionClass != nil {
-		entry = cell.AppendRevisionClass(entry, commandStart, directory.RevisionSlot(*proposal.revisionClass))
-	}
-	return entry
+	return cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
 }
 
 func (s *txnState) dropReleased() {

@@ -9,7 +9,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
@@ -125,9 +124,6 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type.IsCommitStep() {
 		return r.checkCommitStep(operation)
 	}
-	if operation.Type.IsNamespaceOperation() && !r.manager.hasFeatureLevel(directory.FeatureLevelNamespaces) {
-		return newUnavailableError("cell %d writes etcd namespaces only once all nodes have been upgraded", r.id)
-	}
 	if err := r.checkSpace(operation); err != nil {
 		return err
 	}
@@ -219,8 +215,6 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	entry = r.appendCommitReport(entry, entryTime, attempts)
-	recordsRestoredBy := r.manager.hasFeatureLevel(directory.FeatureLevelRestoredClusters)
-	hasCorrectedRules := r.manager.hasFeatureLevel(directory.FeatureLevelCorrectedApply)
 	highestAfterRevision := r.expiry.timing.highestAfterRevision
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
@@ -234,12 +228,8 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		}
 		cell.EnableFingerprint(entry[commandStart:])
 		cell.EnableCheckedRules(entry[commandStart:])
-		if hasCorrectedRules {
-			cell.EnableCorrectedRules(entry[commandStart:])
-		}
-		if recordsRestoredBy {
-			cell.EnableRestoredBy(entry[commandStart:], attempts[proposedCount].Operation)
-		}
+		cell.EnableCorrectedRules(entry[commandStart:])
+		cell.EnableRestoredBy(entry[commandStart:], attempts[proposedCount].Operation)
 	}
 	r.loop.entryBuffer = entry
 	entry = r.compressRowBatches(entry, attempts[:proposedCount])
@@ -280,9 +270,6 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it, unless it is an excess or isRefusalOfOtherEntry holds.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
-	if r.writes.getOldestWaiter() != nil || len(r.writes.overdue.byRequest) > 0 {
-		r.acknowledgedRevision.Store(r.cell.GetRevision())
-	}
 	if (len(r.txns.proposed) > 0 || outcome.IsOverCostLimit()) && !r.settleTxn(request, outcome) {
 		return
 	}

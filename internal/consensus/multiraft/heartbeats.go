@@ -142,7 +142,7 @@ func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isRe
 		generation:    g.membership.Load().Generation,
 		isReadyToLead: isReadyToLead,
 		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
-		lacksQuorum:   g.election.isJoiningWithoutQuorum() && g.host.config.Endpoint.GetFeatureLevel() >= directory.FeatureLevelCorrectedApply,
+		lacksQuorum:   g.election.isJoiningWithoutQuorum(),
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -23,9 +22,8 @@ type report struct {
 	// VotingGroups holds the groups in which the node has a voter.
 	VotingGroups []directory.GroupID `json:"voting_groups,omitempty"`
 	// DownNodes holds the voters of those groups that the node does not reach.
-	DownNodes []directory.NodeID `json:"down_nodes,omitempty"`
-	// DirectoryVersion is 0 in the report of a release that precedes this field.
-	DirectoryVersion uint64 `json:"directory_version,omitempty"`
+	DownNodes        []directory.NodeID `json:"down_nodes,omitempty"`
+	DirectoryVersion uint64             `json:"directory_version,omitempty"`
 	// IsReturning is set until a restarted node has taken back its leaderships and clients.
 	IsReturning bool `json:"is_returning,omitempty"`
 	// HasLowPenalty is set while a slow node keeps its root replica.
@@ -53,13 +51,9 @@ func (g *ledGroup) listLaggingVoters() (nodes []directory.NodeID) {
 	return nodes
 }
 
-func (s *Service) serveReport(from directory.NodeID, _ []byte, respond func([]byte, error)) {
+func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
 	// A node that knows of a decommissioning adds no replica to that node, so this precedes the inspection.
 	cluster := s.config.GetDirectory()
-	if from != s.self && ignoresReturningNodes(cluster, from) && s.config.Endpoint.GetReturnPenalty() > 0 {
-		respond(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d has not yet taken back its work", s.self))
-		return
-	}
 	s.config.Host.InspectLeaders(func(statuses []multiraft.LeaderStatus) {
 		s.config.Loop.Post(func() {
 			built := s.buildReport(statuses)
@@ -68,13 +62,6 @@ func (s *Service) serveReport(from directory.NodeID, _ []byte, respond func([]by
 			respond(json.Marshal(built))
 		})
 	})
-}
-
-// ignoresReturningNodes reports whether node may run release 0.3. Its CheckStop ignores report.IsReturning, but counts
-// no voter whose node gives no report.
-func ignoresReturningNodes(cluster *directory.Directory, node directory.NodeID) bool {
-	described := cluster.GetNode(node)
-	return described != nil && max(cluster.FeatureLevel, described.FeatureLevel) <= directory.MinPeerFeatureLevel
 }
 
 func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {

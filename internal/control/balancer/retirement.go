@@ -37,17 +37,16 @@ func (s *Service) retireDrainedNodes(cluster *directory.Directory, root director
 	}
 	s.isRetiring = true
 	// A node refuses its clients while its own directory shows it as drained, so it may then miss its retirement.
-	tracksStops := cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply
 	s.collectReports(s.listConfirmingNodes(cluster, drained), callTimeout, func(reports reportTable) {
 		index := slices.IndexFunc(drained, func(node directory.NodeID) bool {
 			if received := reports[node]; received != nil {
 				return received.IsDecommissioning && received.ReplicaCount == 0 &&
-					(!tracksStops || received.DirectoryVersion >= versions[node])
+					received.DirectoryVersion >= versions[node]
 			}
 			return s.watchNode(node) >= retirementDelay && reports.confirmsDrain(cluster, node, versions[node])
 		})
 		if s.isRetiring = index >= 0; s.isRetiring {
-			refusesClients := tracksStops && reports[drained[index]] != nil
+			refusesClients := reports[drained[index]] != nil
 			s.config.RetireNode(drained[index], refusesClients, func(error) { s.config.Loop.Post(func() { s.isRetiring = false }) })
 		}
 	})

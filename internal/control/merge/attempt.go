@@ -213,8 +213,6 @@ func (a *attempt) exportCell(fail func(*cutlinev1.Error), next func(export []byt
 
 // beginMerge is step 1. If its result is lost, checkCells cancels the merge.
 func (a *attempt) beginMerge() {
-	// A coordinator of an earlier release also commits a merge whose freeze it has not proposed.
-	hasUniqueCoordinator := a.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply
 	change := state.PlacementChange{BeginMerge: new(a.merge)}
 	a.config.ChangePlacement(change, rootTimeout, func(cluster *directory.Directory, err error) {
 		a.config.Loop.Post(func() {
@@ -224,7 +222,7 @@ func (a *attempt) beginMerge() {
 				a.finishAttempt(newUnavailableError("the merge of cell %d was cancelled", a.ledID))
 			} else {
 				a.merge = *open
-				a.freezeCell(hasUniqueCoordinator)
+				a.freezeCell()
 			}
 		})
 	})
@@ -232,7 +230,7 @@ func (a *attempt) beginMerge() {
 
 // freezeCell is step 2. The directory of a delayed step 1 may have given this attempt the merge of a later leader, so
 // only the attempt whose entry has frozen the cell continues.
-func (a *attempt) freezeCell(hasUniqueCoordinator bool) {
+func (a *attempt) freezeCell() {
 	a.config.Logger.Info("starting a merge",
 		"cell", a.merge.Right, "into", a.merge.Left, "is_automatic", a.merge.IsAutomatic)
 	a.deadline = a.config.Clock.GetElapsed() + attemptTimeout + timeoutPerCheck*a.checkDuration
@@ -241,7 +239,7 @@ func (a *attempt) freezeCell(hasUniqueCoordinator bool) {
 			a.finishAttempt(newUnavailableError("another leader of cell %d coordinates its merge", a.merge.Right))
 			return
 		}
-		a.canExcludeCommit = hasUniqueCoordinator
+		a.canExcludeCommit = true
 		a.exportCell(a.settleMerge, a.stageExport)
 	})
 }

@@ -204,10 +204,6 @@ func (r *round) planRest(own []*modelCell) Plan {
 // replica of the root are last, because reports and readers of cuts already load them.
 func ListBalancerCandidates(cluster *directory.Directory, region string) []directory.NodeID {
 	nodes := cluster.ListRegionNodes(region)
-	// An earlier release uses the order of the IDs. With two orders, each node could leave the role to another.
-	if cluster.FeatureLevel < directory.FeatureLevelSeparateBalancer {
-		return nodes
-	}
 	var withoutRoot, withRoot []directory.NodeID
 	for _, node := range nodes {
 		if cluster.Root.HasNode(node) {

@@ -69,14 +69,9 @@ func TestRepairsCoverCellsOutsideTheSurvey(t *testing.T) {
 
 func TestBalancerAvoidsRootReplicas(t *testing.T) {
 	cluster := newTestRegion(t, 5, 1).cluster
-	for level, expected := range map[directory.FeatureLevel][]directory.NodeID{
-		directory.MinPeerFeatureLevel:   {1, 2, 3, 4, 5},
-		directory.SupportedFeatureLevel: {4, 5, 1, 2, 3},
-	} {
-		cluster.FeatureLevel = level
-		if actual := ListBalancerCandidates(cluster, "r"); !slices.Equal(actual, expected) {
-			t.Errorf("the candidates at level %d are %v; expected %v", level, actual, expected)
-		}
+	expected := []directory.NodeID{4, 5, 1, 2, 3}
+	if actual := ListBalancerCandidates(cluster, "r"); !slices.Equal(actual, expected) {
+		t.Errorf("the candidates are %v; expected %v", actual, expected)
 	}
 }
 

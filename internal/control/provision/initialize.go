@@ -45,8 +45,8 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 	var descriptions []*cutlinev1.DescribeNodeResponse
 	for _, described := range nodes {
 		if level := directory.FeatureLevel(described.description.GetIdentity().GetFeatureLevel()); level < directory.MinPeerFeatureLevel {
-			return newInvalid("node %s supports only feature level %d, so its release precedes 0.3; upgrade the node",
-				described.getName(), level)
+			return newInvalid("node %s supports only feature level %d, so its release precedes %s; upgrade the node",
+				described.getName(), level, cutlinev1.MinPeerRelease)
 		}
 		descriptions = append(descriptions, described.description)
 		identities = append(identities, described.description.GetIdentity())
@@ -61,10 +61,6 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 	}
 	initial.CreatedAt = computeCreationTime(descriptions)
 	if plan.IsForRestore {
-		if initial.FeatureLevel < directory.FeatureLevelRestoredClusters {
-			return newInvalid("the nodes support feature level %d, and a restore needs level %d; upgrade all nodes",
-				initial.FeatureLevel, directory.FeatureLevelRestoredClusters)
-		}
 		initial.Restore = new(directory.Restore)
 	} else {
 		initial.AddDefaultNamespace()

@@ -74,7 +74,7 @@ func (s *Service) updateStoppedPrefix(prefix string, usage diskUsage) bool {
 
 // checkDiskShares measures the prefixes whose files may exceed their share. sizes holds all local replicas.
 func (s *Service) checkDiskShares(sizes []replica.CellSize) {
-	if s.pendingMeasurementCount > 0 || s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+	if s.pendingMeasurementCount > 0 {
 		return
 	}
 	maxUsages, cells := make(map[string]diskUsage), make(map[string][]directory.GroupID)

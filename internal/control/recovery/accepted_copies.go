@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -215,9 +214,7 @@ func (s *survey) findProvenEntry(group directory.GroupID) (proven provenEntry, i
 		}
 	}
 	return proven, slices.ContainsFunc(s.replicas[group], func(holder *replicaReport) bool {
-		// An earlier release ignores the call, and each repetition would restart the inspections of all nodes.
-		acceptsCall := s.reports[holder.ID.GetNode()].FeatureLevel >= directory.FeatureLevelCorrectedApply
-		return acceptsCall && holder.NeedsAllVoters && endsAfter(holder, proven) && holder.CommitIndex < proven.Index
+		return holder.NeedsAllVoters && endsAfter(holder, proven) && holder.CommitIndex < proven.Index
 	})
 }
 
@@ -229,16 +226,6 @@ func (s *Service) commitProvenEntries(entries []provenEntry) {
 	}
 	// The entries may be splits.
 	clear(s.inspections)
-}
-
-// checkCutOffsetSupport returns an error if a new epoch of the root would get no cut offset. Each restore of the same
-// copies would then repeat the same cut numbers.
-func (s *survey) checkCutOffsetSupport() error {
-	if s.buildEpochDirectory().FeatureLevel >= directory.FeatureLevelCorrectedApply {
-		return nil
-	}
-	return newUnavailableError("the nodes %s run an earlier release, or did when they last answered; start them with this one",
-		strings.Join(s.listOutdatedNodes(), ", "))
 }
 
 // computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier recovery that no survivor

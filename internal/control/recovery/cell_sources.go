@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -58,7 +57,6 @@ func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) lo
 		return lostCell{Cell: cell, mayGetSource: true}
 	}
 	lost.isDerived = true
-	lost.err = s.checkDonor(cell, lost.source)
 	return lost
 }
 
@@ -166,19 +164,6 @@ func (s *survey) checkRepeatedSplit(cell *directory.Cell, source *replicaReport)
 			cell.ID, s.cluster.GetNode(node).Name)
 	}
 	return nil
-}
-
-// checkDonor returns an error unless the node of donor can derive a replica of cell. Lost nodes advertise no feature
-// level, so only that of this node counts. The directory has no new field for a donor.
-func (s *survey) checkDonor(cell *directory.Cell, donor *replicaReport) error {
-	node := donor.ID.GetNode()
-	if s.reports[node].FeatureLevel >= directory.FeatureLevelRecoveryDonors {
-		return nil
-	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-		"nothing was changed, because the most recent keys of cell %d are in a replica of cell %d on node %s, "+
-			"whose release cannot continue from it; upgrade that node, and repeat the command",
-		cell.ID, donor.Group, s.cluster.GetNode(node).Name)
 }
 
 // canDeriveSource reports whether the recovery of cell, which has a donor, can still start. own is the replica of cell

@@ -78,7 +78,7 @@ func selectKeptParts(keys keyspace.Range, candidates []keptPart) (parts []keptPa
 // selectCheckpoint gives lost the most recent kept checkpoint of each of its keys, unless it has a source that is not
 // outdated. It names those in described, followed by each other one that has some of them.
 func (s *survey) selectCheckpoint(lost *lostCell, described *cutlinev1.GroupRecovery) {
-	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply && (lost.source == nil || lost.isOutdated) {
+	if lost.source == nil || lost.isOutdated {
 		lost.keptParts = selectKeptParts(lost.Range, s.listPrevailingParts(lost))
 	}
 	for index, part := range slices.Concat(lost.keptParts, s.listKeptParts(lost)) {

@@ -108,31 +108,15 @@ func (s *survey) planRoot(planned *plan) error {
 }
 
 // buildEpochDirectory returns the directory for the source of a new epoch of the root. It finalizes no rolling upgrade.
-// But it raises a level below that of release 0.5 if every node supports more, because a root without a majority cannot
-// record that. The epoch could otherwise reuse the IDs of lost nodes and principals, and would get no cut offset.
+// Below directory.MinPeerFeatureLevel, the epoch could reuse the IDs of lost nodes and principals, and would get no cut
+// offset. The handshake then admits no node of an earlier release, so the recovery enables the level of this one.
 func (s *survey) buildEpochDirectory() *directory.Directory {
-	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel && len(s.listOutdatedNodes()) > 0 {
+	if s.cluster.FeatureLevel >= directory.MinPeerFeatureLevel {
 		return s.cluster
 	}
 	cluster := s.cluster.Clone()
-	cluster.FeatureLevel = max(cluster.FeatureLevel, directory.MaxAutomaticFeatureLevel)
+	cluster.FeatureLevel = directory.SupportedFeatureLevel
 	return cluster
-}
-
-// listOutdatedNodes returns the names of the nodes that prevent directory.MaxAutomaticFeatureLevel. A silent node has the
-// level that it has last advertised.
-func (s *survey) listOutdatedNodes() (names []string) {
-	for index := range s.cluster.Nodes {
-		node := &s.cluster.Nodes[index]
-		level := node.FeatureLevel
-		if report := s.reports[node.ID]; report != nil {
-			level = report.FeatureLevel
-		}
-		if max(level, s.cluster.FeatureLevel) < directory.MaxAutomaticFeatureLevel && (!node.Retired || s.cluster.HasReplicaOn(node.ID)) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
 }
 
 // describeRecovered completes described. recovery is nil for a cell that has split off since, and if a recovery of
@@ -234,14 +218,14 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 }
 
 // mayGetClusterTime reports whether the node of voter answers, and has a valid cluster time or a regional peer that
-// can give it one. A node of v0.3 reports neither its time nor its feature level.
+// can give it one.
 func (s *survey) mayGetClusterTime(voter directory.ReplicaID) bool {
 	node, report := voter.GetNode(), s.reports[voter.GetNode()]
 	if report == nil {
 		return false
 	}
 	isAnsweringPeer := func(peer directory.NodeID) bool { return peer != node && s.reports[peer] != nil }
-	return report.ClusterTime != 0 || report.FeatureLevel == 0 ||
+	return report.ClusterTime != 0 ||
 		slices.ContainsFunc(s.cluster.ListRegionNodes(s.cluster.GetNode(node).Region), isAnsweringPeer)
 }
 

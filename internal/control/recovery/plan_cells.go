@@ -231,9 +231,7 @@ func (s *survey) planCell(
 		described.LostAfter = min(described.LostAfter, part.checkpoint.ResolvedRevision)
 		recovery.Recovery.LostThrough = max(recovery.Recovery.LostThrough, part.checkpoint.Position+int64(len(lost.keptParts)))
 	}
-	if s.cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
-		recovery.Recovery.FailedRequests = s.listFailedRequests(planned, lost.Range, described.LostAfter)
-	}
+	recovery.Recovery.FailedRequests = s.listFailedRequests(planned, lost.Range, described.LostAfter)
 	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()

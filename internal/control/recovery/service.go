@@ -143,12 +143,6 @@ func (c *command) start() { c.config.Loop.Post(func() { c.surveyAndPlan(c.confir
 func (c *command) surveyAndPlan(next func(*plan)) {
 	c.surveyNodes(func() {
 		planned, err := c.survey.planRecovery(c.request)
-		if err == nil && c.survey.isLimitedToCopies && planned.root != nil {
-			if err := c.survey.checkCutOffsetSupport(); err != nil {
-				c.done(nil, err)
-				return
-			}
-		}
 		if c.survey.isLimitedToCopies && !c.survey.isFirstWaitingCopy(c.config.Endpoint.GetNodeID()) {
 			c.done(new(cutlinev1.RecoverResponse), nil)
 			return
@@ -244,9 +238,7 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
 		start.AuthorID = c.authorID
 		clusterTime, _ := c.survey.findMedianTimes()
-		if cluster.FeatureLevel >= directory.FeatureLevelCorrectedApply {
-			start.CutOffset = c.survey.computeCutOffset(cmp.Or(clusterTime, c.config.Clock.GetReading().WallTime))
-		}
+		start.CutOffset = c.survey.computeCutOffset(cmp.Or(clusterTime, c.config.Clock.GetReading().WallTime))
 		start.AcknowledgedPins = c.survey.listAcknowledgedPinChanges(planned.root.Voters[0].GetNode())
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {

@@ -42,8 +42,6 @@ type call struct {
 	selected *directory.Namespace
 	target   namespace.Target
 	memberID directory.NodeID
-	// hasCorrectedRules is set if the cluster has directory.FeatureLevelCorrectedApply.
-	hasCorrectedRules bool
 	// lastCellRevision is the revision of the cell in the last response. firstCellRevision is its value after
 	// executeOnce, and firstRevision that of the namespace then.
 	lastCellRevision, firstCellRevision, firstRevision int64
@@ -82,8 +80,7 @@ func (s *Service) startStream(ctx context.Context, level cutlinev1.AccessLevel) 
 	}
 	started := &call{
 		service: s, ctx: ctx, selected: selected, memberID: member.ID,
-		target:            namespace.NewTarget(selected),
-		hasCorrectedRules: member.Directory != nil && member.Directory.FeatureLevel >= directory.FeatureLevelCorrectedApply,
+		target: namespace.NewTarget(selected),
 	}
 	if err := started.checkAccess(level); err != nil {
 		return nil, err
@@ -202,10 +199,8 @@ func (c *call) executeRequest(request *namespace.Request) (*namespace.Response, 
 		if response.Revision++; !c.awaitRevision(response.Revision) {
 			return nil, rpctypes.ErrGRPCTimeout
 		}
-		if c.hasCorrectedRules {
-			// All steps have that revision, and no later write has.
-			c.lastCellRevision = cellRevision
-		}
+		// All steps have that revision, and no later write has.
+		c.lastCellRevision = cellRevision
 	}
 	if response == nil {
 		return nil, err

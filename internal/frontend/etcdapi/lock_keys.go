@@ -57,13 +57,10 @@ func findOldestRow(responses []*pb.ResponseOp) (oldest *mvccpb.KeyValue) {
 	return oldest
 }
 
-// acquireLock is concurrency.Mutex.Lock, except that it deletes no key, and gives a new key a unique name if isUnique is set.
-func (c *contender) acquireLock(ctx context.Context, client *clientv3.Client, isUnique bool) error {
-	key := c.leaseKey
-	if isUnique {
-		key = fmt.Sprintf("%s%s%016x", key, acquisitionMarker, rand.Uint64())
-		c.uniqueKeys = append(c.uniqueKeys, key)
-	}
+// acquireLock is concurrency.Mutex.Lock, except that it deletes no key, and gives a new key a unique name.
+func (c *contender) acquireLock(ctx context.Context, client *clientv3.Client) error {
+	key := fmt.Sprintf("%s%s%016x", c.leaseKey, acquisitionMarker, rand.Uint64())
+	c.uniqueKeys = append(c.uniqueKeys, key)
 	response, err := client.Txn(ctx).If(
 		clientv3.Compare(clientv3.CreateRevision(c.leaseKey), "=", 0),
 		clientv3.Compare(clientv3.CreateRevision(c.leaseKey+acquisitionMarker).WithPrefix(), "=", 0),

@@ -18,10 +18,8 @@ type lockService struct {
 func (l lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
 	response := new(v3lockpb.LockResponse)
 	acquireLock := func(ctx context.Context, session *concurrency.Session) error {
-		// A node of release 0.4 would not find a unique key, and would let a repeated call wait for its own lease.
-		isUnique := findSessionCall(ctx).hasCorrectedRules
 		owner, err := acquireOwnership(ctx, session, request.Name, func(waiter *contender) error {
-			return waiter.acquireLock(ctx, session.Client(), isUnique)
+			return waiter.acquireLock(ctx, session.Client())
 		})
 		if err == nil {
 			response.Header = owner.Header

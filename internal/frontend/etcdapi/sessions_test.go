@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"regexp"
 	"sync/atomic"
 	"testing"
@@ -17,12 +16,11 @@ import (
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3electionpb"
 	"github.com/muralto/cutline/internal/frontend/etcdapi/v3lockpb"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 type acquireFunc func(ctx context.Context, service *Service, lease int64) error
 
-// runForLockAndElection runs test for both services, at both feature levels. The leases 1 and 2 exist, and the first owns
+// runForLockAndElection runs test for both services. The leases 1 and 2 exist, and the first owns
 // the name "n". suffixPattern matches what follows NAME/LEASE in the keys of that service.
 func runForLockAndElection(t *testing.T, test func(_ *testing.T, _ *Service, _ acquireFunc, suffixPattern string)) {
 	for name, acquire := range map[string]acquireFunc{
@@ -36,25 +34,22 @@ func runForLockAndElection(t *testing.T, test func(_ *testing.T, _ *Service, _ a
 			return err
 		},
 	} {
-		for _, level := range []directory.FeatureLevel{directory.FeatureLevelAuditLog, directory.FeatureLevelCorrectedApply} {
-			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
-				service, suffixPattern := newLockingService(t, level), ""
-				if name == "lock" && level == directory.FeatureLevelCorrectedApply {
-					suffixPattern = `\.acquisition-[0-9a-f]{16}`
-				}
-				if err := acquire(t.Context(), service, 1); err != nil {
-					t.Fatal(err)
-				}
-				test(t, service, acquire, suffixPattern)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			service, suffixPattern := newLockingService(t), ""
+			if name == "lock" {
+				suffixPattern = `\.acquisition-[0-9a-f]{16}`
+			}
+			if err := acquire(t.Context(), service, 1); err != nil {
+				t.Fatal(err)
+			}
+			test(t, service, acquire, suffixPattern)
+		})
 	}
 }
 
 // newLockingService returns a service with the leases 1 and 2.
-func newLockingService(t *testing.T, level directory.FeatureLevel) *Service {
-	service, backend := newFakeService(t)
-	backend.cluster = &directory.Directory{FeatureLevel: level}
+func newLockingService(t *testing.T) *Service {
+	service, _ := newFakeService(t)
 	grantLease(t, service, 1)
 	grantLease(t, service, 2)
 	return service
@@ -285,7 +280,7 @@ func requireUnlock(t *testing.T, service *Service, key string) {
 }
 
 func TestDelayedUnlockKeepsLaterAcquisition(t *testing.T) {
-	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	service := newLockingService(t)
 	first := requireLock(t, service, 1)
 	requireUnlock(t, service, first)
 	second := requireLock(t, service, 1)
@@ -300,17 +295,19 @@ func TestDelayedUnlockKeepsLaterAcquisition(t *testing.T) {
 }
 
 func TestLockKeepsKeyFromBeforeUpgrade(t *testing.T) {
-	service := newLockingService(t, directory.FeatureLevelAuditLog)
-	first := requireLock(t, service, 1)
-	service.backend.(*fakeBackend).cluster = &directory.Directory{FeatureLevel: directory.FeatureLevelCorrectedApply}
-	if repeated := requireLock(t, service, 1); first != "n/1" || repeated != first {
-		t.Errorf("the calls have returned the keys %s and %s; expected n/1", first, repeated)
+	service := newLockingService(t)
+	// The Lock of release 0.4 has written this key.
+	if _, err := service.Put(t.Context(), &pb.PutRequest{Key: []byte("n/1"), Lease: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if repeated := requireLock(t, service, 1); repeated != "n/1" {
+		t.Errorf("the call has returned the key %s; expected n/1", repeated)
 	}
 }
 
 // Two calls with one lease are one acquisition, so the second Lock must return the key that the Unlock names.
 func TestKnownBugUnconfirmedUnlockReleasesRepeatedLock(t *testing.T) {
-	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	service := newLockingService(t)
 	key := requireLock(t, service, 1)
 	// The Unlock has timed out before this call, and takes effect after it.
 	requireLock(t, service, 1)
@@ -322,7 +319,7 @@ func TestKnownBugUnconfirmedUnlockReleasesRepeatedLock(t *testing.T) {
 
 // The client of a delayed call may have acquired and released the lock through another node.
 func TestCanceledLockReleasesKeyThatNoCallHasReturned(t *testing.T) {
-	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	service := newLockingService(t)
 	requireLock(t, service, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	results := startWaiter(ctx, t, service, func(ctx context.Context, service *Service, lease int64) error {
@@ -363,7 +360,7 @@ func (b *slowCommitBackend) Execute(ctx context.Context, operation *cutlinev1.Op
 }
 
 func TestCanceledLockAwaitsPutOfItsKey(t *testing.T) {
-	service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+	service := newLockingService(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	backend := &slowCommitBackend{fakeBackend: service.backend.(*fakeBackend), cancel: cancel}
 	service.backend = backend
@@ -381,7 +378,7 @@ func TestCanceledLockAwaitsPutOfItsKey(t *testing.T) {
 // The backend routes a put for as long as the deadline of its context permits.
 func TestAcquisitionKeepsDeadlineOfItsCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+		service := newLockingService(t)
 		backend := service.backend.(*fakeBackend)
 		service.backend = partitionedBackend{backend, time.Now(), time.Now().Add(1500 * time.Millisecond)}
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
@@ -427,7 +424,7 @@ func TestCanceledRepetitionKeepsKeyOfHolder(t *testing.T) {
 
 func TestCanceledLockAwaitsItsPutUntilItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := newLockingService(t, directory.FeatureLevelCorrectedApply)
+		service := newLockingService(t)
 		backend, healsAt := service.backend.(*fakeBackend), time.Now().Add(30*time.Second)
 		service.backend = partitionedBackend{backend, time.Now(), healsAt}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

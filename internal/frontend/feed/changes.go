@@ -335,7 +335,7 @@ func (f *ChangeFeed) sendResponse() bool {
 	if hub.positions = hub.positions[:0]; f.isMidCut {
 		hub.positions = f.appendDelivered(hub.positions)
 	}
-	tokens := f.selectResponseCodec()
+	tokens := f.tokens
 	response.CompletedCut, response.ResumeToken = f.completedCut, tokens.appendToken(nil, f.completedCut, hub.positions)
 	response.ResumeToken = tokens.appendLegacyRestoreTime(response.ResumeToken, 0)
 	response.Incomplete = f.isMidCut

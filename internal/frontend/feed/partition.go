@@ -4,18 +4,12 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // setPartition follows the creation of f.tokens. partition may be nil.
 func (f *ChangeFeed) setPartition(partition *cutlinev1.FeedPartition) *cutlinev1.Error {
 	if err := partition.Validate(); err != nil || partition == nil {
 		return err
-	}
-	// A node of v0.3 would refuse the tokens as damaged, so the feed could not resume on every node.
-	if f.state.hub.config.GetDirectory().FeatureLevel < directory.FeatureLevelAuditLog {
-		return newUnavailableError("a partition of a feed needs feature level %d; upgrade all nodes",
-			directory.FeatureLevelAuditLog)
 	}
 	f.partition = partition
 	// With the token of another partition, a consumer would omit or repeat writes.

@@ -71,7 +71,7 @@ func (g *Gateway) readThrottledPage(
 		return
 	}
 	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func(int, time.Duration) {}
-	if isReader && roundTrip > 0 && g.routes.Load().directory.FeatureLevel >= directory.FeatureLevelCorrectedApply {
+	if isReader && roundTrip > 0 {
 		request.WindowBytes, finishPage = g.startRemoteScanPage(partner, roundTrip, &request)
 	}
 	request.MaxBytes = g.getThrottledPageBytes(g.config.Replicas.GetPageBytes(&request), roundTrip, request.WindowBytes)

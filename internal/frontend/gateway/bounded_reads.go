@@ -92,10 +92,9 @@ func (f *FrontEnd) readWithinBounds(c *call) bool {
 	return f.reader.AddBoundedRead(c.route.cellID, read, minRevision)
 }
 
-// forwardBoundedRead reports whether it has passed c to another node of this region that has a replica. A node below
-// FeatureLevelBoundedStaleReads would ignore min_revision.
+// forwardBoundedRead reports whether it has passed c to another node of this region that has a replica.
 func (f *FrontEnd) forwardBoundedRead(c *call) bool {
-	if c.route.hasLocalMember || f.routes.directory.FeatureLevel < directory.FeatureLevelBoundedStaleReads {
+	if c.route.hasLocalMember {
 		return false
 	}
 	source := f.findRegionalSource(c.route)

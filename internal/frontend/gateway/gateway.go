@@ -127,7 +127,6 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodFindMerge, g.serveFindMerge)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
 	config.Endpoint.Serve(peer.MethodAuthoredSplit, g.serveAuthoredSplit)
-	config.Endpoint.Serve(peer.MethodSurveyClock, g.serveClockSurvey)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
 	executor.RepeatAligned(config.Loop, config.Clock, maxProbeInterval, 0, g.probeMirroredCells)

@@ -65,7 +65,7 @@ type nodeAnswer struct {
 	Health health.Report `json:"health"`
 	// MirrorLags has an entry for each mirror on the node.
 	MirrorLags map[directory.GroupID]time.Duration `json:"mirror_lags,omitempty"`
-	// CopiedBytes has an entry for each replica that does not vote and has fetched a checkpoint. It is nil for release 0.4.
+	// CopiedBytes has an entry for each replica that does not vote and has fetched a checkpoint.
 	CopiedBytes map[directory.GroupID]int64 `json:"copied_bytes"`
 }
 
@@ -73,7 +73,7 @@ type statusRequest struct {
 	// Nodes, if set, are asked in place of the receiver.
 	Nodes    []directory.NodeID `json:"nodes,omitempty"`
 	WithPins bool               `json:"with_pins,omitempty"`
-	// Timeout is that of the calls to Nodes. 0 selects statusCallTimeout, as release 0.3 always does.
+	// Timeout is that of the calls to Nodes. 0 selects statusCallTimeout.
 	Timeout time.Duration `json:"timeout,omitempty"`
 }
 

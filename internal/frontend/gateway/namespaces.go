@@ -32,5 +32,5 @@ func (g *Gateway) ShouldDiscardValues(prefix []byte) bool {
 	}
 	membership := routes.findRoute(prefix).cell.Membership
 	hasFullVoter := slices.ContainsFunc(membership.Voters, func(voter directory.ReplicaID) bool { return !hasSpace(voter) })
-	return !membership.HasQuorum(isUsable) && hasFullVoter && routes.directory.FeatureLevel >= directory.FeatureLevelCorrectedApply
+	return !membership.HasQuorum(isUsable) && hasFullVoter
 }

@@ -198,7 +198,6 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
-	// v0.3 sets this flag for the pages of its etcd API. It has no effect without UsesCurrentDeadlines.
 	request.RefusesLag = reader.HasMore() && reader.ReadBool()
 	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	if reader.HasMore() {

@@ -9,7 +9,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -22,9 +21,6 @@ const (
 	firstDiffPageBytes = prefetchSegmentCount * cutlinev1.PageBytes / sparseSegmentCount / 2
 )
 
-var errRangeQueryLevel = cutlinev1.Errorf(codeUnavailable,
-	"reverse order, scan limits, keys without values, counts, diff and revert need all nodes to be upgraded")
-
 type rangeQuery interface {
 	proto.Message
 	GetRange() *cutlinev1.KeyRange
@@ -34,11 +30,7 @@ type rangeQuery interface {
 func (g *Gateway) checkRangeQuery(request rangeQuery) *cutlinev1.Error {
 	keys := request.GetRange()
 	failure := cutlinev1.ValidateBounds(keys.GetPrefix(), keys.GetStart(), keys.GetEnd())
-	failure = cmp.Or(failure, cutlinev1.CheckKnownFields(request))
-	if failure == nil && g.routes.Load().directory.FeatureLevel < directory.FeatureLevelRangeQueries {
-		return errRangeQueryLevel
-	}
-	return failure
+	return cmp.Or(failure, cutlinev1.CheckKnownFields(request))
 }
 
 // OpenRangeScan is OpenScan with the options of request.

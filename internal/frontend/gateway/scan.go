@@ -146,8 +146,7 @@ func (s *Scan) newPageRead(unread *segment) *pageRead {
 		deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
 	}
 	read.request.MaxRowCount = s.remainingRowCount
-	read.request.RefusesLag = read.request.UsesCurrentDeadlines &&
-		s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelCorrectedApply
+	read.request.RefusesLag = read.request.UsesCurrentDeadlines
 	read.estimatesOutage = s.estimatesOutage
 	if unread.partial != nil {
 		read.request.Range.Start = unread.partial.NextKey

@@ -167,7 +167,7 @@ func (f *FrontEnd) answerFromMemory(c *call, position int64) bool {
 // forwardSnapshotGet reports whether it has passed c to a replica in this region, with position as its AfterRevision.
 // That is only one attempt from memory. repeatSnapshotGet follows any failure.
 func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
-	if c.route.remoteNodes != nil || f.routes.directory.FeatureLevel < directory.FeatureLevelPushedCuts {
+	if c.route.remoteNodes != nil {
 		return false
 	}
 	source := f.gateway.selectPageSource(c.route.cell, 0)

@@ -37,8 +37,7 @@ func (g *Gateway) SplitCell(
 	deadline := g.config.Clock.GetElapsed() + timeout
 	request := &splitRequest{gateway: g, authorID: authorID, key: key, deadline: deadline, done: done}
 	routes := g.routes.Load()
-	request.needsConfirmation = routes.directory.FeatureLevel >= directory.FeatureLevelCellMerges &&
-		bytes.Equal(routes.findRoute(key).cell.Range.Start, key)
+	request.needsConfirmation = bytes.Equal(routes.findRoute(key).cell.Range.Start, key)
 	request.startAttempt()
 }
 

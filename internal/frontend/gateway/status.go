@@ -103,11 +103,7 @@ func listNodeNames(current *directory.Directory, replicas []directory.ReplicaID,
 func sumCopiedBytes(cell directory.GroupID, learners []directory.ReplicaID, answers leaderAnswers) *uint64 {
 	var totalBytes uint64
 	for _, node := range directory.ListNodes(learners) {
-		answer, hasAnswered := answers[node]
-		if hasAnswered && answer.CopiedBytes == nil {
-			return nil
-		}
-		totalBytes += uint64(answer.CopiedBytes[cell])
+		totalBytes += uint64(answers[node].CopiedBytes[cell])
 	}
 	return &totalBytes
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -10,12 +9,9 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/tracing"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/twophase"
 )
-
-var errCrossCellLevel = errors.New("transactions across key groups need all nodes to be upgraded")
 
 // startTxn is startCall for a TXN or a READ_TXN.
 func (f *FrontEnd) startTxn(c *call, operation *cutlinev1.Operation) {
@@ -139,9 +135,6 @@ func (t *routingTable) planRefusedTxn(request *cutlinev1.TxnRequest, homeKey []b
 
 // findCrossCellFloor returns a revision that a transaction across groups with accesses must exceed, or why there can be none.
 func (t *routingTable) findCrossCellFloor(accesses []cutlinev1.TxnAccess) (floor int64, _ error) {
-	if t.directory.FeatureLevel < directory.FeatureLevelCrossCellTransactions {
-		return 0, errCrossCellLevel
-	}
 	for _, access := range accesses {
 		declaredFloor, isDeclared := t.directory.FindCrossCellFloor(twophase.GetKeys(access))
 		if !isDeclared {

@@ -34,7 +34,6 @@ func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 	return leases.Caller{
 		Principal:       rights.GetPrincipalID(),
 		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
-		IsFirstAttempt:  len(metadata.ValueFromIncomingContext(ctx, cutlinev1.FirstAttemptHeader)) > 0,
 		LeaseRegion:     cmp.Or(metadata.ValueFromIncomingContext(ctx, cutlinev1.LeaseRegionHeader)...),
 	}
 }

@@ -87,8 +87,7 @@ func refillNamespace(
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 			"refill_id is %d; rows, leases and is_last need that of the first response", request.RefillId)
 	}
-	// An earlier release would ignore a part of the requests.
-	if record.State != directory.NamespaceOpen || backend.namespaces.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
+	if record.State != directory.NamespaceOpen {
 		return response, nil
 	}
 	rows := newNamespaceRows(backend, record)

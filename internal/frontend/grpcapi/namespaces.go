@@ -178,7 +178,7 @@ func describeNamespace(current *directory.Directory, namespace *directory.Namesp
 		IsMoving:     cell.Region != current.GetHomeRegion(namespace),
 		LoadedAt:     namespace.LoadedAt,
 		CreatedAt:    createdAt,
-		WasEmptied:   current.FeatureLevel >= directory.FeatureLevelCorrectedApply && createdAt < cell.GetEmptiedThrough(),
+		WasEmptied:   createdAt < cell.GetEmptiedThrough(),
 		EtcdSource:   source,
 	}
 }

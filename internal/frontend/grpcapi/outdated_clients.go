@@ -34,7 +34,15 @@ const (
 	calledListNamespaces
 )
 
+// hasClientRelease reports whether the call of ctx names the release of its client, whose backup then omits nothing.
+func hasClientRelease(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, cutlinev1.ClientReleaseHeader)) > 0
+}
+
 func recordBackupCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if hasClientRelease(ctx) {
+		return next(ctx, request)
+	}
 	var call uint32
 	switch request := request.(type) {
 	case *cutlinev1.ListRulesRequest:
@@ -121,7 +129,7 @@ func (s *Server) refuseLossyBackup(ctx context.Context, keys keyspace.Range) err
 // first omits TTLs and leases, and one of the second has deadlines without the outages since their writes. Both call
 // ListBoundaries before they read a row. Later Go clients name their cluster in each call.
 func refuseOutdatedClient(ctx context.Context) error {
-	if len(metadata.ValueFromIncomingContext(ctx, cutlinev1.ClusterIDHeader)) > 0 {
+	if hasClientRelease(ctx) || len(metadata.ValueFromIncomingContext(ctx, cutlinev1.ClusterIDHeader)) > 0 {
 		return nil
 	}
 	userAgent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), ",")

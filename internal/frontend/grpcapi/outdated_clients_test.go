@@ -18,6 +18,7 @@ func TestOnlyHeadersOfOutdatedGoClientAreRefused(t *testing.T) {
 		isRefused bool
 	}{
 		{"v0.1", []string{"user-agent", userAgent, "content-type", contentType}, true},
+		{"a named release", []string{"user-agent", userAgent, "content-type", contentType, cutlinev1.ClientReleaseHeader, "0.6"}, false},
 		{"v0.3", []string{"user-agent", userAgent, "content-type", contentType, cutlinev1.ClusterIDHeader, "cluster"}, false},
 		{"generated Go", []string{"user-agent", userAgent, "content-type", "application/grpc"}, false},
 		{"another language", []string{"user-agent", "grpc-node-js/1.12.0", "content-type", contentType}, false},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -50,14 +49,11 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 		lease: id, key: string(t.token.Key), revision: t.token.Revision,
 		leaseRevision: max(check.Row.GetCreateRevision(), stored.InvalidationRevision),
 	}
-	if t.isKeyed && s.tokens.hasToken(verified) {
+	if s.tokens.hasToken(verified) {
 		t.sendTxn()
 		return
 	}
 	arguments := lease.Arguments{ID: id, Action: lease.ActionOpenFence, LockRevision: t.token.Revision}
-	if !t.isKeyed {
-		arguments = t.buildLegacyVerification(&stored, check.Revision)
-	}
 	arguments.RecoveryVersion = t.cluster.RecoveryVersion
 	operation := s.newOperation(cutlinev1.OperationReleaseKeys, t.token.Key, &arguments, t.deadline)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {
@@ -65,7 +61,7 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 		case isRejection(result.Error):
 			t.handleRejection(result.Error)
 		case result.Error != nil:
-			t.handleFailedStep(result.Error)
+			t.failTxn(convertCheckError(result.Error))
 		case result.Counter == lease.TokenContested:
 			t.failTxn(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"another write may be taking the lock of lease %s", cutlinev1.FormatLeaseID(id)))
@@ -85,14 +81,9 @@ func (t *leasedTxn) sendWithInvalidToken() {
 
 // sendWithValidToken takes the result of step 2.
 func (t *leasedTxn) sendWithValidToken(verified verifiedToken, result *cutlinev1.Result) {
-	if t.isKeyed {
-		t.service.tokens.addToken(verified)
-	}
+	t.service.tokens.addToken(verified)
 	if result.Counter == lease.TokenValidWithClosingFences {
-		steps := newClosingSteps(verified.lease, t.token.Key, result.Revision)
-		if !t.isKeyed {
-			steps.selectLegacyRevocation()
-		}
+		steps := closingSteps{lease: verified.lease, key: t.token.Key, rejectionRevision: result.Revision}
 		// After a failure, the next closing of the lease in that cell includes these fences.
 		t.service.closeFences(steps, t.deadline, func(int64, error) {})
 	}
@@ -105,26 +96,6 @@ type closingSteps struct {
 	// key is in that cell, and the fences were closing at its revision rejectionRevision.
 	key               []byte
 	rejectionRevision int64
-	// invalidation is the action of step 5, and closing that of step 7.
-	invalidation, closing lease.Action
-}
-
-func newClosingSteps(id int64, key []byte, rejectionRevision int64) closingSteps {
-	return closingSteps{
-		lease: id, key: key, rejectionRevision: rejectionRevision,
-		invalidation: lease.ActionInvalidateTokens, closing: lease.ActionCloseFences,
-	}
-}
-
-// planClosing returns the steps for which the cell of key asks with rejection, if any.
-func planClosing(rejection *cutlinev1.Error, key []byte) (steps closingSteps, isRequired bool) {
-	leasing.RestoreRejectionFields(rejection)
-	steps = newClosingSteps(rejection.Lease, key, rejection.Revision)
-	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE {
-		return steps, true
-	}
-	isRequired = steps.selectLegacyActions(rejection)
-	return steps, isRequired
 }
 
 // closeFences runs steps. The lease stays live, and keeps its keys. Each step is idempotent, and the next attempt repeats
@@ -132,7 +103,7 @@ func planClosing(rejection *cutlinev1.Error, key []byte) (steps closingSteps, is
 func (s *Service) closeFences(steps closingSteps, deadline time.Duration, done func(revision int64, err error)) {
 	recoveryVersion := s.config.GetDirectory().RecoveryVersion
 	invalidation := lease.Arguments{
-		ID: steps.lease, Action: steps.invalidation, Key: steps.key, LockRevision: steps.rejectionRevision, IsAdministrator: true,
+		ID: steps.lease, Action: lease.ActionInvalidateTokens, Key: steps.key, LockRevision: steps.rejectionRevision, IsAdministrator: true,
 	}
 	operation := s.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(steps.lease), &invalidation, deadline)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {
@@ -147,7 +118,7 @@ func (s *Service) closeFences(steps closingSteps, deadline time.Duration, done f
 		revision := max(result.Revision, result.Error.GetRevision())
 		r := &release{service: s, recoveryVersion: recoveryVersion, deadline: deadline, done: done, revision: revision}
 		r.sendRound(fencedKeys, lease.Arguments{ID: steps.lease, EndRevision: revision, IsFence: true}, func() {
-			closing := lease.Arguments{ID: steps.lease, Action: steps.closing, EndRevision: revision, LockRevision: steps.rejectionRevision}
+			closing := lease.Arguments{ID: steps.lease, Action: lease.ActionCloseFences, EndRevision: revision, LockRevision: steps.rejectionRevision}
 			r.sendRound([]keyspace.Range{keyspace.NewKeyRange(steps.key)}, closing, r.finishRelease)
 		})
 	})

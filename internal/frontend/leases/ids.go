@@ -46,7 +46,7 @@ func (s *Service) chooseID(caller Caller, options *cutlinev1.WriteOptions) (int6
 	region := caller.LeaseRegion
 	if region == "" {
 		if len(numbers.byRegion) > 1 {
-			return 0, s.newMissingRegionError(caller)
+			return 0, s.newMissingRegionError()
 		}
 		region = s.config.Region
 	}
@@ -61,13 +61,8 @@ func (s *Service) chooseID(caller Caller, options *cutlinev1.WriteOptions) (int6
 	return number.NewID(xxh3.HashSeed(options.RequestId, uint64(options.Deadline))), nil
 }
 
-// newMissingRegionError rejects a grant that has a request ID and names no region. A client that sends
-// cutlinev1.FirstAttemptHeader, like the Go client of v0.3, names the region once an outcome is unknown.
-func (s *Service) newMissingRegionError(caller Caller) *cutlinev1.Error {
-	code := cutlinev1.ErrorCode_ERROR_CODE_INVALID
-	if caller.IsFirstAttempt {
-		code = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
-	}
-	return cutlinev1.Errorf(code, "the cluster has several regions, so each attempt of a grant with a request ID needs "+
+// newMissingRegionError rejects a grant that has a request ID and names no region.
+func (s *Service) newMissingRegionError() *cutlinev1.Error {
+	return newInvalidError("the cluster has several regions, so each attempt of a grant with a request ID needs "+
 		"the header %s with the same region, such as %q", cutlinev1.LeaseRegionHeader, s.config.Region)
 }

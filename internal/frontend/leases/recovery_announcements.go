@@ -6,7 +6,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -69,12 +68,8 @@ func (s *Service) announceToCell(recovery lease.Recovery, cellKeys keyspace.Rang
 			defer s.mutex.Unlock()
 			barrier.announcements[key] = recoveryAnnouncement{retryAt: now + barrierRetryDelay, state: state}
 		}
-		if s.config.GetDirectory().FeatureLevel < directory.FeatureLevelCorrectedApply {
-			finishAnnouncement(lease.AnnouncementComplete)
-		} else {
-			// A cell that refuses writes, as one with a sole voter does, still has its ends.
-			s.endReleasedLeases(recovery, cellKeys, finishAnnouncement)
-		}
+		// A cell that refuses writes, as one with a sole voter does, still has its ends.
+		s.endReleasedLeases(recovery, cellKeys, finishAnnouncement)
 	}
 	round.sendRound([]keyspace.Range{cellKeys}, lease.Arguments{Action: lease.ActionAnnounceRecovery}, round.finishRelease)
 	return announcement.state

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -59,10 +58,6 @@ func (s *Service) RestoreLease(
 func (s *Service) convertRemainingTTL(remainingMs uint64) (int64, *cutlinev1.Error) {
 	if remainingMs == 0 {
 		return 0, nil
-	}
-	if s.config.GetDirectory().FeatureLevel < directory.FeatureLevelRestoredClusters {
-		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"remaining_ms needs feature level %d; upgrade all nodes", directory.FeatureLevelRestoredClusters)
 	}
 	return int64(remainingMs) * microsecondsPerMillisecond, cutlinev1.ValidateTTL(remainingMs, cutlinev1.MinLeaseTTL)
 }

@@ -47,8 +47,6 @@ type Caller struct {
 	Principal uint32
 	// IsAdministrator permits everything but attachments and fences on the leases of other principals.
 	IsAdministrator bool
-	// IsFirstAttempt is set if the request has cutlinev1.FirstAttemptHeader.
-	IsFirstAttempt bool
 	// LeaseRegion is the value of cutlinev1.LeaseRegionHeader, or empty.
 	LeaseRegion string
 	// LeaseEndRevision is the value of cutlinev1.LeaseEndRevisionHeader, or 0.
@@ -64,8 +62,6 @@ type Service struct {
 	regionNumbers atomic.Pointer[regionNumbers]
 	limiter       *releaseLimiter
 	tokens        tokenCache
-	// hasSeenKeyedCell is set once a cell has shown directory.FeatureLevelKeyedFences, which the directory may still lack.
-	hasSeenKeyedCell atomic.Bool
 
 	mutex sync.Mutex
 	// releaseCounts holds the number of releases in progress, by lease ID.

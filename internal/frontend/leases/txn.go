@@ -24,8 +24,6 @@ type leasedTxn struct {
 	isSent     bool
 	// cluster is the directory from before the latest checks.
 	cluster *directory.Directory
-	// isKeyed is set if the latest checks use directory.FeatureLevelKeyedFences.
-	isKeyed bool
 	// token holds the values of cutlinev1.FenceRevisionHeader and cutlinev1.FenceKeyHeader.
 	token lease.Token
 	// fenceHint is added to the error of a fenced write.
@@ -84,15 +82,11 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, token lease.Token, 
 func (t *leasedTxn) checkLeases(afterRevision int64) {
 	t.checkCount++
 	t.cluster = t.service.config.GetDirectory()
-	t.isKeyed = t.cluster.FeatureLevel >= directory.FeatureLevelKeyedFences || t.service.hasSeenKeyedCell.Load()
 	operations := make([]*cutlinev1.Operation, len(t.uses))
 	for index, use := range t.uses {
 		use.Action = lease.ActionRecordKey
 		use.RecoveryVersion = t.cluster.RecoveryVersion
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
-		if !t.isKeyed {
-			t.convertToLegacyAttachment(&use)
-		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
 		attachment.AfterRevision = afterRevision
@@ -102,7 +96,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
 		if failure := t.setLeaseChecks(results); failure != nil {
-			t.handleFailedStep(failure)
+			t.failTxn(convertCheckError(failure))
 		} else if t.request.FenceLease != 0 && results[0].Error == nil {
 			t.verifyToken(results[0])
 		} else {
@@ -128,16 +122,13 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 		if checkIndex < 0 {
 			checkIndex = len(checks)
 			checks = append(checks, &cutlinev1.LeaseCheck{
-				Lease: use.ID, LiveRevision: liveRevision, RecoveryVersion: t.cluster.RecoveryVersion, IsKeyed: t.isKeyed,
+				Lease: use.ID, LiveRevision: liveRevision, RecoveryVersion: t.cluster.RecoveryVersion, IsKeyed: true,
 			})
 		}
 		check := checks[checkIndex]
 		check.LiveRevision = min(check.LiveRevision, liveRevision)
 		if t.isAcquisition(use) {
 			check.IsLock = true
-			if !t.isKeyed {
-				t.convertToLegacyCheck(check, use.Key, result.Row)
-			}
 		}
 	}
 	t.request.LeaseChecks = checks
@@ -146,15 +137,6 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 
 func (t *leasedTxn) isAcquisition(use *lease.Arguments) bool {
 	return !use.IsFence && t.request.ComparesKey(use.Key)
-}
-
-// handleFailedStep takes the error of a step that precedes the transaction.
-func (t *leasedTxn) handleFailedStep(failure *cutlinev1.Error) {
-	if failure.Reason == cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
-		t.handleRejection(failure)
-	} else {
-		t.failTxn(convertCheckError(failure))
-	}
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -198,34 +180,26 @@ func (t *leasedTxn) sendTxn() {
 	})
 }
 
-// isRejection reports whether failure is that of a leasing.Rejection. No other OVERLOADED error has a revision, which
-// also tells those of a leader of v0.3, whose errors have no reason.
+// isRejection reports whether failure is that of a leasing.Rejection. No other OVERLOADED error has a revision.
 func isRejection(failure *cutlinev1.Error) bool {
 	return failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && failure.Revision != 0
 }
 
 // handleRejection takes the steps for which a cell has asked, and then checks all leases again.
 func (t *leasedTxn) handleRejection(rejection *cutlinev1.Error) {
-	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_KEYED_FENCES_REQUIRED {
-		t.service.hasSeenKeyedCell.Store(true)
-	}
 	if t.checkCount >= maxCheckCount {
 		t.failTxn(convertCheckError(rejection))
 		return
 	}
-	rejectedKey := t.operation.Key
-	if rejection.Reason == cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE {
-		// Across key groups, only the cell of the home key has that fence.
-		rejectedKey = t.request.SelectHomeKey(t.operation.End)
-	}
-	steps, hasOpenFence := planClosing(rejection, rejectedKey)
-	if !hasOpenFence {
+	if rejection.Reason != cutlinev1.ErrorReason_ERROR_REASON_OPEN_FENCE {
 		t.checkLeases(rejection.Revision)
 		return
 	}
+	// Across key groups, only the cell of the home key has that fence.
+	steps := closingSteps{lease: rejection.Lease, key: t.request.SelectHomeKey(t.operation.End), rejectionRevision: rejection.Revision}
 	t.service.closeFences(steps, t.deadline, func(revision int64, err error) {
 		if err != nil {
-			t.handleFailedStep(cutlinev1.ConvertError(err))
+			t.failTxn(convertCheckError(cutlinev1.ConvertError(err)))
 		} else {
 			t.checkLeases(revision)
 		}

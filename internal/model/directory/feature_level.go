@@ -113,18 +113,10 @@ const SupportedFeatureLevel = featureLevelCount - 1
 // MaxAutomaticFeatureLevel is the highest level that the root enables as soon as all nodes have advertised it.
 const MaxAutomaticFeatureLevel = FeatureLevelCorrectedApply
 
-// MinPeerFeatureLevel is the level of v0.3, the oldest release that can share a cluster with this one. The handshake
+// MinPeerFeatureLevel is the level of release 0.5, the oldest that can share a cluster with this one. The handshake
 // refuses earlier peers, so a node may always send and propose what this level has. Lower levels occur only in stored
 // logs and state, and for a moment after a cluster of an earlier release has been stopped and upgraded.
-const MinPeerFeatureLevel = FeatureLevelExtendedState
-
-// LimitAuthor returns authorID for a field that needs FeatureLevelAuditLog, or 0 while a node may not support it.
-func (d *Directory) LimitAuthor(authorID uint32) uint32 {
-	if d.FeatureLevel < FeatureLevelAuditLog {
-		return 0
-	}
-	return authorID
-}
+const MinPeerFeatureLevel = FeatureLevelCorrectedApply
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
 // d.FeatureLevel. A retired node counts until its last replica is replaced, because a group may

@@ -31,7 +31,7 @@ const (
 	MethodRedirect
 	MethodRecovery
 	MethodRelay
-	// MethodSurveyClock is called only by v0.3.
+	// MethodSurveyClock is unused since v0.3, and keeps its number.
 	MethodSurveyClock
 	MethodReportSizes
 	// MethodTree needs directory.FeatureLevelPushedCuts.

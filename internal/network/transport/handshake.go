@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -23,26 +24,32 @@ const (
 	handshakeTimeout  = 2 * time.Second
 )
 
-// handshakeHeader is the header of the handshake frames of this release. v0.3 and earlier releases with
-// protocolVersion send the zero header, and ignore that of their peer.
-var handshakeHeader = frameHeader{receipt: receipt{frameCount: 1}}
+// The frame count in the header of a handshake frame marks the release of its sender, because the hello has no room
+// for another field. Releases up to 0.3 send 0. Every release with protocolVersion accepts a higher mark than its own.
+const (
+	// previousReleaseMark is that of releases 0.4 and 0.5.
+	previousReleaseMark = 1
+	releaseMark         = 2
+)
+
+var handshakeHeader = frameHeader{receipt: receipt{frameCount: releaseMark}}
 
 // checkRelease returns an error unless the sender of a handshake frame with header may share the cluster of l.
 //
-// The zero header does not show which earlier release has sent it. That is v0.3 if the cluster has enabled exactly
-// directory.MinPeerFeatureLevel: all nodes have advertised that level, and a release without it stops at such a directory.
+// A sender with previousReleaseMark runs release 0.5 if the cluster has enabled exactly directory.MinPeerFeatureLevel:
+// all nodes have advertised that level, and release 0.4 stops at such a directory.
 func (l Local) checkRelease(header frameHeader, sender directory.NodeID) error {
-	if header != (frameHeader{}) {
+	if header.frameCount >= releaseMark {
 		return nil
 	}
 	switch level := l.GetFeatureLevel(); {
 	case level < directory.MinPeerFeatureLevel:
 		return fmt.Errorf("node %d runs an earlier release than node %d, and the cluster has feature level %d; a rolling upgrade needs "+
-			"level %d, so first upgrade all nodes to 0.3, or stop all nodes and upgrade them together",
-			sender, l.ID, level, directory.MinPeerFeatureLevel)
-	case level > directory.MinPeerFeatureLevel:
-		return fmt.Errorf("the cluster has enabled feature level %d, and node %d supports at most level %d; upgrade the node",
-			level, sender, directory.MinPeerFeatureLevel)
+			"level %d, so first upgrade all nodes to %s, or stop all nodes and upgrade them together",
+			sender, l.ID, level, directory.MinPeerFeatureLevel, cutlinev1.MinPeerRelease)
+	case level > directory.MinPeerFeatureLevel || header.frameCount < previousReleaseMark:
+		return fmt.Errorf("the cluster has enabled feature level %d, which the release of node %d lacks; upgrade the node to release %s",
+			level, sender, cutlinev1.Release)
 	default:
 		return nil
 	}

@@ -306,17 +306,25 @@ func TestHandshakeRejections(t *testing.T) {
 	}
 }
 
-// v0.3 and all earlier releases send the zero header.
-func TestHandshakeAdmitsEarlierReleaseOnlyAtMinimumLevel(t *testing.T) {
+func TestHandshakeAdmitsPreviousReleaseOnlyAtMinimumLevel(t *testing.T) {
+	const minimum = directory.MinPeerFeatureLevel
 	offer := Hello{testClusterID, 1, 2, channelLiveness}
-	earlierHello := offer.encodeHello()
-	frameHeader{}.finishFrame(earlierHello[len(protocolMagic):])
-	earlierResponse := frameHeader{}.finishFrame(startFrame(nil))
-	for level, expected := range map[directory.FeatureLevel]string{
-		directory.MinPeerFeatureLevel - 1: "first upgrade all nodes to 0.3",
-		directory.MinPeerFeatureLevel:     "",
-		directory.MinPeerFeatureLevel + 1: "upgrade the node",
+	for _, test := range []struct {
+		mark     int
+		level    directory.FeatureLevel
+		expected string
+	}{
+		{0, minimum - 1, "first upgrade all nodes to 0.5"},
+		{0, minimum, "upgrade the node"},
+		{previousReleaseMark, minimum - 1, "first upgrade all nodes to 0.5"},
+		{previousReleaseMark, minimum, ""},
+		{previousReleaseMark, minimum + 1, "upgrade the node"},
+		{releaseMark, 0, ""},
+		{releaseMark + 1, minimum + 1, ""},
 	} {
+		header, level, expected := frameHeader{receipt: receipt{frameCount: test.mark}}, test.level, test.expected
+		earlierHello, earlierResponse := offer.encodeHello(), header.finishFrame(startFrame(nil))
+		header.finishFrame(earlierHello[len(protocolMagic):])
 		local := Local{ClusterID: testClusterID, ID: 2, GetFeatureLevel: func() directory.FeatureLevel { return level }}
 		connectEarlierRelease := func(sent []byte) net.Conn {
 			connection, remote := net.Pipe()
@@ -328,7 +336,7 @@ func TestHandshakeAdmitsEarlierReleaseOnlyAtMinimumLevel(t *testing.T) {
 		_, acceptErr := acceptHandshake(connectEarlierRelease(earlierHello), local, func(directory.NodeID) error { return nil })
 		for _, err := range []error{acceptErr, offerHandshake(connectEarlierRelease(earlierResponse), local, offer)} {
 			if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
-				t.Errorf("at level %d the handshake has the error %v; expected %q", level, err, expected)
+				t.Errorf("at level %d the mark %d has the error %v; expected %q", level, test.mark, err, expected)
 			}
 		}
 	}

@@ -96,7 +96,7 @@ func TestAuditLogHasOneRecordForEachEffect(t *testing.T) {
 
 func TestAuditLogStartsWithItsFeatureLevel(t *testing.T) {
 	root := newAuditedState()
-	root.Directory.FeatureLevel = directory.MinPeerFeatureLevel
+	root.Directory.FeatureLevel = directory.FeatureLevelExtendedState
 	applyChange(t, root, 1, newGrantChange("early", "", cutlinev1.AccessLevel_ACCESS_LEVEL_READ))
 	// Earlier releases refuse a state with an unknown field.
 	assertEqual(t, "the state has the field audit", bytes.Contains(root.Encode(), []byte(`"audit"`)), false)

@@ -34,10 +34,6 @@ func (n *Node) requestAddresses(endpoint string, announced []directory.Address, 
 // changePeerAddresses restarts victim, its region or all nodes on new peer addresses. Clients keep their endpoints.
 func (i *injector) changePeerAddresses(victim *Node) (end func()) {
 	moved := slices.Clone(chooseElement(i.random, [][]*Node{{victim}, i.ListRegionNodes(victim.RegionIndex), i.Nodes}))
-	// A node refuses to start on a new address if its disk, or an older image of it, precedes the feature level.
-	if i.config.HasInitialFeatureLevel {
-		return nil
-	}
 	for _, member := range moved {
 		member.SetAddresses(member.Identity.PeerAddress+"+", member.Identity.ClientAddress)
 	}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -34,9 +33,6 @@ func (c *Cluster) ListAuditRecords(action string, gateways ...*Node) (records []
 
 // requireAuditLog verifies the audit log of a healthy cluster without load.
 func (c *Cluster) requireAuditLog() {
-	if c.GetDirectory().FeatureLevel < directory.FeatureLevelAuditLog {
-		return
-	}
 	if err := checker.VerifyAuditLog(&c.History, c.ListAuditRecords("", c.Nodes...)); err != nil {
 		c.Failf("the audit log does not pass: %v", err)
 	}

@@ -53,8 +53,8 @@ type Config struct {
 	Retention time.Duration
 	Tuning    node.Tuning
 	Budgets   node.Budgets
-	// HasInitialFeatureLevel makes new nodes advertise level 0, until a test changes their Identity.
-	HasInitialFeatureLevel bool
+	// FeatureLevel, unless 0, replaces directory.SupportedFeatureLevel for new nodes, until a test changes their Identity.
+	FeatureLevel directory.FeatureLevel
 	// HasRecoveries permits RecoverGroups. The invariants then keep every entry.
 	HasRecoveries bool
 	// IsRestored creates the cluster for a restore, which StartCluster completes without a row.

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -163,17 +162,12 @@ func TestSingleSlowWriteReachesLogAndHistogram(t *testing.T) {
 }
 
 func TestAuditLogFollowsUpgradeAndDecommission(t *testing.T) {
-	runSeeds(t, scenarioOptions{Config: Config{NodesPerRegion: 4, HasInitialFeatureLevel: true}}, func(s *scenario) {
+	runSeeds(t, scenarioOptions{Config: Config{NodesPerRegion: 4, FeatureLevel: directory.FeatureLevelExtendedState}}, func(s *scenario) {
 		s.StopLoad()
-		type page = cutlinev1.ListAuditRecordsResponse
-		_, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*page, error)) {
-			running.ListAuditRecords(new(cutlinev1.ListAuditRecordsRequest), attemptTimeout, respond)
-		})
-		s.require(strings.Contains(fmt.Sprint(err), "upgrade all nodes"), "before the upgrade, the error is %v", err)
 		for _, member := range s.Nodes {
 			restartWithLevel(member, directory.SupportedFeatureLevel)
 		}
-		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
+		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
 		s.waitForHealth()
 
 		operator, removed := s.NewClient("operator", s.Nodes[1]), s.Nodes[3]

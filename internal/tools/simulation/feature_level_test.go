@@ -46,8 +46,8 @@ func (s *scenario) finalizeUpgrade() {
 }
 
 func TestFeatureLevelRisesOnlyOnFinalization(t *testing.T) {
-	const previous, supported = directory.MaxAutomaticFeatureLevel, directory.SupportedFeatureLevel
-	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, HasInitialFeatureLevel: true}}, func(s *scenario) {
+	const previous, supported = directory.MinPeerFeatureLevel, directory.SupportedFeatureLevel
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, FeatureLevel: previous}}, func(s *scenario) {
 		requireRefusal := func(expected string) {
 			refusal := cutlinev1.FindError(s.requestFinalization(s.Nodes[1]))
 			s.require(refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED && strings.Contains(refusal.GetMessage(), expected),
@@ -64,7 +64,6 @@ func TestFeatureLevelRisesOnlyOnFinalization(t *testing.T) {
 				s.require(described.FeatureLevel == previous, "node %s has advertised level %d", described.Name, described.FeatureLevel)
 			}
 		}
-		restartAllNodes(previous)
 		s.StartTxnLoad()
 		restartAllNodes(supported)
 		restartAllNodes(previous)
@@ -84,7 +83,7 @@ func TestFeatureLevelRisesOnlyOnFinalization(t *testing.T) {
 		s.finalizeUpgrade()
 		s.finalizeUpgrade()
 		records := s.ListAuditRecords(cutlinev1.AuditClusterUpgrade, s.Nodes[0])
-		s.require(len(records) == 2 && records[1].Principal == "admin", "the audit records are %v", records)
+		s.require(len(records) == 1 && records[0].Principal == "admin", "the audit records are %v", records)
 		s.Scheduler.RunFor(2 * time.Second)
 		restartNodes(s.Nodes...)
 		s.waitForHealth()

@@ -293,7 +293,7 @@ func (c *Client) startRandomFeeds(record *checker.Feed, done func()) {
 	if record.Kind != checker.FeedHistory && c.random.IntN(3) == 0 {
 		records = append(records, new(*record), new(*record))
 		nodes = []*Node{chooseElement(c.random, nodes)}
-		if record.Kind == checker.FeedChanges && c.cluster.Initial.FeatureLevel >= directory.FeatureLevelAuditLog {
+		if record.Kind == checker.FeedChanges {
 			records[2].Partition = &cutlinev1.FeedPartition{Index: uint32(record.FromCut % 2), Count: 2}
 		}
 	}

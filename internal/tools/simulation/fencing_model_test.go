@@ -8,7 +8,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -27,7 +26,6 @@ type fencingModel struct {
 	leases                   []int64
 	leaseByKey               map[string]int64
 	tokens                   []*modelToken
-	isUpgraded               bool
 	validCount, invalidCount int
 }
 
@@ -68,8 +66,7 @@ func (m *fencingModel) executeRandomWrite(locks []string) {
 	switch choice, holder := m.random.IntN(10), m.leaseByKey[lock]; {
 	case choice < 5:
 		keys := []string{lock}
-		// Until the upgrade, the loss of one key of a transaction invalidates the tokens of all.
-		if m.isUpgraded && choice == 0 {
+		if choice == 0 {
 			keys = append(keys, locks[order[1]])
 		}
 		var ownerKey string
@@ -154,11 +151,9 @@ func (m *fencingModel) runRandomSteps(stepCount int, locks []string) {
 
 func TestTokenIsValidWhileHeldAndInvalidOnceLost(t *testing.T) {
 	options := newClockOptions(1)
-	options.HasInitialFeatureLevel = true
 	for sequence := range uint64(12) {
 		t.Run(fmt.Sprint("sequence=", sequence), func(t *testing.T) {
 			runSeeds(t, options, func(s *scenario) {
-				s.upgradeAllNodes(directory.MinPeerFeatureLevel)
 				m := &fencingModel{
 					scenario: s, store: s.newLeaseStore(s.Nodes...), random: rand.New(rand.NewPCG(sequence, s.random.Uint64())),
 					leaseByKey: map[string]int64{},
@@ -170,10 +165,7 @@ func TestTokenIsValidWhileHeldAndInvalidOnceLost(t *testing.T) {
 					locks = append(locks, fmt.Sprint(prefix, "group/", index))
 				}
 				m.leases = []int64{m.store.requireLease(time.Hour), m.store.requireLease(time.Hour), m.store.requireLease(time.Hour)}
-				m.runRandomSteps(m.random.IntN(60), locks)
-				s.upgradeAllNodes(directory.SupportedFeatureLevel)
-				m.isUpgraded = true
-				m.runRandomSteps(100, locks)
+				m.runRandomSteps(100+m.random.IntN(60), locks)
 				m.acquireWithFormerLock(prefix+"group/former", prefix+"group/later")
 				for _, token := range m.tokens {
 					m.checkToken(token)

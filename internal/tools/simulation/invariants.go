@@ -26,8 +26,7 @@ const maxRevisionLead = 2 * time.Second
 //   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
-//   - A cell is absorbed only while it is frozen. It resumes only if its merge never commits, and below
-//     FeatureLevelCorrectedApply only after an abort.
+//   - A cell is absorbed only while it is frozen. It resumes only if its merge never commits.
 //   - A recovered cell commits no write on a single disk.
 //   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.
@@ -61,8 +60,6 @@ type invariants struct {
 	onMessage func(*environment.Process, directory.NodeID)
 	onSplit   func(applier *Node, split directory.Split)
 	onMerge   func(applier *Node, entry cell.MergeEntry, isCommitted bool)
-	// freezeLevels has the feature level of the cluster at the freeze of each merge, by its ID.
-	freezeLevels map[uint64]directory.FeatureLevel
 	// mergedStarts lists the boundaries that merges have removed.
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
@@ -105,7 +102,6 @@ func newInvariants(cluster *Cluster) invariants {
 	created.runningTTLs = make(map[string]runningTTL)
 	created.proposalRegionCounts = make(map[membershipID]int)
 	created.termLeaders = make(map[groupTerm]string)
-	created.freezeLevels = make(map[uint64]directory.FeatureLevel)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
 	}

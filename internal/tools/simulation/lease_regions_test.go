@@ -114,9 +114,6 @@ func TestGrantWithoutRegionGrantsNoLease(t *testing.T) {
 			_, err := sendGrantAs(store, leases.Caller{}, request)
 			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 				"a grant without headers has the error %v; expected INVALID", err)
-			_, err = sendGrantAs(store, leases.Caller{IsFirstAttempt: true}, request)
-			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"a first attempt without a region has the error %v; expected OUTCOME_UNKNOWN", err)
 		}
 		granted, err := sendGrantAs(stores[1], leases.Caller{LeaseRegion: "r01"}, request)
 		s.requireSuccess(err)

@@ -25,13 +25,8 @@ func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, te
 		i.applyMergeStep(log.purgedCell, data)
 	}
 	isRecovery := term == log.startTerm
-	if !wasFrozen && log.cell.IsFrozen() {
-		// A recovery of the root may have lost a level that the coordinator knows.
-		i.freezeLevels[merge.ID] = max(i.root.Directory.FeatureLevel, i.cluster.GetDirectory().FeatureLevel)
-	}
 	if left := i.groups[merge.Left]; wasFrozen && !log.cell.IsFrozen() && !isRecovery {
-		needsAbort := i.freezeLevels[merge.ID] < directory.FeatureLevelCorrectedApply
-		if phase := left.findEpoch(merge.Epoch).cell.GetMergePhase(merge); phase == cell.MergeCommitted || needsAbort && phase != cell.MergeAborted {
+		if phase := left.findEpoch(merge.Epoch).cell.GetMergePhase(merge); phase == cell.MergeCommitted {
 			i.cluster.Failf("cell %d resumes, although its merge has phase %d in cell %d", merge.Right, phase, merge.Left)
 		}
 	}

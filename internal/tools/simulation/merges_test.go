@@ -237,23 +237,6 @@ func TestFrozenCellResumesWithoutMajorityOfLeftCell(t *testing.T) {
 	})
 }
 
-// A coordinator of release 0.4 may commit a merge that it has not frozen. The invariants require the abort of the left cell.
-func TestFrozenCellAwaitsAbortBeforeUpgradeIsComplete(t *testing.T) {
-	options := scenarioOptions{Config: Config{NodesPerRegion: 6, HasInitialFeatureLevel: true}, meanDelay: 200 * time.Millisecond, seedCount: 2}
-	runScenario(t, options, func(s *scenario) {
-		s.upgradeAllNodes(releaseLevel04)
-		boundary, writes := s.splitWithWrites()
-		right, lostNodes := s.FindCell([]byte(boundary)).ID, s.ListReplicaNodes(s.cell.ID)[:2]
-		s.moveReplicasOffNodes(right, lostNodes)
-		s.runUntilMergeStep(boundary, cell.FreezeStep)
-		startNodes := cutPower(lostNodes)
-		s.Scheduler.RunFor(2 * failoverTimeout)
-		s.require(s.invariants.groups[right].cell.IsFrozen(), "cell %d is not frozen", right)
-		startNodes()
-		s.waitForValues(writes, s.Nodes...)
-	})
-}
-
 func TestFrozenCellWaitsForLeftCellAndIsRecoveredWithIt(t *testing.T) {
 	options := recoveryOptions
 	options.CellsPerRegion, options.NodesPerRegion, options.meanDelay, options.seedCount = 1, 4, 400*time.Millisecond, 1

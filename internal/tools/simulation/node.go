@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -41,8 +42,6 @@ type Node struct {
 	JoinEndpoints []string
 	// AcceptedTime is node.Config.AcceptedTime for the next start.
 	AcceptedTime int64
-	// MinPeerFeatureLevel is node.Config.MinPeerFeatureLevel for the next start.
-	MinPeerFeatureLevel directory.FeatureLevel
 
 	cluster *Cluster
 	logger  *slog.Logger
@@ -64,9 +63,7 @@ type Node struct {
 }
 
 func newNode(cluster *Cluster, regionIndex int, identity *cutlinev1.NodeIdentity) *Node {
-	if !cluster.config.HasInitialFeatureLevel {
-		identity.FeatureLevel = uint32(directory.SupportedFeatureLevel)
-	}
+	identity.FeatureLevel = uint32(cmp.Or(cluster.config.FeatureLevel, directory.SupportedFeatureLevel))
 	n := &Node{Machine: cluster.Network.AddMachine(identity.PeerAddress), Identity: identity, RegionIndex: regionIndex, cluster: cluster}
 	cluster.nodesByName[identity.Name], n.logger = n, slog.New(slog.DiscardHandler)
 	if output := cluster.config.Log; output != nil {
@@ -234,7 +231,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		// Nodes differ in their number of event loops.
 		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
 		JoinEndpoints: n.JoinEndpoints, ExchangeAddresses: n.requestAddresses,
-		AcceptedTime: n.AcceptedTime, MinPeerFeatureLevel: n.MinPeerFeatureLevel,
+		AcceptedTime: n.AcceptedTime,
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID

@@ -71,54 +71,43 @@ func TestRetryUnderLostPrincipalIDAppliesOnce(t *testing.T) {
 	}
 }
 
-// The survivors lack the principal and the end of the upgrade. The isolated region has the principal with the scope of
-// its ID, and admits its writes for longer than any deadline after the recovery.
+// The survivors lack a principal of release 0.3. The isolated region has it with the scope of its ID, and admits its
+// writes for longer than any deadline after the recovery.
 func TestRetryAfterRecoveryDuringUpgradeAppliesOnce(t *testing.T) {
-	t.Parallel()
 	options := recoveryOptions
-	options.seedCount = 1
-	options.HasInitialFeatureLevel = true
-	for _, lastRegion := range []int{0, 1, 2} {
-		t.Run(fmt.Sprint("lastUpgradedRegion=", lastRegion), func(t *testing.T) {
-			runSeeds(t, options, func(s *scenario) {
-				s.StopLoad()
-				authority := certtest.NewAuthority(t)
-				survivors, isolated := s.ListRegionNodes(0), s.ListRegionNodes(2)
-				last := s.ListRegionNodes(lastRegion)[0]
-				restartWithLevel(last, directory.MinPeerFeatureLevel)
-				for _, member := range excludeNodes(s.Nodes, last) {
-					restartWithLevel(member, directory.SupportedFeatureLevel)
-					s.waitForHealth()
-				}
-				s.waitForEnabledLevel(s.Nodes, directory.MinPeerFeatureLevel)
-				s.Scheduler.RunFor(failoverTimeout)
-				s.partitionNodes(survivors...)
-				s.Scheduler.RunFor(failoverTimeout)
-				setGrant(s.Cluster, isolated[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
-				restartWithLevel(last, directory.SupportedFeatureLevel)
-				s.Scheduler.RunFor(2 * failoverTimeout)
-				startLostNodes := cutPower(s.ListRegionNodes(1))
-				s.RecoverGroups(newRootRecovery(), survivors...)
-				// The root may refuse this grant.
-				_, _ = requestGrant(s.Cluster, survivors[0], &cutlinev1.Grant{Principal: "dns", Level: cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE})
-				s.Scheduler.RunFor(time.Duration(clock.MaxSkew)*time.Microsecond + 5*time.Second)
+	options.seedCount = 3
+	options.FeatureLevel = directory.FeatureLevelExtendedState
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		authority := certtest.NewAuthority(t)
+		survivors, isolated := s.ListRegionNodes(0), s.ListRegionNodes(2)
+		s.partitionNodes(survivors...)
+		s.Scheduler.RunFor(failoverTimeout)
+		setGrant(s.Cluster, isolated[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		for _, member := range s.Nodes {
+			restartWithLevel(member, directory.SupportedFeatureLevel)
+		}
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		startLostNodes := cutPower(s.ListRegionNodes(1))
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		// The root may refuse this grant.
+		_, _ = requestGrant(s.Cluster, survivors[0], &cutlinev1.Grant{Principal: "dns", Level: cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE})
+		s.Scheduler.RunFor(time.Duration(clock.MaxSkew)*time.Microsecond + 5*time.Second)
 
-				key, deadline := formatKey(s.cell, "counter"), s.GetTrueTime()+cutlinev1.MaxTimeout.Microseconds()
-				s.requireSuccess(s.incrementAsPrincipal(authority, isolated[0], key, deadline))
-				s.Network.Heal()
-				startLostNodes()
-				s.waitForHealth()
-				s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
-				setGrant(s.Cluster, survivors[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
-				s.require(s.GetTrueTime() < deadline, "the deadline %d has passed before the retry", deadline)
-				_ = s.incrementAsPrincipal(authority, survivors[0], key, deadline) // A refusal has no effect.
-				version := s.requireAcknowledged(s.getKey(key, survivors...)).Rows[0].Version
-				s.require(version == 1, "the counter has version %d after the retry; expected 1", version)
+		key, deadline := formatKey(s.cell, "counter"), s.GetTrueTime()+cutlinev1.MaxTimeout.Microseconds()
+		s.requireSuccess(s.incrementAsPrincipal(authority, isolated[0], key, deadline))
+		s.Network.Heal()
+		startLostNodes()
+		s.waitForHealth()
+		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
+		setGrant(s.Cluster, survivors[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+		s.require(s.GetTrueTime() < deadline, "the deadline %d has passed before the retry", deadline)
+		_ = s.incrementAsPrincipal(authority, survivors[0], key, deadline) // A refusal has no effect.
+		version := s.requireAcknowledged(s.getKey(key, survivors...)).Rows[0].Version
+		s.require(version == 1, "the counter has version %d after the retry; expected 1", version)
 
-				s.Scheduler.RunFor(time.Duration(clock.MaxSkew)*time.Microsecond + 5*time.Second)
-				deadline = s.GetTrueTime() + cutlinev1.MaxTimeout.Microseconds()
-				s.requireSuccess(s.incrementAsPrincipal(authority, survivors[0], formatKey(s.cell, "other"), deadline))
-			})
-		})
-	}
+		s.Scheduler.RunFor(time.Duration(clock.MaxSkew)*time.Microsecond + 5*time.Second)
+		deadline = s.GetTrueTime() + cutlinev1.MaxTimeout.Microseconds()
+		s.requireSuccess(s.incrementAsPrincipal(authority, survivors[0], formatKey(s.cell, "other"), deadline))
+	})
 }

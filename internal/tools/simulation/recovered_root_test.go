@@ -95,7 +95,7 @@ func TestRecoveredRootReusesNoNodeIDAndRegainsNodes(t *testing.T) {
 
 func TestRootRecoveryDuringUpgradeReusesNoNodeID(t *testing.T) {
 	options := lostRootOptions
-	options.HasInitialFeatureLevel = true
+	options.FeatureLevel = directory.FeatureLevelBoundedTxn
 	runScenario(t, options, func(s *scenario) {
 		survivors := s.ListRegionNodes(1)
 		cutPower(s.ListRegionNodes(0))
@@ -104,7 +104,7 @@ func TestRootRecoveryDuringUpgradeReusesNoNodeID(t *testing.T) {
 		}
 		s.Scheduler.RunFor(5 * time.Second)
 		s.RecoverGroups(newRootRecovery(), survivors...)
-		s.waitForEnabledLevel(survivors, directory.MaxAutomaticFeatureLevel)
+		s.waitForEnabledLevel(survivors, directory.SupportedFeatureLevel)
 		idEpoch := survivors[0].GetRunning().GetDirectory().GetIDEpoch()
 		s.require(idEpoch == 1, "new IDs have the epoch %d; expected 1", idEpoch)
 		for _, lost := range s.ListRegionNodes(0) {

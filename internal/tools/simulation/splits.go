@@ -158,7 +158,7 @@ func (c *Cluster) FindCell(key []byte) directory.Cell {
 func (c *Client) SplitCell(key []byte, done func(error)) {
 	mergeCount := len(c.cluster.invariants.mergedStarts)
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(*directory.Cell, error)) {
-		authorID := running.GetDirectory().LimitAuthor(directory.AdminPrincipalID)
+		authorID := uint32(directory.AdminPrincipalID)
 		running.Gateway.SplitCell(authorID, key, attemptTimeout, func(child *directory.Cell, refusal *cutlinev1.Error) {
 			if refusal != nil {
 				respond(nil, refusal)

@@ -10,16 +10,15 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// The handshake admits earlier releases at MinPeerFeatureLevel, so the cluster must skip that level.
+// The handshake admits release 0.4 at MinPeerFeatureLevel, so the cluster must skip that level.
 func TestUpgradeOfStoppedClusterEnablesLevelWithoutDeadNodes(t *testing.T) {
 	const supported, minimum = directory.SupportedFeatureLevel, directory.MinPeerFeatureLevel
-	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, HasInitialFeatureLevel: true}}, func(s *scenario) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, FeatureLevel: releaseLevel04}}, func(s *scenario) {
 		dead, upgraded := []*Node{s.Nodes[5], s.Nodes[8]}, excludeNodes(s.Nodes, s.Nodes[5], s.Nodes[8])
 		restartWithLevel(dead[1], minimum)
 		s.Scheduler.RunFor(5 * time.Second)
 		stopNodes(s.Nodes...)
 		for _, member := range upgraded {
-			member.MinPeerFeatureLevel = minimum
 			restartWithLevel(member, supported)
 		}
 		s.WaitUntil(RecoveryTimeout, "the first node runs", func() bool { return upgraded[0].GetRunning() != nil })
@@ -27,14 +26,14 @@ func TestUpgradeOfStoppedClusterEnablesLevelWithoutDeadNodes(t *testing.T) {
 		_, err := requestGrant(s.Cluster, upgraded[0], grant)
 		s.require(err != nil && strings.Contains(err.Error(), "must first enable level"), "a change before the level ended with %v", err)
 
-		s.waitForEnabledLevel(upgraded, directory.MaxAutomaticFeatureLevel)
+		s.waitForEnabledLevel(upgraded, directory.SupportedFeatureLevel)
 		s.require(s.countLogLines("has enabled a feature level") == len(upgraded), "a node has enabled an intermediate level")
 		_, err = requestGrant(s.Cluster, upgraded[0], grant)
 		s.require(err == nil, "a change after the level ended with %v", err)
 		for _, member := range dead {
 			restartWithLevel(member, supported)
 		}
-		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
+		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
 	})
 }
 
@@ -43,7 +42,6 @@ func TestUpgradeOfStoppedClusterEnablesLevelWithoutDeadNodes(t *testing.T) {
 func (s *scenario) upgradeWithoutRoot(region []*Node, check func()) {
 	upgradeNodes := func(nodes []*Node) {
 		for _, member := range nodes {
-			member.MinPeerFeatureLevel = directory.MinPeerFeatureLevel
 			restartWithLevel(member, directory.SupportedFeatureLevel)
 		}
 	}
@@ -59,16 +57,15 @@ func (s *scenario) upgradeWithoutRoot(region []*Node, check func()) {
 	s.require(hasEnabledLevel(region, storedLevel), "the region has left level %d without the root", storedLevel)
 
 	upgradeNodes(excludeNodes(s.Nodes, region...))
-	s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
+	s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
 	s.Scheduler.RunFor(failoverTimeout)
 	check()
 }
 
 func TestUpgradeOfStoppedClusterServesLocksWithoutRoot(t *testing.T) {
 	options := newClockOptions(3)
-	options.HasInitialFeatureLevel = true
+	options.FeatureLevel = directory.FeatureLevelLeases
 	runSeeds(t, options, func(s *scenario) {
-		s.upgradeAllNodes(directory.FeatureLevelLeases)
 		region := s.ListRegionNodes(s.ListReplicaNodes(s.cell.ID)[0].RegionIndex)
 		store, lock := s.newLeaseStore(region...), formatLeasedKey(s.cell, "lock")
 		holder := store.requireLease(time.Hour)
@@ -87,9 +84,8 @@ func TestUpgradeOfStoppedClusterServesLocksWithoutRoot(t *testing.T) {
 
 func TestContendedLocksSurviveUpgradeWithoutRoot(t *testing.T) {
 	options := newClockOptions(3)
-	options.HasInitialFeatureLevel = true
+	options.FeatureLevel = directory.FeatureLevelCheckedState
 	runScenario(t, options, func(s *scenario) {
-		s.upgradeAllNodes(directory.MinPeerFeatureLevel - 1)
 		s.StartLeaseLoad()
 		s.upgradeWithoutRoot(s.ListRegionNodes(0), func() { s.Scheduler.RunFor(10 * time.Second) })
 	})

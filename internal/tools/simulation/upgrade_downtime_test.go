@@ -10,7 +10,7 @@ import (
 func TestDowntimeOfUpgradeExpiresNoCut(t *testing.T) {
 	options := newClockOptions(1)
 	options.Retention = 30 * time.Second
-	options.HasInitialFeatureLevel = true
+	options.FeatureLevel = directory.FeatureLevelBoundedTxn
 	runSeeds(t, options, func(s *scenario) {
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes[0]))
 		target := Target{Cut: s.waitForContainingCut(write, s.Nodes[0]).Number}
@@ -19,7 +19,7 @@ func TestDowntimeOfUpgradeExpiresNoCut(t *testing.T) {
 			member.Identity.FeatureLevel = uint32(directory.SupportedFeatureLevel)
 		}
 		s.restartWithClockStep(2*options.Retention, 0, s.Nodes...)
-		s.waitForEnabledLevel(s.Nodes, directory.MaxAutomaticFeatureLevel)
+		s.waitForEnabledLevel(s.Nodes, directory.SupportedFeatureLevel)
 		s.Scheduler.RunFor(options.Retention / 2)
 		s.requireScan(target, s.cell.Range, s.ListReplicaNodes(s.cell.ID)[0])
 	})

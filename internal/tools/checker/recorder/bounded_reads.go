@@ -30,10 +30,6 @@ func (w *worker) runBoundedStep(context.Context) checker.Outcome {
 	calledAt := w.getTimestamp()
 	result := w.submitRequest(request, requestTimeout)
 	returnedAt := w.getTimestamp()
-	if spansCells := result.Counter > 0; spansCells {
-		// A node of v0.3 has ignored the bounds, so the page has no single revision.
-		return checker.OutcomeOK
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	read := w.history.RecordBoundedRead(w.name, request, result, calledAt, returnedAt)
