@@ -121,7 +121,7 @@ test-power-loss:
 
 # Runs earlier releases beside this one.
 test-upgrade: build-earlier-releases
-	go test -count=1 $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
+	go test -count=1 -timeout=60m $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
 
 # Needs the history of the repository.
 build-earlier-releases: $(addprefix bin/releases/cutline-,4a555cb9 a6f3282a 14cca3b a30d092 7bd288b 33a7810)

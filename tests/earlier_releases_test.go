@@ -158,47 +158,6 @@ func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 	runBinaryAt(t, previousPath, c.getNode(names[0]).Command[1:]...).requireMessage(t, 1, "release")
 }
 
-// Release 0.3 records the first lock of a lease in one table, and the second in another.
-func TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade(t *testing.T) {
-	t.Parallel()
-	c, ctx := startEarlierRelease(t, release03, devcluster.Config{}), t.Context()
-	grantLease := func() client.LeaseID {
-		granted, err := c.client.GrantLease(ctx, time.Hour)
-		requireNoError(t, err)
-		return granted.ID
-	}
-	acquireLock := func(key string, id client.LeaseID, previousRevision int64) client.FencingToken {
-		revision, err := c.client.Put(ctx, key, nil, client.WithLease(id), client.IfRevision(previousRevision))
-		requireNoError(t, err)
-		return client.FencingToken{Lease: id, Key: key, Revision: revision}
-	}
-	writeFenced := func(token client.FencingToken) error {
-		_, err := c.client.Put(ctx, "data", nil, client.WithFence(token))
-		return err
-	}
-	var tokens []client.FencingToken
-	for _, prefix := range []string{"lock/used/", "lock/idle/"} {
-		holder := grantLease()
-		for _, key := range []string{"first \"\n\xff", "second"} {
-			tokens = append(tokens, acquireLock(prefix+key, holder, 0))
-			requireNoError(t, writeFenced(tokens[len(tokens)-1]))
-		}
-	}
-	c.killNodes(c.listNames()...)
-	installBinary(t, c.linkPath, binaryPath)
-	c.restartNodes(c.listNames()...)
-	c.requireUpgradeStatus(replicaCount, "")
-	c.runFixtureCommands("cell split lock/used/", "cell merge lock/used/ --timeout 1m")
-	for _, former := range tokens {
-		if strings.HasPrefix(former.Key, "lock/used/") {
-			requireNoError(t, writeFenced(former))
-		}
-		successor := acquireLock(former.Key, grantLease(), former.Revision)
-		requireErrorClass(t, "a put of the former holder", writeFenced(former), client.ErrConditionFailed)
-		requireNoError(t, writeFenced(successor))
-	}
-}
-
 func TestEarlierReleaseClients(t *testing.T) {
 	t.Parallel()
 	getReleasePath(t, previousRelease)
@@ -246,6 +205,23 @@ type outdatedCluster struct {
 	processes [replicaCount]*exec.Cmd
 }
 
+// startOutdatedNodes starts uninitialized nodes with the binary at path.
+func startOutdatedNodes(t *testing.T, path string) *outdatedCluster {
+	c := &outdatedCluster{t: t, directory: t.TempDir(), firstPort: reservePorts(t)}
+	for index := range replicaCount {
+		t.Cleanup(func() { c.stopNode(index) })
+		c.restartNode(index, path)
+	}
+	return c
+}
+
+func (c *outdatedCluster) listEndpoints() (endpoints []string) {
+	for index := range replicaCount {
+		endpoints = append(endpoints, c.getEndpoint(index))
+	}
+	return endpoints
+}
+
 func (c *outdatedCluster) getEndpoint(index int) string { return formatAddress(c.firstPort + 2*index) }
 
 func (c *outdatedCluster) getLogPath(index int) string {
@@ -290,17 +266,11 @@ func TestEarlierReleaseBelowMinimumIsRefusedAsPeer(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			outdatedPath := getReleasePath(t, release)
-			c := &outdatedCluster{t: t, directory: t.TempDir(), firstPort: reservePorts(t)}
+			c := startOutdatedNodes(t, outdatedPath)
 			runThrough := func(path string, index int, arguments ...string) commandResult {
 				return runBinaryAt(t, path, append([]string{"--endpoints", c.getEndpoint(index)}, arguments...)...)
 			}
-			var endpoints []string
-			for index := range replicaCount {
-				t.Cleanup(func() { c.stopNode(index) })
-				c.restartNode(index, outdatedPath)
-				endpoints = append(endpoints, c.getEndpoint(index))
-			}
-			initArguments := []string{"init", "--endpoints", strings.Join(endpoints, ",")}
+			initArguments := []string{"init", "--endpoints", strings.Join(c.listEndpoints(), ",")}
 			runBinary(t, initArguments...).requireMessage(t, 2, "precedes 0.5")
 			runBinaryAt(t, outdatedPath, initArguments...).requireExitCode(t, 0)
 			runThrough(outdatedPath, 0, "put", "key", "1").requireExitCode(t, 0)
@@ -327,5 +297,59 @@ func TestEarlierReleaseBelowMinimumIsRefusedAsPeer(t *testing.T) {
 			c.waitForLogRecord(2, "the cluster has enabled a feature level")
 			requireEqual(t, "the value", runThrough(binaryPath, 2, "get", "key").requireExitCode(t, 0).stdout, "3\n")
 		})
+	}
+}
+
+// Release 0.3 records the first lock of a lease in one table, and the second in another.
+func TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade(t *testing.T) {
+	t.Parallel()
+	outdatedPath, ctx := getReleasePath(t, release03), t.Context()
+	c := startOutdatedNodes(t, outdatedPath)
+	endpoints := strings.Join(c.listEndpoints(), ",")
+	runBinaryAt(t, outdatedPath, "init", "--endpoints", endpoints).requireExitCode(t, 0)
+	store, err := client.New(client.Config{Endpoints: c.listEndpoints(), Timeout: waitTimeout})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	grantLease := func() client.LeaseID {
+		granted, err := store.GrantLease(ctx, time.Hour)
+		requireNoError(t, err)
+		return granted.ID
+	}
+	acquireLock := func(key string, id client.LeaseID, previousRevision int64) client.FencingToken {
+		revision, err := store.Put(ctx, key, nil, client.WithLease(id), client.IfRevision(previousRevision))
+		requireNoError(t, err)
+		return client.FencingToken{Lease: id, Key: key, Revision: revision}
+	}
+	writeFenced := func(token client.FencingToken) error {
+		_, err := store.Put(ctx, "data", nil, client.WithFence(token))
+		return err
+	}
+	var tokens []client.FencingToken
+	for _, prefix := range []string{"lock/used/", "lock/idle/"} {
+		holder := grantLease()
+		for _, key := range []string{"first \"\n\xff", "second"} {
+			tokens = append(tokens, acquireLock(prefix+key, holder, 0))
+			requireNoError(t, writeFenced(tokens[len(tokens)-1]))
+		}
+	}
+	for index := range replicaCount {
+		c.stopNode(index)
+	}
+	for index := range replicaCount {
+		c.restartNode(index, binaryPath)
+	}
+	for index := range replicaCount {
+		c.waitForLogRecord(index, "the cluster has enabled a feature level")
+	}
+	for _, action := range []string{"split", "merge"} {
+		runBinary(t, "cell", action, "lock/used/", "--endpoints", endpoints, "--timeout", "1m").requireExitCode(t, 0)
+	}
+	for _, former := range tokens {
+		if strings.HasPrefix(former.Key, "lock/used/") {
+			requireNoError(t, writeFenced(former))
+		}
+		successor := acquireLock(former.Key, grantLease(), former.Revision)
+		requireErrorClass(t, "a put of the former holder", writeFenced(former), client.ErrConditionFailed)
+		requireNoError(t, writeFenced(successor))
 	}
 }
