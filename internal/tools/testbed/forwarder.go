@@ -27,6 +27,9 @@ const (
 	destinationOffset = 16
 	// An idle forwarder sleeps for idleInterval. If it waited for its devices, each sender would pay for a wake-up.
 	idleInterval = 50 * time.Microsecond
+	// A packet waits for half a turn of its forwarder before it is read, and for another half after its arrival time.
+	// Its delay therefore counts from the previous turn, but from at most maxCompensation before it is read.
+	maxCompensation = 500 * time.Microsecond
 	// maxReadBatch bounds the packets that one device supplies between two deliveries.
 	maxReadBatch = 32
 	// maxQueuedPackets bounds the delayed packets of one forwarder.
@@ -40,6 +43,8 @@ type packet struct {
 	data           []byte
 	receiverDevice int
 	arrivalAt      time.Duration
+	// readDelay is an upper bound of the wait in the device of the sender that arrivalAt does not compensate.
+	readDelay time.Duration
 }
 
 // packetQueue is a heap.Interface with the earliest arrival first.
@@ -60,9 +65,11 @@ func (q *packetQueue) Pop() any {
 // Only its counters may be used by another goroutine.
 type forwarder struct {
 	network *Network
-	// senders, devices and links have one element for each host that the forwarder reads.
+	// senders, devices, emptyAt and links have one element for each host that the forwarder reads.
 	senders []*Host
 	devices []unix.PollFd
+	// emptyAt is when a device last had no packet.
+	emptyAt []time.Duration
 	// links is indexed by the receiver within each element.
 	links       [][]link
 	random      *rand.Rand
@@ -83,6 +90,7 @@ func newForwarder(network *Network, threadIndex int) *forwarder {
 		}
 		f.senders = append(f.senders, sender)
 		f.devices = append(f.devices, unix.PollFd{Fd: int32(sender.device), Events: unix.POLLIN})
+		f.emptyAt = append(f.emptyAt, 0)
 		f.links = append(f.links, links)
 	}
 	return f
@@ -92,6 +100,7 @@ func newForwarder(network *Network, threadIndex int) *forwarder {
 func (f *forwarder) forwardPackets(ctx context.Context) error {
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), forwarderNiceness) // A failure shows as late packets.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)                        // The default would double idleInterval.
 	sleepDuration := unix.NsecToTimespec(idleInterval.Nanoseconds())
 	for ctx.Err() == nil {
 		isBacklogged, err := f.readDevices()
@@ -107,6 +116,7 @@ func (f *forwarder) forwardPackets(ctx context.Context) error {
 
 // readDevices reports whether a device may have further packets.
 func (f *forwarder) readDevices() (isBacklogged bool, err error) {
+	polledAt := time.Since(f.startedAt)
 	if _, err := unix.Poll(f.devices, 0); errors.Is(err, unix.EINTR) {
 		return true, nil
 	} else if err != nil {
@@ -119,7 +129,11 @@ func (f *forwarder) readDevices() (isBacklogged bool, err error) {
 				return false, err
 			}
 		}
-		isBacklogged = isBacklogged || hasPackets
+		if hasPackets {
+			isBacklogged = true
+		} else {
+			f.emptyAt[senderIndex] = polledAt
+		}
 	}
 	return isBacklogged, nil
 }
@@ -155,7 +169,9 @@ func (f *forwarder) routePacket(senderIndex int, routed *packet) bool {
 	if receiverIndex < 0 || receiverIndex >= len(network.hosts) || network.hosts[receiverIndex].Address != netip.AddrFrom4(destination) {
 		return false
 	}
-	routed.receiverDevice, routed.arrivalAt = network.hosts[receiverIndex].device, time.Since(f.startedAt)
+	sentAt := max(f.emptyAt[senderIndex], time.Since(f.startedAt)-maxCompensation)
+	routed.receiverDevice = network.hosts[receiverIndex].device
+	routed.arrivalAt, routed.readDelay = sentAt, sentAt-f.emptyAt[senderIndex]
 	if callerIndex := network.config.HostCount; hostIndex == callerIndex || receiverIndex == callerIndex {
 		return true
 	}
@@ -165,7 +181,7 @@ func (f *forwarder) routePacket(senderIndex int, routed *packet) bool {
 		f.latePacketCount.Add(1)
 		return false
 	}
-	arrivalAt, isLost := f.links[senderIndex][receiverIndex].schedulePacket(routed.arrivalAt, network.getImpairment(hostIndex, receiverIndex), f.random)
+	arrivalAt, isLost := f.links[senderIndex][receiverIndex].schedulePacket(sentAt, network.getImpairment(hostIndex, receiverIndex), f.random)
 	routed.arrivalAt = arrivalAt
 	return !isLost
 }
@@ -174,7 +190,7 @@ func (f *forwarder) routePacket(senderIndex int, routed *packet) bool {
 func (f *forwarder) deliverPackets() error {
 	for now := time.Since(f.startedAt); len(f.queue) > 0 && f.queue[0].arrivalAt <= now; {
 		delivered := heap.Pop(&f.queue).(*packet)
-		if time.Since(f.startedAt)-delivered.arrivalAt > LateThreshold {
+		if time.Since(f.startedAt)-delivered.arrivalAt+delivered.readDelay > LateThreshold {
 			f.latePacketCount.Add(1)
 		}
 		if _, err := unix.Write(delivered.receiverDevice, delivered.data); err != nil {

@@ -47,8 +47,8 @@ func (c NetworkConfig) Validate() error {
 // Traffic counts the IP packets that hosts have sent, including TCP acknowledgements and lost packets.
 type Traffic struct {
 	PacketCount, ByteCount int64
-	// LatePacketCount counts the packets that the emulation itself has delivered over LateThreshold after their arrival
-	// time, or has dropped from a full queue. A large share means that the forwarding threads lack CPU time.
+	// LatePacketCount counts the packets that the emulation itself may have delayed by over LateThreshold,
+	// or has dropped from a full queue. A large share means that the forwarding threads lack CPU time.
 	LatePacketCount int64
 }
 

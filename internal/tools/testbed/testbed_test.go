@@ -82,7 +82,7 @@ func TestNetworkDelaysDropsAndCountsPackets(t *testing.T) {
 	hosts := network.ListHosts()
 	first, second, third := listenOnHost(t, hosts[0]), listenOnHost(t, hosts[1]), listenOnHost(t, hosts[2])
 	caller := listenOnHost(t, network.hosts[len(hosts)])
-	const minDelay = 20 * time.Millisecond
+	const minDelay = 20*time.Millisecond - maxCompensation
 	checkDelivery(t, first, second, minDelay)
 
 	network.ImpairLink(hosts[0], hosts[1], Impairment{Delay: 200 * time.Millisecond})
