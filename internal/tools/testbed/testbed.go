@@ -19,7 +19,7 @@ import (
 )
 
 // isolatedVariable is set in the environment of the process that Isolate has started.
-const isolatedVariable = "CUTLINE_TESTBED_ISOLATED"
+const isolatedVariable = "TESTBED_ISOLATED"
 
 // CheckRequirements returns an error that names what this process lacks to use the package.
 func CheckRequirements() error {

@@ -116,10 +116,14 @@ func (r *region) newSlowDisk(nodeIndex int, share float64) fault {
 
 // newNodeImpairment applies to the links from a node to all other nodes and to the generators.
 func (r *region) newNodeImpairment(nodeIndex int, impairment testbed.Impairment) fault {
-	return r.newLinkImpairment(nodeIndex, r.network.ListHosts(), impairment)
+	return r.newImpairment(nodeIndex, r.network.ListHosts(), impairment)
 }
 
-func (r *region) newLinkImpairment(nodeIndex int, peers []*testbed.Host, impairment testbed.Impairment) fault {
+func (r *region) newLinkImpairment(firstIndex, secondIndex int, impairment testbed.Impairment) fault {
+	return r.newImpairment(firstIndex, []*testbed.Host{r.network.ListHosts()[secondIndex]}, impairment)
+}
+
+func (r *region) newImpairment(nodeIndex int, peers []*testbed.Host, impairment testbed.Impairment) fault {
 	setImpairment := func(applied testbed.Impairment) {
 		for _, peer := range peers {
 			r.network.ImpairLink(r.network.ListHosts()[nodeIndex], peer, applied)

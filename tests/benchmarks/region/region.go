@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,8 @@ type region struct {
 	disks   []*testbed.Disk
 	cluster *devcluster.Cluster
 	nodes   []devcluster.Node
-	// victims are the indexes of the two nodes that share the most cells.
-	victims [2]int
+	// victims are the indexes of the three nodes that have the most cells in common.
+	victims [zoneCount]int
 	// isKilled has one element for each node, which only the fault that kills the node writes.
 	isKilled []bool
 	// The faults start after these are set. diskRates holds the bytes/s that each node has written during the warm-up.
@@ -83,29 +84,28 @@ func (r *region) selectVictims(ctx context.Context) error {
 	}
 	status, err := devcluster.WaitForPreferredLeaders(ctx, admin)
 	if err == nil {
-		r.victims = findClosestPair(r.nodes, status.Cells)
+		r.victims = findCommonestVoters(r.nodes, status.Cells)
 	}
 	return errors.Join(err, admin.Close())
 }
 
-// findClosestPair returns the indexes of the two nodes that share the most cells. Of equal pairs it returns the last,
-// because the first nodes also have the replicas of the root.
-func findClosestPair(nodes []devcluster.Node, cells []*cutlinev1.CellStatus) (pair [2]int) {
-	maxSharedCount := 0
-	for first := range nodes {
-		for second := range first {
-			sharedCount := 0
-			for _, cell := range cells {
-				if slices.Contains(cell.Replicas, nodes[first].Name) && slices.Contains(cell.Replicas, nodes[second].Name) {
-					sharedCount++
-				}
-			}
-			if sharedCount >= maxSharedCount {
-				maxSharedCount, pair = sharedCount, [2]int{first, second}
-			}
+// findCommonestVoters returns the indexes of the three nodes that have the most cells in common, in descending order.
+// Of equal sets it returns the last, because the first nodes also have the replicas of the root.
+func findCommonestVoters(nodes []devcluster.Node, cells []*cutlinev1.CellStatus) (commonest [zoneCount]int) {
+	cellCounts := map[[zoneCount]int]int{}
+	for _, cell := range cells {
+		var voters [zoneCount]int
+		for replicaIndex, name := range cell.Replicas[:zoneCount] {
+			voters[replicaIndex] = slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })
+		}
+		slices.Sort(voters[:])
+		slices.Reverse(voters[:])
+		cellCounts[voters]++
+		if cmp.Or(cmp.Compare(cellCounts[voters], cellCounts[commonest]), slices.Compare(voters[:], commonest[:])) > 0 {
+			commonest = voters
 		}
 	}
-	return pair
+	return commonest
 }
 
 // stopNodes discards the cluster and its machines, and keeps the logs. It fails if a node has exited by itself.

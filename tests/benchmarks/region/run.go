@@ -80,8 +80,8 @@ func (r *run) runTraffic(ctx context.Context) (measured measurement, err error) 
 		return measured, err
 	}
 	nodes, victims := r.region.nodes, r.region.victims
-	fmt.Fprintf(r.output, "== %s: the fault starts at %s; the victims are %s and %s\n",
-		r.name, startAt.Add(r.warmup).UTC().Format("15:04:05.000 MST"), nodes[victims[0]].Name, nodes[victims[1]].Name)
+	fmt.Fprintf(r.output, "== %s: the fault starts at %s; the victims are %s, %s and %s\n",
+		r.name, startAt.Add(r.warmup).UTC().Format("15:04:05.000 MST"), nodes[victims[0]].Name, nodes[victims[1]].Name, nodes[victims[2]].Name)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
 		if r.region.generatorProcessIDs, err = r.startGenerators(ctx, tasks, arguments...); err == nil {

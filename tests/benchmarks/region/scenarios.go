@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	pausePeriod = 200 * time.Millisecond
+	slowDiskPercentage = 10.0
+	pausePeriod        = 200 * time.Millisecond
 	// companionDelay is the slow link of disk-and-link.
 	companionDelay = 50 * time.Millisecond
 	// silenceDelay is the time in which a region can react to the slow node of slow-and-silent.
@@ -47,7 +48,7 @@ type scenario struct {
 
 var saturation = scenario{name: "saturation", description: "no fault, in a closed loop", isClosedLoop: true}
 
-// The two victims of a region are the nodes that share the most cells. "A node" is the first victim, and "a zone" is its zone.
+// "A node" is the first of region.victims, and "a zone" is its zone.
 var scenarios = []scenario{
 	{name: "none", description: "no fault"},
 	saturation,
@@ -98,7 +99,7 @@ var scenarios = []scenario{
 		},
 	},
 	{
-		name: "slow-disk", description: "the disk of a node writes VALUE of its earlier bytes/s", parameter: newPercentage(10),
+		name: "slow-disk", description: "the disk of a node writes VALUE of its earlier bytes/s", parameter: newPercentage(slowDiskPercentage),
 		listFaults: func(r *region, value float64) []fault { return []fault{r.newSlowDisk(r.victims[0], value/100)} },
 	},
 	{
@@ -108,9 +109,17 @@ var scenarios = []scenario{
 		},
 	},
 	{
-		name: "disk-and-link", description: "slow-disk=VALUE on one voter, and slow-link=50 on another", parameter: newPercentage(10),
+		name: "disk-and-link", description: "slow-disk=VALUE on one voter, and slow-link=50 on another", parameter: newPercentage(slowDiskPercentage),
 		listFaults: func(r *region, value float64) []fault {
 			return []fault{r.newSlowDisk(r.victims[0], value/100), r.newNodeImpairment(r.victims[1], testbed.Impairment{Delay: companionDelay})}
+		},
+	},
+	{
+		name: "disk-and-peers", description: "slow-disk=10 on one voter, and packets between the other two take VALUE longer",
+		parameter: parameter{" ms", 20, 10_000},
+		listFaults: func(r *region, value float64) []fault {
+			impairment := testbed.Impairment{Delay: convertMilliseconds(value)}
+			return []fault{r.newSlowDisk(r.victims[0], slowDiskPercentage/100), r.newLinkImpairment(r.victims[1], r.victims[2], impairment)}
 		},
 	},
 	{
@@ -122,7 +131,7 @@ var scenarios = []scenario{
 	{
 		name: "link-loss", description: "the link between two voters loses VALUE of its packets each way", parameter: newPercentage(5),
 		listFaults: func(r *region, value float64) []fault {
-			return []fault{r.newLinkImpairment(r.victims[0], r.network.ListHosts()[r.victims[1]:][:1], testbed.Impairment{LossShare: value / 100})}
+			return []fault{r.newLinkImpairment(r.victims[0], r.victims[1], testbed.Impairment{LossShare: value / 100})}
 		},
 	},
 	{

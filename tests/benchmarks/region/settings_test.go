@@ -90,8 +90,11 @@ func TestWorkloadOmitsRareScans(t *testing.T) {
 
 func TestVictimsShareMostCells(t *testing.T) {
 	nodes := []devcluster.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-	cells := []*cutlinev1.CellStatus{{Replicas: []string{"a", "b", "c"}}, {Replicas: []string{"c", "d", "b"}}, {Replicas: []string{"a", "d", "e"}}}
-	if actual := findClosestPair(nodes, cells); actual != [2]int{2, 1} {
-		t.Errorf("the victims are %v; expected nodes 2 and 1", actual)
+	var cells []*cutlinev1.CellStatus
+	for _, replicas := range []string{"a b c", "c a b", "b c d", "d b c", "a d e"} {
+		cells = append(cells, &cutlinev1.CellStatus{Replicas: strings.Fields(replicas)})
+	}
+	if actual := findCommonestVoters(nodes, cells); actual != [zoneCount]int{3, 2, 1} {
+		t.Errorf("the victims are %v; expected nodes 3, 2 and 1", actual)
 	}
 }
