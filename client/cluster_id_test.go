@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -86,4 +90,15 @@ func TestUnaryCallNeedsNoReadyNode(t *testing.T) {
 	_, err := callUnary[cutlinev1.LocateCellsResponse](
 		t.Context(), newTestClient(t, config), cutlinev1.Bulk_LocateCells_FullMethodName, new(cutlinev1.LocateCellsRequest))
 	checkError(t, err, nil)
+}
+
+func TestCallsNameTheReleaseOfTheClient(t *testing.T) {
+	var releases atomic.Value
+	node := startNode(t, &fakeNode{handleGetCut: func(ctx context.Context, _ *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error) {
+		releases.Store(strings.Join(metadata.ValueFromIncomingContext(ctx, cutlinev1.ClientReleaseHeader), ","))
+		return &cutlinev1.Cut{Number: 1}, nil
+	}})
+	if _, err := connectClient(t, node).FindCut(t.Context(), 1); err != nil || releases.Load() != cutlinev1.Release {
+		t.Errorf("the call has the release %q and the error %v; expected %q", releases.Load(), err, cutlinev1.Release)
+	}
 }

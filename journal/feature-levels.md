@@ -14,14 +14,14 @@ These were compared by reasoning, not measured.
 | Make the existing transaction command strict | Rejected: a released log may hold an unknown field, and must replay. A new command type is strict, and the old one stays lenient. |
 | Each cell's leader asks its peers for their level | Rejected: a replica can later move to any node. |
 | The root's leader proposes a level | Rejected: an older node could join between its check and its entry. |
-| Apply raises the level to the lowest that the nodes have advertised | Chosen. Joins and advertisements are in one log, so they cannot race. A retired node counts while it has replicas. |
+| Apply raises the level to the lowest that the nodes have advertised | Chosen up to 0.5, and now [replaced](finalized-upgrades.md). Joins and advertisements are in one log, so they cannot race. A retired node counts while it has replicas. |
 
 Root state of a later release must not count as corrupt, because a corrupt checkpoint is discarded.
 
 ## Adding an entry kind or a field
 
-1. Add a `directory.FeatureLevel`, and raise `SupportedFeatureLevel`.
-2. Refuse the request before proposing until the level is enabled (`Manager.hasFeatureLevel`, `Directory.FeatureLevel`).
+1. Append a `directory.FeatureLevel`. The last one is `SupportedFeatureLevel`.
+2. Refuse the request before proposing until the level is enabled (`Directory.FeatureLevel`). The same holds for a new peer message or file format, because a rollback must read it.
 3. Omit a new JSON field while it is zero, and never remove a released one.
 4. Give a new field of a transaction or a row a new command type. The commands `TXN` and `WRITE_ROWS` must go on ignoring it.
 

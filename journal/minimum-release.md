@@ -5,6 +5,8 @@
 14cca3b could share a cluster with four earlier releases. Nine feature levels had at least 76 uses in 46 files, and four known issues existed only during such upgrades or with such clients.
 The branches can go only if an older peer is really refused, but no release sends its version in the handshake, and 14cca3b must still connect.
 
+The minimum was 0.3 up to release 0.5, and is [now 0.5](#raising-the-minimum-to-05).
+
 ## Peers
 
 | Option | Result |
@@ -35,7 +37,20 @@ The backup of 33a7810 drops TTLs and leases, and that of 7bd288b stores deadline
 Those headers are the user agent of gRPC 1.86.0, the content type of a forced codec, and no cluster ID. A plain Go client with that version and a forced codec matches too, in that one call, and the error
 tells it which header to send. With another version of gRPC, [the preceding calls](bugs/old-backup-commands-drop-settings.md) identify the backup.
 
+## Raising the minimum to 0.5
+
+28 levels had 86 uses outside the state machines. 0.4 and 0.5 send the same mark, so this release sends the next one, and admits theirs only at level 27, that of 0.5.
+
+| Question | Decision |
+| --- | --- |
+| The level of a stopped cluster below 27 | Its root leader [finalizes](finalized-upgrades.md) the current level in one entry, after a confirmed read of the directory. Stopping at 27 would admit a returning node of 0.4, and no release could be gone back to anyway. |
+| Cells before that entry | They use the current rules at once, because no earlier node can connect. Root changes are refused. |
+| The padded WAL manifest, and the saved parts of a checkpoint | They still wait for level 27, so that a node which was upgraded too early can go back to 0.4. |
+| The checks that refuse the backups of old clients | Kept. Without them, such a backup would exit 0 and omit TTLs or settings. A client that sends `cutline-client-release` skips them. |
+| The sender of the lock commands of 0.3 | Deleted. The simulation used it to create such locks, so their migration is now tested only with the real release: its fixture, its replayed log, and an upgraded cluster. |
+
+The apply rules of all earlier entries remain, and so do the decoders of stored tokens and errors.
+
 ## Tests
 
-`make test-upgrade` builds four earlier releases. It upgrades six nodes of 14cca3b one at a time under the recorded workload, with one rollback. It also checks that 7bd288b and a30d092 are refused
-as peers and can go back, that their stopped clusters are upgraded without a dead node, and which backups are refused.
+`make test-upgrade` checks that 7bd288b, 14cca3b and a6f3282a are refused as peers and can go back, that their stopped clusters are upgraded without a dead node, and which backups are refused.

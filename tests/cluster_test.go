@@ -37,6 +37,8 @@ type testCluster struct {
 	moveCount int
 	// accountCount is recorder.Config.AccountCount.
 	accountCount int
+	// clientCount, unless 0, replaces the default of recorder.Config.ClientCount.
+	clientCount int
 	*devcluster.Cluster
 	t         *testing.T
 	directory string
@@ -265,7 +267,7 @@ func (c *testCluster) corruptFiles(name string, chooseOffsets func(content []byt
 func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker.History {
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
-		Endpoints: c.ListEndpoints(), ClientCount: 48, Seed: seed, AccountCount: c.accountCount,
+		Endpoints: c.ListEndpoints(), ClientCount: cmp.Or(c.clientCount, 48), Seed: seed, AccountCount: c.accountCount,
 		Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
 		SplitCount: c.splitCount, SplitInterval: splitInterval, MoveCount: c.moveCount, MoveInterval: 3 * splitInterval,
 	})

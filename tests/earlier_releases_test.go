@@ -2,6 +2,7 @@ package tests
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -10,8 +11,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -115,7 +119,7 @@ func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 	t.Parallel()
 	previousPath := getReleasePath(t, previousRelease)
 	c := startEarlierRelease(t, previousRelease, devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 4}})
-	c.splitCount, c.accountCount = 8, 3
+	c.splitCount, c.accountCount, c.clientCount = 8, 3, 12
 	names := c.listNames()
 	upgradeAllNodes := func() {
 		for index, name := range names {
@@ -130,6 +134,19 @@ func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 		c.requireUpgradeStatus(len(names), "cutline upgrade finalize")
 	}
 	c.recordAndVerify(1, func() {
+		// The recorder interrupts some of its requests on purpose, so only this load can require that none fails.
+		ctx, stopLoad := context.WithCancel(t.Context())
+		defer stopLoad()
+		var (
+			load       errgroup.Group
+			roundCount atomic.Int64
+		)
+		for _, region := range []string{"r00", "r01"} {
+			store := c.newClient(region)
+			for _, prefix := range c.listPrefixes("") {
+				load.Go(func() error { return runRequests(ctx, store, prefix+"strict-"+region, &roundCount) })
+			}
+		}
 		upgradeAllNodes()
 		c.runFixtureCommands("rule set upgraded/ --quota 1GiB", "cell split upgraded/", "put upgraded/key 1 --ttl 1h")
 		c.createFixturePin("upgraded")
@@ -149,6 +166,9 @@ func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 			c.waitForLogRecord(name, fmt.Sprintf(`enabled a feature level" feature_level=%d`, directory.SupportedFeatureLevel))
 		}
 		time.Sleep(5 * time.Second) // The load runs at the new level.
+		stopLoad()
+		requireNoError(t, load.Wait())
+		t.Logf("%d rounds of at least 3 requests without an error", roundCount.Load())
 	})
 	c.runCommand("verify").requireExitCode(t, 0)
 	auditLog := c.runCommand("audit").requireExitCode(t, 0).stdout

@@ -31,3 +31,19 @@ func TestPageShowsNoFiguresOfUnreachableRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestPageShowsReleasesAndPendingStep(t *testing.T) {
+	status := &cutlinev1.Status{
+		Nodes:   []*cutlinev1.NodeStatus{{Name: "old", Live: true, Release: "0.5"}},
+		Upgrade: &cutlinev1.UpgradeStatus{PendingStep: "restart node old"},
+	}
+	var page strings.Builder
+	if err := pageTemplate.Execute(&page, newPageView("old", observation{status: status}, false)); err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{"<td>0.5<td>", "Pending step: restart node old"} {
+		if !strings.Contains(page.String(), text) {
+			t.Errorf("the page lacks %q:\n%s", text, &page)
+		}
+	}
+}

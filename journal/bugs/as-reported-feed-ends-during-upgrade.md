@@ -12,3 +12,5 @@ Both views are equal until then.
 **Cost.** A token from before the end of the upgrade is refused once a prefix is declared. The consumer then resumes by its cut number.
 
 **Test.** `TestAsReportedFeedResumesDuringUpgrade`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), this case cannot occur, and its code and test are gone.

@@ -11,3 +11,5 @@
 **Cost.** One entry for each 256 locks, once after the upgrade.
 
 **Test.** `TestCellWithLockFromBeforeUpgradeMerges`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), the simulation cannot write locks of 0.3. `TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade` and `TestFixturesOpen` use those of the real release.

@@ -12,3 +12,5 @@ The root had also been recovered without a [cut offset](restores-of-copies-from-
 **Cost.** Copies of the root serve only after that upgrade, or after a manual `recover`.
 
 **Test.** `TestConfirmedCopiesWaitForUpgradeOfLastNode`. A simulated node of 0.4 only has its feature level, so no test has the ignored call.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), this case cannot occur, and its code and test are gone.

@@ -15,3 +15,5 @@ the lease still has it, and no second acquisition was seen.
 **Cost.** The clients of 7bd288b send no revision, so the upgrade invalidates the fences of their locks, as a recovery does. The holder keeps its key until it closes the lock.
 
 **Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`, `TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade`, `TestTrackedLockFromBeforeUpgradeAcceptsTokenWithoutRevision`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), the simulation cannot write locks of 0.3. `TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade` and `TestFixturesOpen` use those of the real release.

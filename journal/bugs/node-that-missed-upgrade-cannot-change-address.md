@@ -13,3 +13,5 @@ the end of the upgrade to 0.3 must first start on 0.3, as its error says.
 **Cost.** That start takes up to 2 s longer.
 
 **Test.** `TestRunningFeatureLevelIsLowestOfOtherMembers`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), this case cannot occur, and its code and test are gone.

@@ -12,3 +12,5 @@ the check too, and does not tell a client the level of its cluster.
 **Cost.** This client cannot recover the root of a cluster that runs only 7437957, until one survivor is upgraded. An earlier client or a direct gRPC call still reaches the earlier code.
 
 **Test.** `TestRecoveryRefusesCoordinatorOfEarlierRelease`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), this case cannot occur, and its code and test are gone.

@@ -35,5 +35,4 @@ The simulation has one reference log for an epoch, so these tests run without th
 | Case | Why | Test |
 | --- | --- | --- |
 | The earlier recovery has skipped an epoch. | It looks like the successor of an interrupted attempt. The pending record of each attempt could carry its ID, but a repeated command must find that record unchanged. | `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` |
-| A node was last seen with 0.4. | The recovery [has no cut offset](restores-of-copies-from-before-upgrade-repeat-cut-numbers.md), and so no ID. | That of the cut numbers |
 | The earlier nodes have decommissioned all later ones that run. | They dial none of them. Under TLS they must not believe a revoked certificate, which could otherwise make a whole cluster abandon its disks. | `TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing` |

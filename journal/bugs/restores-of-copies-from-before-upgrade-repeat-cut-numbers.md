@@ -10,9 +10,10 @@
 
 **Test.** `TestLaterRestoreOfCopiesFromBeforeUpgradeStartsAtHigherCut`.
 
-## Open: a manual recovery while a node has an earlier release
+## A manual recovery while a node has an earlier release
 
-`recover --root` has no offset while any node, even a lost one, was last seen with 0.3 or 0.4. `TestKnownBugRootRecoveryWithSilentNodesOfEarlierReleaseRepeatsCutNumbers` shows it.
+In 0.5, `recover --root` had no offset while any node, even a lost one, was last seen with 0.3 or 0.4. With [0.5 as the oldest peer](../minimum-release.md), the handshake refuses those nodes,
+so every recovery has an offset, and none waits. The test is `TestRootRecoveryWithSilentNodesOfEarlierReleaseRepeatsNoCutNumber`. A lost node must be upgraded before it returns. These were the options in 0.5:
 
 | Option, on paper | Why not |
 | --- | --- |

@@ -12,3 +12,5 @@ endpoint.
 **Cost.** A balancer of 0.3 requests no moves from or to that node until it has taken back its work.
 
 **Test.** `TestReturningNodeGivesNoReportToRelease03`.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), this case cannot occur, and its code and test are gone.

@@ -11,3 +11,5 @@
 **Fix.** From `FeatureLevelExtendedState` on, [the revision of the token selects the key](lock-from-before-upgrade-is-not-tracked.md), and a token without one is invalid for such a lease.
 
 **Test.** `TestLockFromBeforeUpgradeFencesItsHolder` has a second key that is older than the lease, and `TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade` a newer one.
+
+**Later.** With [0.5 as the oldest peer](../minimum-release.md), the simulation cannot write locks of 0.3. `TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade` and `TestFixturesOpen` use those of the real release.

@@ -91,6 +91,19 @@ func TestFeatureLevelRisesOnlyOnFinalization(t *testing.T) {
 	})
 }
 
+// A root replica of release 0.5 would enable the level once all nodes were replaced by such nodes.
+func TestJoinedNodeAdvertisesNoLevelBeforeFinalization(t *testing.T) {
+	const previous = directory.MinPeerFeatureLevel
+	runScenario(t, scenarioOptions{Config: Config{FeatureLevel: previous}}, func(s *scenario) {
+		s.config.FeatureLevel = directory.SupportedFeatureLevel
+		joined := s.AddNode(0, "z0")
+		s.WaitUntil(RecoveryTimeout, "the joined node has lowered its level", func() bool {
+			described := s.GetDirectory().FindNodeByName(joined.Identity.Name)
+			return described != nil && described.FeatureLevel == previous
+		})
+	})
+}
+
 func TestNodeBelowEnabledLevelNeitherStartsNorJoins(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		outdated := s.Nodes[2]
