@@ -15,7 +15,6 @@ const maxOpenMergeCount = 64
 // waiting cannot help, and otherwise UNAVAILABLE.
 func PlanMerge(cluster *directory.Directory, key []byte) (*directory.Merge, *cutlinev1.Error) {
 	const unavailable = cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
-	const conditionFailed = cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
 	index := cluster.FindCellIndex(key)
 	if index == 0 || !bytes.Equal(cluster.Cells[index].Range.Start, key) {
 		return nil, cutlinev1.Errorf(unavailable, "the root has recorded no cell boundary at key %q", key)

@@ -25,7 +25,7 @@ type call struct {
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// ListPartsOf asks for a partReport. Releases up to 0.4 respond with a nodeReport.
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
-	// CheckpointKeys adds the Checkpoints that overlap them to a nodeReport. Release 0.4 ignores it.
+	// CheckpointKeys adds the Checkpoints that overlap them to a nodeReport.
 	CheckpointKeys []keyspace.Range `json:"checkpoint_keys,omitempty"`
 	// Export needs directory.FeatureLevelCorrectedApply.
 	Export *exportCall `json:"export,omitempty"`
@@ -34,20 +34,20 @@ type call struct {
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool     `json:"get_saved_version,omitempty"`
 	StorePending    *Pending `json:"store_pending,omitempty"`
-	// PlannedCells comes with StorePending of cells, and has all cells of the plan. Release 0.4 omits it.
+	// PlannedCells comes with StorePending of cells, and has all cells of the plan.
 	PlannedCells []directory.GroupID `json:"planned_cells,omitempty"`
 	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
 	StartInterval time.Duration `json:"start_interval,omitempty"`
 	// ConfirmsRoot also comes with StorePending, and is the result of command.confirmsRoot.
 	ConfirmsRoot bool `json:"confirms_root,omitempty"`
-	// ConfirmedRootEpoch is an operator's statement that the root has no later epoch. Release 0.4 ignores it.
+	// ConfirmedRootEpoch is an operator's statement that the root has no later epoch.
 	ConfirmedRootEpoch *directory.Epoch `json:"confirmed_root_epoch,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory and HeldPins.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
 	HeldPins     []state.HeldPin       `json:"held_pins,omitempty"`
-	// AcknowledgedPins also comes with StartEpoch. Release 0.4 ignores it.
+	// AcknowledgedPins also comes with StartEpoch.
 	AcknowledgedPins []state.AcknowledgedPinChange `json:"acknowledged_pins,omitempty"`
 	// AuthorID is the principal that requested StartEpoch, or 0. Releases without an audit log ignore it.
 	AuthorID uint32 `json:"author_id,omitempty"`

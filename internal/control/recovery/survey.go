@@ -18,7 +18,7 @@ import (
 type nodeReport struct {
 	DirectoryVersion uint64           `json:"directory_version"`
 	Replicas         []*replicaReport `json:"replicas"`
-	// FeatureLevel is the level that the node supports, or 0 if its release does not report it.
+	// FeatureLevel is the level that the node supports. A coordinator of release 0.5 reads it.
 	FeatureLevel directory.FeatureLevel `json:"feature_level,omitempty"`
 	// ClusterTime is 0 unless the cluster time of the node is valid.
 	ClusterTime int64 `json:"cluster_time,omitempty"`

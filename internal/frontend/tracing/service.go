@@ -39,7 +39,7 @@ type Config struct {
 }
 
 // Service merges the records of all nodes. Its methods are safe for concurrent use, do not block, and call done once,
-// on any goroutine. They need directory.FeatureLevelAuditLog, and check no grant.
+// on any goroutine. They check no grant.
 type Service struct {
 	config                     Config
 	queryCount, peerQueryCount atomic.Int64
