@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/leasing"
@@ -62,6 +64,9 @@ func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
 	copy(request.ID[:], operation.RequestId)
 	return request
 }
+
+// GetHash returns a value that different requests rarely share.
+func (k *RequestKey) GetHash() uint64 { return xxh3.Hash(k.ID[:]) }
 
 // command is a decoded write. Its slices alias the entry.
 type command struct {

@@ -132,6 +132,10 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 	}
 }
 
+// IsFinalForSingleKey reports whether o is the stored result of an executed put, delete or increment. Every attempt of
+// that write has this result, on every replica.
+func (o Outcome) IsFinalForSingleKey() bool { return o.code <= codeAboveMax }
+
 // IsNotOwned reports whether the cell was frozen, or did not have the key of the command.
 func (o Outcome) IsNotOwned() bool { return o.code == codeNotOwned }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/cutlog"
@@ -15,7 +16,7 @@ const rootSilenceTimeout = 700 * time.Millisecond
 // getGroupOptions implements multiraft.Config.GetOptions.
 func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
 	if group != directory.RootGroupID {
-		return multiraft.GroupOptions{}
+		return multiraft.GroupOptions{ListChangedKeys: cell.ListChangedKeys}
 	}
 	return multiraft.GroupOptions{
 		SpansRegions:   true,

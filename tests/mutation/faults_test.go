@@ -65,12 +65,12 @@ var mutations = []mutation{
 	},
 	{
 		name: "skip_read_confirmation", path: "internal/consensus/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
-		original:    "case round > t.quorumRound:",
-		replacement: "case !t.isLeader && round > t.quorumRound:",
+		original:    " || read.round > t.quorumRound {",
+		replacement: " || !t.isLeader && read.round > t.quorumRound {",
 	},
 	{
 		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/pending_reads.go",
-		original:    " && tracker.isApplied(readIndex, c)",
+		original:    " && tracker.isApplied(read.index, c)",
 		replacement: "",
 	},
 	{

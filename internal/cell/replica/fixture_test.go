@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -49,6 +50,8 @@ type fixture struct {
 	growthError                        *cutlinev1.Error
 	tasks                              []func()
 	entries                            [][]byte
+	forwarded                          map[ForwardID]Attempt
+	confirmedKeys                      []keylog.Hash
 	pendingConfirmations               []func(error)
 	requestCount, uncommittedCount     int
 }
@@ -59,7 +62,7 @@ func newFixture(t *testing.T) *fixture {
 		Clock: f, FlushWorkers: f, MergeWorkers: f, ReadWorkers: f, FlushBytes: 1000, PageBytes: 100,
 		CheckGrowth: func() *cutlinev1.Error { return f.growthError },
 	})
-	f.writer = f.manager.NewWriter(f)
+	f.writer = f.manager.NewWriter(f, f.takeForwardedWrite)
 	f.reader = f.manager.NewReader(f, nil)
 	f.startReplica(checkpoint.Create(f.fs, storePath, checkpoint.Manifest{State: NewInitialState(directory.Cell{Range: testRange})}))
 	return f
@@ -102,14 +105,19 @@ func (*fixture) GetLeaderLossTime() time.Duration { return 0 }
 
 func (*fixture) IsBehind() bool { return false }
 
-func (*fixture) ClaimLeadership(*multiraft.Confirmer, uint32, multiraft.ReadCallback) multiraft.LeaderClaim {
+func (*fixture) ClaimLeadership(keylog.Hash) multiraft.LeaderClaim {
 	return multiraft.LeaderClaim{}
 }
 
-func (f *fixture) ConfirmReadWith(
-	_ *multiraft.Confirmer, _ directory.GroupID, tag uint32, _ bool, done multiraft.ReadCallback,
-) {
-	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { done(tag, err) })
+func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ directory.GroupID, request multiraft.ReadRequest) {
+	f.confirmedKeys = append(f.confirmedKeys, request.Key)
+	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { request.Done(request.Tag, err) })
+}
+
+func (f *fixture) takeForwardedWrite(id ForwardID) Attempt {
+	attempt := f.forwarded[id]
+	delete(f.forwarded, id)
+	return attempt
 }
 
 func (f *fixture) SpansRegions() bool { return false }

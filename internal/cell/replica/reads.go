@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -46,6 +47,15 @@ type ReadHandler interface {
 	FinishRead(result *cutlinev1.Result, claim multiraft.LeaderClaim)
 	// Prefetch may precede FinishRead, and adds what that needs to batch.
 	Prefetch(batch *cpucache.Batch)
+}
+
+// hashKey returns the key of a get that may skip the entries of other keys, and otherwise keylog.AllKeys. The revision of
+// such a get can be below that of an acknowledged write, so a get that must reach a revision skips nothing.
+func (r *Read) hashKey() keylog.Hash {
+	if r.Operation.Type != cutlinev1.OperationType_OPERATION_TYPE_GET || r.Operation.AfterRevision != 0 {
+		return keylog.AllKeys
+	}
+	return keylog.HashKey(r.Key)
 }
 
 func (r *Read) getRequestBytes() int {
@@ -182,14 +192,16 @@ func (r *Reader) addToQueue(queue *readQueue, cellID directory.GroupID, read *Re
 		r.handleConfirmation(slotIndex, nil)
 		return
 	}
+	key := read.hashKey()
 	if read.AcceptsClaim {
-		// Even if the callback has run, the read is evaluated only in a later task.
-		r.claims[slotIndex] = queue.group.ClaimLeadership(r.confirmer, slotIndex, r.confirmCallback)
+		r.claims[slotIndex] = queue.group.ClaimLeadership(key)
 		if r.claims[slotIndex].Term != 0 {
+			r.handleConfirmation(slotIndex, nil)
 			return
 		}
 	}
-	queue.group.ConfirmReadWith(r.confirmer, cellID, slotIndex, read.IsReroutable, r.confirmCallback)
+	request := multiraft.ReadRequest{Done: r.confirmCallback, Tag: slotIndex, Key: key, IsReroutable: read.IsReroutable}
+	queue.group.ConfirmReadWith(r.confirmer, cellID, request)
 }
 
 func (r *Reader) allocateSlot() uint32 {

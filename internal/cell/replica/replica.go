@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/record"
@@ -51,10 +52,8 @@ type raftGroup interface {
 	HasQuorumRestartedWithin(interval time.Duration) bool
 	GetLeaderLossTime() time.Duration
 	IsBehind() bool
-	ConfirmReadWith(
-		confirmer *multiraft.Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done multiraft.ReadCallback,
-	)
-	ClaimLeadership(confirmer *multiraft.Confirmer, tag uint32, done multiraft.ReadCallback) multiraft.LeaderClaim
+	ConfirmReadWith(confirmer *multiraft.Confirmer, id directory.GroupID, request multiraft.ReadRequest)
+	ClaimLeadership(key keylog.Hash) multiraft.LeaderClaim
 }
 
 // replica is the multiraft.Machine of one cell.
@@ -84,8 +83,9 @@ type replica struct {
 	logClock  logClock
 	_         cpu.CacheLinePad
 
-	writes writeQueue
-	txns   txnState
+	writes    writeQueue
+	forwarded forwardedWrites
+	txns      txnState
 	// stateBatch is set from AnnounceState until the release of that batch.
 	stateBatch *stateBatch
 	// startRootIndex is the RootIndex of the node's retention at Start.
@@ -282,6 +282,7 @@ func (r *replica) applyState(data []byte, decoded *cell.DecodedEntry) error {
 // FinishApply implements multiraft.ParallelMachine.
 func (r *replica) FinishApply(data []byte) {
 	r.publishTxnResultBytes()
+	r.forwarded.returnOutcomes()
 	r.flush.appliedBytes += len(data)
 	if !r.idle.hasNewCommands && !cell.IsAdvanceEntry(data) {
 		r.idle.hasNewCommands = true
@@ -370,6 +371,7 @@ func (r *replica) Tick() {
 	r.tickIdle(now)
 	r.identifyProposer()
 	r.writes.expireProposals(now)
+	r.forwarded.expireWrites(now)
 	// The window does not apply here, so the writes of a cell that commits nothing are refused or time out.
 	r.proposeWrites()
 	r.proposeKeyGroups()
@@ -384,6 +386,8 @@ func (r *replica) Tick() {
 // HandleLeadershipChange implements multiraft.Machine.
 func (r *replica) HandleLeadershipChange() {
 	r.writes.abandonProposals("leadership changed before it was applied")
+	// A forced recovery applies entries that are not committed, in a new term.
+	r.forwarded.awaited = nil
 	r.abandonTxns()
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.expiry.timing.firstEntryTime, r.expiry.timing.hasOwnEntry = 0, false

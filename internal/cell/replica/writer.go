@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -21,8 +22,11 @@ type Writer struct {
 	manager  *Manager
 	owner    executor.Executor
 	channels []*writeChannel
-	result   cutlinev1.Result
-	memory   cpucache.Batch
+	// takeForwarded is an argument of NewWriter.
+	takeForwarded func(ForwardID) Attempt
+	result        cutlinev1.Result
+	results       cell.ResultBuffer
+	memory        cpucache.Batch
 }
 
 // routedWrite is an Attempt and the replica that serves it.
@@ -51,22 +55,27 @@ func (r *writeResult) prefetchAttempt(batch *cpucache.Batch) {
 
 // writeChannel connects a Writer to one consensus loop.
 type writeChannel struct {
-	loop    *eventLoop
-	writes  *executor.Queue[routedWrite]
-	results *executor.Queue[writeResult]
-	_       cpu.CacheLinePad
+	loop     *eventLoop
+	writes   *executor.Queue[routedWrite]
+	results  *executor.Queue[writeResult]
+	forwards *executor.Queue[forwardedWrite]
+	outcomes *executor.Queue[forwardedOutcome]
+	_        cpu.CacheLinePad
 
-	// unsubmitted belongs to the Writer.
-	unsubmitted []routedWrite
-	_           cpu.CacheLinePad
+	// These belong to the Writer.
+	unsubmitted         []routedWrite
+	unsubmittedForwards []forwardedWrite
+	_                   cpu.CacheLinePad
 
-	// unreturned belongs to the consensus loop.
-	unreturned []writeResult
+	// These belong to the consensus loop.
+	unreturned         []writeResult
+	unreturnedOutcomes []forwardedOutcome
 }
 
-// NewWriter returns a Writer that belongs to the serial executor owner.
-func (m *Manager) NewWriter(owner executor.Executor) *Writer {
-	return &Writer{manager: m, owner: owner}
+// NewWriter returns a Writer that belongs to the serial executor owner. takeForwarded ends the wait for the reply to a
+// write of AwaitForwardedWrite, and returns its Operation and Done. It returns the zero Attempt if that wait has ended.
+func (m *Manager) NewWriter(owner executor.Executor, takeForwarded func(ForwardID) Attempt) *Writer {
+	return &Writer{manager: m, owner: owner, takeForwarded: takeForwarded}
 }
 
 // AddWrite adds a write to the next SubmitWrites. attempt.Done runs on the loop of w, possibly
@@ -88,6 +97,9 @@ func (w *Writer) SubmitWrites() {
 		if len(channel.unsubmitted) > 0 {
 			channel.submitWrites()
 		}
+		if len(channel.unsubmittedForwards) > 0 {
+			channel.submitForwards()
+		}
 	}
 }
 
@@ -98,9 +110,11 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 		}
 	}
 	channel := &writeChannel{
-		loop:    loop,
-		writes:  executor.NewQueue(loop.executor, loop.acceptWrites),
-		results: executor.NewQueue(w.owner, w.deliverResults),
+		loop:     loop,
+		writes:   executor.NewQueue(loop.executor, loop.acceptWrites),
+		results:  executor.NewQueue(w.owner, w.deliverResults),
+		forwards: executor.NewQueue(loop.executor, loop.acceptForwards),
+		outcomes: executor.NewQueue(w.owner, w.deliverOutcomes),
 	}
 	w.channels = append(w.channels, channel)
 	return channel
@@ -137,14 +151,19 @@ func (c *writeChannel) submitWrites() {
 	}
 }
 
-// addResult runs on the consensus loop, and copies result for the handler of attempt.
-func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
+// scheduleReturn runs on the consensus loop, before a result or an outcome is added.
+func (c *writeChannel) scheduleReturn() {
 	if len(c.loop.resultChannels) == 0 {
 		c.loop.executor.Defer(c.loop.returnTask)
 	}
-	if len(c.unreturned) == 0 {
+	if len(c.unreturned) == 0 && len(c.unreturnedOutcomes) == 0 {
 		c.loop.resultChannels = append(c.loop.resultChannels, c)
 	}
+}
+
+// addResult runs on the consensus loop, and copies result for the handler of attempt.
+func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
+	c.scheduleReturn()
 	added := writeResult{
 		done: attempt.Done, operation: attempt.Operation, revision: result.Revision, counter: result.Counter,
 	}
@@ -157,9 +176,15 @@ func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
 // returnResults needs no bound of its own, because each result belongs to an admitted write.
 func (l *eventLoop) returnResults() {
 	for _, channel := range l.resultChannels {
-		channel.results.AddItems(channel.unreturned, math.MaxInt)
-		clear(channel.unreturned)
-		channel.unreturned = channel.unreturned[:0]
+		if len(channel.unreturned) > 0 {
+			channel.results.AddItems(channel.unreturned, math.MaxInt)
+			clear(channel.unreturned)
+			channel.unreturned = channel.unreturned[:0]
+		}
+		if len(channel.unreturnedOutcomes) > 0 {
+			channel.outcomes.AddItems(channel.unreturnedOutcomes, math.MaxInt)
+			channel.unreturnedOutcomes = channel.unreturnedOutcomes[:0]
+		}
 	}
 	l.resultChannels = l.resultChannels[:0]
 }

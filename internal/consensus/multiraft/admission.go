@@ -340,6 +340,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 		return
 	}
 	g.drainUntilApplyPauses()
+	g.followerCommit.discardNotices()
 	reply := admissionReply{
 		term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership(), startID: query.startID,
 		isUnconfirmedCopy: a.isUnconfirmedCopy(),

@@ -16,9 +16,9 @@ const (
 	entryOverheadBytes = 128
 )
 
-// RespondingMachine is a Machine that collects the results of its own proposals during Apply.
+// RespondingMachine is a Machine that collects the results of the writes of its node during Apply.
 type RespondingMachine interface {
-	// ReturnResults lets a leader pass them on before the end of a long turn. It follows the publication of the
+	// ReturnResults passes them on before the end of a long turn. It follows the publication of the
 	// applied index. The Machine must also return its results without this call.
 	ReturnResults()
 }
@@ -93,9 +93,6 @@ func (g *Group) cancelPausedEntries() {
 }
 
 func (g *Group) returnResults() {
-	if g.leader != g.replicaID {
-		return
-	}
 	if responding, hasResults := g.machine.(RespondingMachine); hasResults {
 		responding.ReturnResults()
 	}
@@ -109,7 +106,7 @@ func (g *Group) applyCommittedAfter(stateIndex uint64) {
 	if g.applied.index >= stateIndex && !g.canApply() {
 		return
 	}
-	byteCount := 0
+	byteCount, hadUnappliedChange := 0, g.applied.index < g.changeIndex
 	for g.applied.index < stateIndex || g.canApply() {
 		entry := g.listEntries(g.applied.index+1, g.applied.index+2)[0]
 		if err := g.applyEntry(&entry, stateIndex); err != nil {
@@ -123,6 +120,9 @@ func (g *Group) applyCommittedAfter(stateIndex uint64) {
 		if entry.Term != previousTerm {
 			g.publishReadStatus()
 		}
+	}
+	if hadUnappliedChange {
+		g.publishReadStatus()
 	}
 	g.formerVoters.releaseVoters(g.applied.index)
 	g.publishApplied()

@@ -55,7 +55,7 @@ func TestLeaderReturnsResultsBeforeFollowersApply(t *testing.T) {
 	owner.groups[1].leader = owner.groups[1].replicaID
 	moveLeadersFirst(owner.groups)
 	applyGroups(owner.groups)
-	requireTrace(t, *trace, "apply:l return apply:f")
+	requireTrace(t, *trace, "apply:l return apply:f return")
 }
 
 func TestSmallJobsShareOneBatchThatEndsBeforeTheyFinish(t *testing.T) {

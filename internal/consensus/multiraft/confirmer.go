@@ -4,6 +4,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
@@ -38,8 +39,7 @@ type Confirmer struct {
 	mayAdvance bool
 
 	pendingReads
-	claims []pendingClaim
-	polls  termPolls
+	polls termPolls
 
 	// replies is scratch space of handleReplies.
 	replies   []readReply
@@ -61,13 +61,17 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 		polls:  termPolls{byGroup: make(map[directory.GroupID]*termPoll)},
 		prober: prober{firstRound: h.firstReadRound, nextRound: h.firstReadRound},
 	}
+	c.prober.updateHedgeDelay(h.config.Endpoint.GetSpeedStatus())
 	c.rerouteBudget.FloorPerSecond = minReroutesPerSecond
 	c.wakeSignal = executor.NewSignal(port.GetLoop(), c.scheduleAdvance)
 	c.tickTimer = port.GetLoop().NewTimer(c.handleTick)
 	c.prober.holdTimer = port.GetLoop().NewTimer(c.openTurn)
 	c.finishTask = c.finishTurn
-	port.Subscribe(peer.KindReadProbes, c.handleProbes)
-	port.Subscribe(peer.KindReadReplies, c.handleReplies)
+	for index, kinds := range probeKinds {
+		format := probeFormat(index)
+		port.Subscribe(kinds.probes, func(from peer.Address, payload []byte) { c.handleProbes(from, payload, format) })
+		port.Subscribe(kinds.replies, func(from peer.Address, payload []byte) { c.handleReplies(from, payload, format) })
+	}
 	h.confirmers = append(h.confirmers, c)
 	return c
 }
@@ -89,10 +93,21 @@ func (c *Confirmer) PrefetchGroup(batch *cpucache.Batch, id directory.GroupID) {
 	}
 }
 
-// ConfirmReadWith is ConfirmRead for the loop of c, which must be the caller and runs done once, with tag.
-// The Machine may have been closed when done runs. If isReroutable is set, the read could go to another replica, and
-// may end with ErrLate. id is that of g, and spares the usual read any access to g.
-func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, tag uint32, isReroutable bool, done ReadCallback) {
+// ReadRequest describes a read to its Confirmer.
+type ReadRequest struct {
+	// Done runs once, with Tag. The Machine may have been closed by then.
+	Done ReadCallback
+	Tag  uint32
+	// Key is the only key that the read depends on. The Machine may then lack committed entries that change other keys.
+	// The zero value is keylog.AllKeys.
+	Key keylog.Hash
+	// IsReroutable means that the read could go to another replica, and may end with ErrLate.
+	IsReroutable bool
+}
+
+// ConfirmReadWith is ConfirmRead for the loop of c, which must be the caller. id is that of g, and spares the usual read
+// any access to g.
+func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, request ReadRequest) {
 	c.openTurn()
 	tracker := c.trackers.GetValue(id)
 	if tracker == nil || tracker.group != g {
@@ -104,17 +119,18 @@ func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, tag uint32, 
 	read.tracker = tracker
 	read.round = c.prober.nextRound
 	read.arrivedAt = c.now
-	read.done = done
-	read.tag = tag
-	read.isReroutable = isReroutable
+	read.done = request.Done
+	read.tag = request.Tag
+	read.key = request.Key
+	read.isReroutable = request.IsReroutable
 	tracker.lastReadAt = c.now
-	if isReroutable {
+	if request.IsReroutable {
 		c.rerouteBudget.RecordReads(1)
 	}
 	if tracker.refreshView(c.host.statusVersion.Load()) {
 		tracker.discardReplies(&c.prober)
 	}
-	tracker.addProbes()
+	cpucache.PrefetchValue(&tracker.status.sample)
 	if c.prober.nextRound <= tracker.quorumRound {
 		// A single voter gets no reply.
 		c.decidableRound = c.prober.nextRound
@@ -127,6 +143,9 @@ func (c *Confirmer) openTurn() {
 		c.isTurnOpen = true
 		c.now = c.host.config.Clock.GetElapsed()
 		c.port.GetLoop().Defer(c.finishTask)
+		if c.prober.format == formatTerms && c.host.hasQuorumReads() {
+			c.prober.format = formatSamples
+		}
 	}
 }
 
@@ -141,16 +160,20 @@ func (c *Confirmer) finishTurn() {
 	if c.mayAdvance {
 		c.mayAdvance = false
 		c.advanceReads()
-		c.advanceClaims()
 	}
-	c.prober.sendProbes(c.port, c.now)
-	hasState := c.trackers.GetLength() > 0 || len(c.reads) > 0 || len(c.claims) > 0 || len(c.polls.all) > 0
+	c.probeNewReads()
+	oldestArrival := never
+	if len(c.reads) > 0 {
+		oldestArrival = c.reads[0].arrivedAt
+	}
+	c.prober.sendProbes(c.port, c.now, oldestArrival)
+	hasState := c.trackers.GetLength() > 0 || len(c.reads) > 0 || len(c.polls.all) > 0
 	if hasState && !c.tickTimer.IsSet() {
 		c.tickTimer.Reset(tickInterval)
 	}
 }
 
-func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
+func (c *Confirmer) handleReplies(from peer.Address, payload []byte, format probeFormat) {
 	reader := codec.NewReader(payload)
 	round := reader.ReadUint()
 	if !c.prober.acceptReply(from.Node, round) {
@@ -158,11 +181,12 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 	}
 	c.scheduleAdvance()
 	c.decidableRound = max(c.decidableRound, round)
-	c.decodeReplies(reader, from.Node)
+	c.decodeReplies(reader, from.Node, format)
 	defer c.memory.PrefetchRanges()
-	for _, reply := range c.replies {
+	for index := range c.replies {
+		reply := &c.replies[index]
 		if tracker := c.trackers.GetValue(reply.group); tracker != nil {
-			tracker.handleReply(&reply, round)
+			tracker.handleReply(reply, round)
 			tracker.prefetchIndexes(&c.memory)
 		}
 		if poll := c.polls.byGroup[reply.group]; poll != nil {
@@ -172,14 +196,14 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 }
 
 // decodeReplies sets c.replies to those of node before the first malformed one, and prefetches their trackers.
-func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID) {
+func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID, format probeFormat) {
 	c.replies = c.replies[:0]
 	for reader.HasMore() {
-		reply := decodeReadReply(reader, node)
-		if reader.Err() != nil {
-			break
-		}
-		c.replies = append(c.replies, reply)
+		c.replies = append(c.replies, readReply{})
+		c.replies[len(c.replies)-1].decode(reader, node, format)
+	}
+	if reader.Err() != nil && len(c.replies) > 0 {
+		c.replies = c.replies[:len(c.replies)-1]
 	}
 	for index := range c.replies {
 		c.PrefetchGroup(&c.memory, c.replies[index].group)
@@ -189,6 +213,7 @@ func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID) {
 
 func (c *Confirmer) handleTick() {
 	c.scheduleAdvance()
+	c.prober.updateHedgeDelay(c.host.config.Endpoint.GetSpeedStatus())
 	c.tickReads()
 	c.trackers.DeleteValues(func(_ directory.GroupID, tracker *readTracker) bool {
 		return c.now-tracker.lastReadAt >= idleTimeout

@@ -104,6 +104,7 @@ func (membershipNotice) getKind() messageKind    { return kindMembershipNotice }
 func (replicaAnnouncement) getKind() messageKind { return kindReplicaAnnouncement }
 func (creditMark) getKind() messageKind          { return kindCreditMark }
 func (logRequest) getKind() messageKind          { return kindLogRequest }
+func (logExchange) getKind() messageKind         { return kindLogExchange }
 func (logSegment) getKind() messageKind          { return kindLogSegment }
 
 func (m heartbeat) appendTo(buffer []byte) []byte {
@@ -175,6 +176,10 @@ func (m logSegment) appendTo(buffer []byte) []byte {
 	return appendEntries(buffer, m.entries)
 }
 
+func (m logExchange) appendTo(buffer []byte) []byte {
+	return appendEntries(appendUints(buffer, m.last.term, m.last.index, m.commitIndex), m.entries)
+}
+
 func readLogSegment(reader *codec.Reader) logSegment {
 	segment := logSegment{
 		last: readEntryID(reader), previous: readEntryID(reader), commitIndex: reader.ReadUint(), entries: readEntries(reader, nil),
@@ -226,6 +231,8 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		return creditMark{offset: reader.ReadInt(), isReturned: reader.ReadBool()}
 	case kindLogRequest:
 		return logRequest{last: readEntryID(reader), previous: readEntryID(reader), commitIndex: reader.ReadUint()}
+	case kindLogExchange:
+		return logExchange{last: readEntryID(reader), commitIndex: reader.ReadUint(), entries: readEntries(reader, nil)}
 	case kindLogSegment:
 		return readLogSegment(reader)
 	default:

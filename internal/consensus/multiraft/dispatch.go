@@ -25,6 +25,7 @@ func (g *Group) handleTick(now time.Duration) {
 	g.recovery.handleTick(now)
 	g.admission.handleTick(now)
 	if g.IsLeader() {
+		g.sendWithheldCommits()
 		g.leadership.handleTick(now)
 	} else {
 		g.election.handleTick(now)
@@ -83,6 +84,8 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 		if m.Commit > g.hardState.Commit {
 			g.stepRaft(&m.Message, now)
 		}
+	case kindSyncNotice:
+		g.handleSyncNotice(m.getSender(), m.notice)
 	}
 	switch control := m.control.(type) {
 	case heartbeat:
@@ -93,6 +96,8 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 		g.recovery.handleOffer(m.getSender(), control, now)
 	case logRequest:
 		g.election.handleLogRequest(m.getSender(), control)
+	case logExchange:
+		g.handleLogExchange(m.getSender(), control)
 	case logSegment:
 		g.election.handleLogSegment(m.getSender(), control)
 	}

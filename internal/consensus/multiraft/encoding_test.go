@@ -55,6 +55,7 @@ func listControlMessages() []controlMessage {
 		creditMark{offset: 1 << 40, isReturned: true},
 		logRequest{last: entryID{term: 3, index: 9}, previous: entryID{term: 2, index: 7}, commitIndex: 4},
 		logSegment{last: entryID{term: 3, index: 9}, previous: entryID{term: 2, index: 5}, commitIndex: 4, entries: newEntries(3, 6, 8)},
+		logExchange{last: entryID{term: 3, index: 9}, commitIndex: 4, entries: newEntries(3, 6, 8)},
 	}
 }
 
@@ -83,7 +84,7 @@ func TestHeartbeatEncodesRequirementOnlyIfSet(t *testing.T) {
 }
 
 func TestControlMessagesRoundTrip(t *testing.T) {
-	for kind := firstControlKind; kind < messageKindCount; kind++ {
+	for kind := firstControlKind; kind < kindSyncNotice; kind++ {
 		control := listControlMessages()[kind-firstControlKind]
 		encoded := appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, control)
 		var decoded message
@@ -92,6 +93,16 @@ func TestControlMessagesRoundTrip(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 		}
+	}
+}
+
+func TestSyncNoticeRoundTrips(t *testing.T) {
+	sent := syncNotice{commitGrant: commitGrant{term: 3, generation: 2}, index: 1 << 40}
+	var decoded message
+	err := decodeMessages(appendSyncNotice(nil, address{group: 2, sender: 1, recipient: 3}, sent), func(m *message) { decoded = *m })
+	expected := message{group: 2, kind: kindSyncNotice, Message: raftpb.Message{From: 1, To: 3}, notice: sent}
+	if err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 	}
 }
 

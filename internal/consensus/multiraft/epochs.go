@@ -127,7 +127,7 @@ func (g *Group) ListUncommitted() (proposals [][]byte) {
 }
 
 // HasProposedAllUncommitted reports whether this process has appended every entry after the commit index as the
-// leader. It has then acknowledged none of them.
+// leader. It has then acknowledged none of them, and its followers only those that followerCommit permits.
 func (g *Group) HasProposedAllUncommitted() bool {
 	entries := g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1)
 	return len(entries) > 0 && entries[0].Term == g.lastLeaderTerm && entries[len(entries)-1].Term == g.lastLeaderTerm

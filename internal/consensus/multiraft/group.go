@@ -89,19 +89,21 @@ type Group struct {
 
 	heldOutput
 	lagState
+	logMarks
 
-	appendPause  appendPause
-	changes      membershipChanges
-	election     election
-	fence        fence
-	formerVoters formerVoters
-	jointExit    jointExit
-	leadership   leadership
-	recovery     recovery
-	removal      removal
-	replication  replication
-	splits       splits
-	truncation   truncation
+	appendPause    appendPause
+	changes        membershipChanges
+	election       election
+	fence          fence
+	followerCommit followerCommit
+	formerVoters   formerVoters
+	jointExit      jointExit
+	leadership     leadership
+	recovery       recovery
+	removal        removal
+	replication    replication
+	splits         splits
+	truncation     truncation
 }
 
 // entryID names a log entry.
@@ -167,6 +169,9 @@ func (g *Group) restartRaft(image *replicaImage) {
 	g.base = image.base
 	g.epoch++
 	g.applied = entryID{term: image.base.Term, index: image.base.Index}
+	g.logMarks = logMarks{loadedEntry: g.getLastEntry()}
+	g.followerCommit.limitEntry = entryID{}
+	g.recordChanges(entries)
 	g.publishApplied()
 	g.setLeader(0)
 	g.markDirty()
@@ -208,6 +213,8 @@ func (g *Group) getLastEntry() entryID { return convertEntryID(g.node.GetLastEnt
 
 // getCompactedEntry returns the entry that precedes those in memory.
 func (g *Group) getCompactedEntry() entryID { return convertEntryID(g.node.GetCompactedEntry()) }
+
+func (id entryID) convert() raftnode.EntryID { return raftnode.EntryID{Term: id.term, Index: id.index} }
 
 func convertEntryID(id raftnode.EntryID) entryID { return entryID{term: id.Term, index: id.Index} }
 

@@ -309,6 +309,11 @@ func (h *Host) replaceWithTombstone(id directory.GroupID, membership directory.M
 	h.tombstones[id] = membership
 }
 
+// hasQuorumReads reports whether all nodes understand samples, sync notices and log exchanges.
+func (h *Host) hasQuorumReads() bool {
+	return h.config.Endpoint.GetFeatureLevel() >= directory.FeatureLevelQuorumReads
+}
+
 // Drain makes the node transfer its leaderships and accept no new one.
 func (h *Host) Drain() { h.isDraining.Store(true) }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A read on a follower waits for the leader's reply, and then for the local apply. If either is late,
+// A read on a follower waits for the reply of another voter, and then for the local apply. If either is late,
 // a first attempt fails, and its gateway repeats it on another replica. Later attempts wait: if the leader is
 // slow, every replica is late, and the read would move between them until its deadline.
 
@@ -69,7 +69,7 @@ func (g *Group) tickLag(now time.Duration) {
 type trackerLateness struct {
 	// passNumber identifies the last tick at which the group had a read.
 	passNumber uint64
-	// awaitedIndex is the read index that the oldest read had at that tick, or 0.
+	// awaitedIndex is the committed entry that the oldest read waited for at that tick, or 0.
 	awaitedIndex uint64
 	// At that tick, a read was late if it had arrived by latestArrival.
 	latestArrival time.Duration
@@ -88,10 +88,12 @@ func (c *Confirmer) checkLateRead(read *pendingRead) {
 		*lateness = trackerLateness{}
 		return
 	}
+	// A read may also wait for an entry that no voter has committed yet, which does not show that this replica lags.
+	awaitedIndex := min(read.index, tracker.knownCommitIndex)
 	if lateness.passNumber != c.passNumber {
 		// A read that was confirmed since the last tick is probably about to finish.
 		isApplyLate := lateness.awaitedIndex > g.appliedIndex.Load()
-		*lateness = trackerLateness{passNumber: c.passNumber, awaitedIndex: read.index, isApplyLate: isApplyLate}
+		*lateness = trackerLateness{passNumber: c.passNumber, awaitedIndex: awaitedIndex, isApplyLate: isApplyLate}
 		lateness.latestArrival = c.now - c.host.config.Endpoint.GetLateReadAge(leader.GetNode())
 	}
 	if read.arrivedAt > lateness.latestArrival || lateness.isFarBehind {
@@ -99,7 +101,7 @@ func (c *Confirmer) checkLateRead(read *pendingRead) {
 	}
 	isRelapse := leader != 0 && int64(c.now) < g.relapseUntil.Load()
 	if lateness.isApplyLate || isRelapse {
-		g.laggingIndex.Store(max(read.index, tracker.leaderCommit, g.laggingIndex.Load(), g.appliedIndex.Load()))
+		g.laggingIndex.Store(max(tracker.knownCommitIndex, g.laggingIndex.Load(), g.appliedIndex.Load()))
 		// The callers of ConfirmRead need this replica, so they keep waiting.
 		if (isRelapse || read.arrivedAt <= lateness.latestArrival-farBehindDelay) && c != g.loop.confirmer {
 			g.isFarBehind.Store(true)

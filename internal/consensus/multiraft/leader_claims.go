@@ -2,8 +2,8 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
-	"time"
+
+	"github.com/muralto/cutline/internal/consensus/keylog"
 )
 
 // A node without a replica reads in one round trip of its own. It asks the leader for the value and, at the
@@ -11,11 +11,12 @@ import (
 // value. The asking node accepts the value only if all of the following were observed after the read arrived
 // there, for one group:
 //
-//  1. The leader of term T had committed an entry of T, and had commit index C.
-//  2. It evaluated the read after applying C. Its membership M was then not joint, and had it as a voter.
+//  1. The leader of term T had committed an entry of T, and had read index C.
+//  2. It evaluated the read after applying each entry through C that affects the result. Its membership M was then not
+//     joint, and had it as a voter.
 //  3. Enough other voters of M were in term T to form a majority of M with the leader.
 //
-// Suppose that an entry was committed before the read arrived. If a leader of T or an earlier term committed it,
+// Suppose that an entry was committed before the read arrived. If that happened in T or an earlier term,
 // its index is at most C by (1), and the value reflects it by (2). Otherwise, take the first leader of a later term.
 // Its log has every committed entry, and a change is proposed only after the previous one is applied, so it was
 // elected under M or the membership before M. A quorum of either shares a voter with the majority in (3). That
@@ -37,61 +38,27 @@ type LeaderClaim struct {
 	Generation uint32
 }
 
-// pendingClaim waits until the replica has applied index.
-type pendingClaim struct {
-	group     *Group
-	status    *readStatus
-	index     uint64
-	arrivedAt time.Duration
-	done      ReadCallback
-	tag       uint32
-}
-
-// ClaimLeadership replaces ConfirmReadWith for a read whose sender checks the returned claim. If that is zero,
-// the replica can make none, and done never runs. Otherwise done runs on the loop of c, possibly inline: with nil
-// once the read may be evaluated under the claim, or with ErrUnavailable.
-func (g *Group) ClaimLeadership(c *Confirmer, tag uint32, done ReadCallback) LeaderClaim {
+// ClaimLeadership replaces ConfirmReadWith for a read of key whose sender checks the returned claim. Unless that is zero,
+// the read may be evaluated at once. A leader that would first have to apply an entry makes no claim, because a quorum
+// round takes no longer than a commit, and waits for no slow disk. It is safe for concurrent use.
+func (g *Group) ClaimLeadership(key keylog.Hash) LeaderClaim {
 	// Admission may raise the term, so it is checked before the status is loaded.
 	if !g.IsAdmitted() {
 		return LeaderClaim{}
 	}
 	status := g.readStatus.Load()
-	pending := pendingClaim{group: g, status: status, index: status.readIndex.Load(), done: done, tag: tag}
-	if pending.index == 0 || !isSimpleVoter(status.membership, g.replicaID) {
+	readIndex := status.readIndex.Load()
+	if readIndex == 0 || !isSimpleVoter(status.membership, g.replicaID) {
 		return LeaderClaim{}
 	}
 	if status.leader != g.replicaID {
 		panic(fmt.Sprintf("group %d: replica %v has read index %d in term %d, whose leader is %v",
-			g.id, g.replicaID, pending.index, status.term, status.leader))
+			g.id, g.replicaID, readIndex, status.term, status.leader))
 	}
-	if !pending.finishIfApplied(c) {
-		c.openTurn()
-		pending.arrivedAt = c.now
-		c.claims = append(c.claims, pending)
+	appliedIndex := g.appliedIndex.Load()
+	// One of the applied entries may have replaced the membership that the claim names.
+	if status.findRequiredIndex(key, appliedIndex, readIndex, nil) > appliedIndex || g.readStatus.Load() != status {
+		return LeaderClaim{}
 	}
 	return LeaderClaim{Term: status.term, Generation: status.membership.Generation}
-}
-
-// finishIfApplied reports whether it has called done. If not, the next applied entry wakes c.
-func (p *pendingClaim) finishIfApplied(c *Confirmer) bool {
-	if !p.group.watchAppliedIndex(p.index, c.bit) {
-		return false
-	}
-	// One of the awaited entries may have replaced the membership that the claim names.
-	if p.group.readStatus.Load().membership != p.status.membership {
-		p.done(p.tag, ErrUnavailable)
-	} else {
-		p.done(p.tag, nil)
-	}
-	return true
-}
-
-func (c *Confirmer) advanceClaims() {
-	c.claims = slices.DeleteFunc(c.claims, func(pending pendingClaim) bool {
-		if c.now-pending.arrivedAt < pending.group.getTiming().readTimeout {
-			return pending.finishIfApplied(c)
-		}
-		pending.done(pending.tag, ErrUnavailable)
-		return true
-	})
 }

@@ -52,6 +52,8 @@ type loop struct {
 	outboxes              []*outbox
 	links                 appendLinks
 	received              message
+	// keyBuffer is the last result of listChangedKeys.
+	keyBuffer [][]byte
 	// batch collects the writes of the current flush.
 	batch                          *logBatch
 	submittedBatches, spareBatches []*logBatch

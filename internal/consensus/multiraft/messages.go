@@ -18,7 +18,7 @@ const (
 	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no acknowledgement.
 	kindCommitNotice
 
-	// Each of the remaining kinds is a controlMessage.
+	// Each of the remaining kinds but kindSyncNotice is a controlMessage.
 	kindHeartbeat
 	kindHeartbeatReply
 	kindCheckpointOffer
@@ -29,6 +29,9 @@ const (
 	kindCreditMark
 	kindLogRequest
 	kindLogSegment
+	// These need directory.FeatureLevelQuorumReads.
+	kindLogExchange
+	kindSyncNotice
 	messageKindCount
 
 	firstControlKind = kindHeartbeat
@@ -44,9 +47,10 @@ type address struct {
 type message struct {
 	group directory.GroupID
 	kind  messageKind
-	// Message holds only From and To if control is set.
+	// Message holds only From and To if control or notice is set.
 	raftpb.Message
 	control controlMessage
+	notice  syncNotice
 	// entryBuffer may provide the memory of Entries.
 	entryBuffer []raftpb.Entry
 }
@@ -80,6 +84,13 @@ func appendControlMessage(buffer []byte, to address, control controlMessage) []b
 	return finishMessage(control.appendTo(buffer), bodyOffset)
 }
 
+func appendSyncNotice(buffer []byte, to address, notice syncNotice) []byte {
+	buffer = beginMessage(buffer, to.group)
+	bodyOffset := len(buffer)
+	buffer = appendUints(buffer, uint64(kindSyncNotice), uint64(to.sender), uint64(to.recipient))
+	return finishMessage(appendUints(buffer, notice.term, uint64(notice.generation), notice.index), bodyOffset)
+}
+
 // beginMessage appends group, and room for the size of the body.
 func beginMessage(buffer []byte, group directory.GroupID) []byte {
 	return append(codec.AppendUint(buffer, uint64(group)), make([]byte, messageSizeBytes)...)
@@ -111,6 +122,12 @@ func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	*m = message{group: group, kind: messageKind(reader.ReadUint()), entryBuffer: m.entryBuffer}
 	m.From = reader.ReadUint()
 	m.To = reader.ReadUint()
+	if m.kind == kindSyncNotice {
+		m.notice.term = readTerm(reader)
+		m.notice.generation = uint32(reader.ReadUint())
+		m.notice.index = reader.ReadUint()
+		return reader.Finish()
+	}
 	if m.kind >= firstControlKind {
 		m.control = readControlMessage(m.kind, reader)
 		return reader.Finish()

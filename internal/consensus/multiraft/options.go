@@ -24,6 +24,9 @@ type GroupOptions struct {
 	PublishesEntries bool
 	// AllowsSoleVoter lets the source of a recovery accept proposals before the group has a second voter.
 	AllowsSoleVoter bool
+	// ListChangedKeys, if set, appends the keys that proposal may change to keys. isComplete is false if the proposal may
+	// have any other effect. Every read then waits for it, and only a leader commits it.
+	ListChangedKeys func(proposal []byte, keys [][]byte) (_ [][]byte, isComplete bool)
 	// IsOptionalFile, if set, selects the files without which a DegradableMachine can be loaded.
 	IsOptionalFile func(checkpoint.File) bool
 }

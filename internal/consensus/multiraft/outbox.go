@@ -21,17 +21,23 @@ type outbox struct {
 }
 
 func (l *loop) sendMessage(group directory.GroupID, kind messageKind, m *raftpb.Message) {
-	pending := l.addToOutbox(group, kind, m)
-	pending.isUrgent = true
-	if len(pending.buffer) >= maxOutboxBytes {
-		l.sendOutbox(pending)
-	}
-	l.scheduleFlush()
+	l.scheduleOutbox(l.addToOutbox(group, kind, m))
 }
 
 func (l *loop) sendControl(to address, control controlMessage) {
 	pending := l.getOutbox(to.recipient.GetNode(), peer.KindGroup)
 	pending.buffer = appendControlMessage(pending.buffer, to, control)
+	l.scheduleOutbox(pending)
+}
+
+func (l *loop) sendSyncNotice(to address, notice syncNotice) {
+	pending := l.getOutbox(to.recipient.GetNode(), peer.KindGroup)
+	pending.buffer = appendSyncNotice(pending.buffer, to, notice)
+	l.scheduleOutbox(pending)
+}
+
+// scheduleOutbox sends pending with the next flush, or at once if it is full.
+func (l *loop) scheduleOutbox(pending *outbox) {
 	pending.isUrgent = true
 	if len(pending.buffer) >= maxOutboxBytes {
 		l.sendOutbox(pending)

@@ -129,7 +129,7 @@ func TestLeaderAppliesBesideTheWorkerOnlyWithinScopeLoop(t *testing.T) {
 	owner := newApplyLoop(Config{ApplyWorkers: postFunc(func(func()) {}), ParallelApplyBytes: 1})
 	trace := addTracedGroups(owner, "b loop c", "d all", "f")
 	applyBacklog(owner, owner.groups[:2], owner.groups[2:])
-	requireTrace(t, *trace, "apply:b apply:l apply:c announce:f apply:f release finish:f")
+	requireTrace(t, *trace, "apply:b apply:l apply:c return announce:f apply:f release finish:f")
 }
 
 // The worker needs 3 s of virtual time for the largest job. The loop finishes all other work in 2 s, and must wait.

@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/keylog"
+)
 
 // The reads of all groups wait in one slice, in the order of their arrival. A pass over it follows each turn with a
 // reply or an awaited entry. A pass reads consecutive memory and one readTracker for each group, which costs less than
@@ -10,12 +14,18 @@ type pendingRead struct {
 	tracker *readTracker
 	// round is the first round that started after the read arrived.
 	round uint64
-	// index is the read index, and 0 until the read is confirmed.
+	// ownSample is that of the local replica just after the read arrived, or 0. A later one would also cover the entries
+	// of the round trip that the read waits for.
+	ownSample uint64
+	// index must be applied before the read is answered. It is 0 until the read is confirmed.
 	index        uint64
 	arrivedAt    time.Duration
 	done         ReadCallback
 	tag          uint32
+	key          keylog.Hash
 	isReroutable bool
+	// isProbed is set once probeNewReads has seen the read.
+	isProbed bool
 }
 
 type readOutcome uint8
@@ -69,22 +79,37 @@ func (c *Confirmer) advanceReads() {
 		if tracker.passNumber != c.passNumber {
 			tracker.startPass(c.passNumber, statusVersion, &c.prober)
 		}
-		readIndex := read.index
-		if readIndex == 0 {
-			readIndex = tracker.getReadIndex(read.round)
-		}
+		read.index = tracker.findRequiredIndex(read)
 		switch {
 		case tracker.admission == admissionDeleted:
 			c.addFinished(read, readUnavailable)
-		case readIndex != 0 && tracker.isApplied(readIndex, c):
+		case read.index != 0 && tracker.isApplied(read.index, c):
 			c.addFinished(read, readSucceeded)
 		default:
+			if read.index != 0 {
+				tracker.exchangeLogIfStalled(read, c)
+			}
 			reads[keptCount] = *read
-			reads[keptCount].index = readIndex
 			keptCount++
 		}
 	}
 	c.finishReads(keptCount)
+}
+
+// probeNewReads takes the own samples of the reads that have arrived in this turn, and adds their probes.
+func (c *Confirmer) probeNewReads() {
+	firstIndex := len(c.reads)
+	for firstIndex > 0 && !c.reads[firstIndex-1].isProbed {
+		firstIndex--
+	}
+	for index := firstIndex; index < len(c.reads); index++ {
+		read := &c.reads[index]
+		read.isProbed = true
+		if tracker := read.tracker; tracker.admission == admissionGranted {
+			read.ownSample = tracker.status.sample.Load()
+		}
+		read.tracker.addProbes(&c.prober)
+	}
 }
 
 // addFinished schedules the callback of read.
@@ -133,9 +158,9 @@ func (c *Confirmer) tickReads() {
 		read := &c.reads[index]
 		c.checkLateRead(read)
 		read.tracker.lastReadAt = c.now
-		// A probe or its reply may have been lost.
-		if read.index == 0 && c.now-read.arrivedAt >= probeTimeout {
-			read.tracker.addProbes()
+		// A probe or its reply may have been lost. The reply also shows whether an awaited entry is committed.
+		if c.now-read.arrivedAt >= probeTimeout {
+			read.tracker.addProbes(&c.prober)
 		}
 	}
 	c.failMatchingReads(func(read *pendingRead) bool {

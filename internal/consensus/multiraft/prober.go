@@ -1,7 +1,7 @@
 package multiraft
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -16,6 +16,8 @@ const (
 	// A message holds back the next one for at most maxProbeHold. Without that bound, each read would wait for
 	// up to two round trips of a slow or distant peer.
 	maxProbeHold = 2 * time.Millisecond
+	// never is an elapsed time that no clock reaches, even after a delay is added.
+	never = time.Duration(math.MaxInt64 / 2)
 )
 
 // prober sends the probes of one Confirmer. The probes that are added while a message to their peer is
@@ -26,19 +28,40 @@ const (
 // notes nextRound when it arrives. A reply with at least that round therefore answers a message that was sent
 // after the read arrived, however long that message waited for the previous one.
 type prober struct {
-	// holdTimer starts a turn while probes are held back.
+	// holdTimer starts a turn at the elapsed time holdEnd, while probes are held back.
 	holdTimer executor.Timer
+	holdEnd   time.Duration
+	// hedgeDelay is the age at which a read is overdue.
+	hedgeDelay time.Duration
+	// format is that of the messages that are begun from now on.
+	format probeFormat
 	// Rounds from firstRound and below nextRound have been sent.
 	firstRound, nextRound uint64
 	peers                 []*probedPeer
 	message               []byte
 }
 
+// probeUrgency tells when a probe is sent.
+type probeUrgency uint8
+
+const (
+	// probeRequired starts a message.
+	probeRequired probeUrgency = iota
+	// probeSampled does too, but is useful only in formatSamples.
+	probeSampled
+	// probeHedged is useful only in formatSamples, and costs no packet while the other replies are in time. It travels with
+	// the next message to its peer, and starts one only once a read is overdue.
+	probeHedged
+)
+
 type probedPeer struct {
 	node directory.NodeID
-	// probes holds the encoded probes of the next message, which messageCount others have preceded.
+	// probes holds the probes of the next message in format, which messageCount others have preceded.
 	probes       []byte
 	messageCount uint64
+	format       probeFormat
+	// isUrgent is false while all of probes are hedged.
+	isUrgent bool
 	// outstandingRound is that of the unanswered message from sentAt, or 0.
 	outstandingRound uint64
 	sentAt           time.Duration
@@ -50,28 +73,29 @@ type probeMark struct {
 	peer      *probedPeer
 	// messageNumber is that of the last message with the probe, counted from 1.
 	messageNumber uint64
+	urgency       probeUrgency
 }
 
-func (p *prober) newMark(recipient directory.ReplicaID) probeMark {
-	return probeMark{recipient: recipient, peer: p.getPeer(recipient.GetNode())}
+func (p *prober) newMark(recipient directory.ReplicaID, urgency probeUrgency) probeMark {
+	return probeMark{recipient: recipient, peer: p.getPeer(recipient.GetNode()), urgency: urgency}
 }
 
-// addProbe adds a probe of group to the next message for the recipient, unless that has one.
-func (m *probeMark) addProbe(group directory.GroupID) {
-	if target := m.peer; m.messageNumber <= target.messageCount {
-		m.messageNumber = target.messageCount + 1
-		target.probes = readProbe{group: group, recipient: m.recipient}.appendTo(target.probes)
+// isDue reports whether the next message for the recipient lacks the probe.
+func (m *probeMark) isDue() bool { return m.messageNumber <= m.peer.messageCount }
+
+// addProbe adds the probe of mark, which is due, to the next message for its recipient.
+func (p *prober) addProbe(mark *probeMark, group directory.GroupID, heldIndex uint64) {
+	target := mark.peer
+	if len(target.probes) == 0 {
+		target.format = p.format
 	}
-}
-
-// addProbe adds probe to the next message for its recipient, unless marks show that it is there.
-func (p *prober) addProbe(probe readProbe, marks *[]probeMark) {
-	index := slices.IndexFunc(*marks, func(mark probeMark) bool { return mark.recipient == probe.recipient })
-	if index < 0 {
-		index = len(*marks)
-		*marks = append(*marks, p.newMark(probe.recipient))
+	if target.format == formatTerms && mark.urgency != probeRequired {
+		return
 	}
-	(*marks)[index].addProbe(probe.group)
+	mark.messageNumber = target.messageCount + 1
+	probe := readProbe{probeTarget: probeTarget{group: group, recipient: mark.recipient}, heldIndex: heldIndex}
+	target.probes = probe.appendTo(target.probes, target.format)
+	target.isUrgent = target.isUrgent || mark.urgency != probeHedged
 }
 
 func (p *prober) getPeer(node directory.NodeID) *probedPeer {
@@ -85,26 +109,48 @@ func (p *prober) getPeer(node directory.NodeID) *probedPeer {
 	return created
 }
 
-func (p *prober) sendProbes(port *peer.Port, now time.Duration) {
-	round := p.nextRound
+// updateHedgeDelay allows for a probe that is held back, and for twice the usual delay of a reply in the region.
+func (p *prober) updateHedgeDelay(speed peer.SpeedStatus) {
+	p.hedgeDelay = maxProbeHold + 2*speed.GetMedianAnswerDelay()
+}
+
+// sendProbes sends the messages that are due at now. The oldest waiting read has arrived at oldestArrival, which may be never.
+func (p *prober) sendProbes(port *peer.Port, now, oldestArrival time.Duration) {
+	round, holdEnd := p.nextRound, never
 	for _, target := range p.peers {
 		if len(target.probes) == 0 {
 			continue
 		}
-		if remaining := target.sentAt + maxProbeHold - now; target.outstandingRound != 0 && remaining > 0 {
-			if !p.holdTimer.IsSet() {
-				p.holdTimer.Reset(remaining)
-			}
+		if dueAt := target.getDueTime(oldestArrival + p.hedgeDelay); dueAt > now {
+			holdEnd = min(holdEnd, dueAt)
 			continue
 		}
 		p.message = append(codec.AppendUint(p.message[:0], round), target.probes...)
 		p.nextRound = round + 1
 		target.probes = target.probes[:0]
+		target.isUrgent = false
 		target.messageCount++
 		target.outstandingRound = round
 		target.sentAt = now
-		port.Send(target.node, peer.KindReadProbes, p.message)
+		port.Send(target.node, probeKinds[target.format].probes, p.message)
 	}
+	if holdEnd == never {
+		p.holdTimer.Stop()
+	} else if !p.holdTimer.IsSet() || holdEnd < p.holdEnd {
+		p.holdEnd = holdEnd
+		p.holdTimer.Reset(holdEnd - now)
+	}
+}
+
+// getDueTime returns the elapsed time from which the next message may be sent. A read is overdue from overdueAt.
+func (t *probedPeer) getDueTime(overdueAt time.Duration) (dueAt time.Duration) {
+	if t.outstandingRound != 0 {
+		dueAt = t.sentAt + maxProbeHold
+	}
+	if !t.isUrgent {
+		dueAt = max(dueAt, overdueAt)
+	}
+	return dueAt
 }
 
 // acceptReply reports whether p has sent round, and then allows the next message to node.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -14,55 +15,116 @@ import (
 // It is a round and a readProbe for each group. Its reply is that round and a readReply for each probe.
 // Both encode a replica of the probed node as the generation of its ID.
 
-type readProbe struct {
+// probeFormat selects the fields of a probe message and of its reply.
+type probeFormat uint8
+
+const (
+	// formatTerms has no samples and no filters. It is the only one below directory.FeatureLevelQuorumReads.
+	formatTerms probeFormat = iota
+	formatSamples
+)
+
+// probeKinds holds the kinds of the messages of each probeFormat.
+var probeKinds = [...]struct{ probes, replies peer.Kind }{
+	formatTerms:   {peer.KindReadProbes, peer.KindReadReplies},
+	formatSamples: {peer.KindSampleProbes, peer.KindSampleReplies},
+}
+
+// probeTarget names the replica that a probe asks.
+type probeTarget struct {
 	group     directory.GroupID
 	recipient directory.ReplicaID
 }
 
-func (p readProbe) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, uint64(p.group))
-	return codec.AppendUint(buffer, uint64(p.recipient.GetGeneration()))
+func (t probeTarget) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(t.group))
+	return codec.AppendUint(buffer, uint64(t.recipient.GetGeneration()))
 }
 
-func decodeReadProbe(reader *codec.Reader, probed directory.NodeID) readProbe {
-	return readProbe{
+func readProbeTarget(reader *codec.Reader, probed directory.NodeID) probeTarget {
+	return probeTarget{
 		group:     directory.GroupID(reader.ReadUint()),
 		recipient: directory.NewReplicaID(probed, uint32(reader.ReadUint())),
 	}
 }
 
-// readReply holds the readStatus of the recipient of a probe. All of its own fields are 0 unless the node
-// has that replica and has admitted it.
-type readReply struct {
-	readProbe
-	term, readIndex uint64
+type readProbe struct {
+	probeTarget
+	// heldIndex, unless it is 0, asks for the filter of the entries after it.
+	heldIndex uint64
+}
+
+func (p readProbe) appendTo(buffer []byte, format probeFormat) []byte {
+	buffer = p.probeTarget.appendTo(buffer)
+	if format == formatSamples {
+		buffer = codec.AppendUint(buffer, p.heldIndex)
+	}
+	return buffer
+}
+
+func decodeReadProbe(reader *codec.Reader, probed directory.NodeID, format probeFormat) readProbe {
+	probe := readProbe{probeTarget: readProbeTarget(reader, probed)}
+	if format == formatSamples {
+		probe.heldIndex = reader.ReadUint()
+	}
+	return probe
+}
+
+// voterState is the part of a reply that changes only with the readEpoch.
+type voterState struct {
+	term uint64
 	// generation is that of the applied membership. voterCount is its number of voters, or 0 if it
 	// is joint or the recipient is not one of them.
 	generation, voterCount uint32
 }
 
-func (r readReply) appendTo(buffer []byte) []byte {
-	buffer = r.readProbe.appendTo(buffer)
+// readReply holds the readStatus of the recipient of a probe. All of its own fields are 0 unless the node
+// has that replica and has admitted it.
+type readReply struct {
+	probeTarget
+	voterState
+	readIndex, commitIndex, sample uint64
+	// filter ends at sample.
+	filter keylog.Filter
+}
+
+// appendTo encodes the indexes of formatSamples as differences, which are small.
+func (r *readReply) appendTo(buffer []byte, format probeFormat) []byte {
+	buffer = r.probeTarget.appendTo(buffer)
 	buffer = codec.AppendUint(buffer, r.term)
 	buffer = codec.AppendUint(buffer, r.readIndex)
 	buffer = codec.AppendUint(buffer, uint64(r.generation))
-	return codec.AppendUint(buffer, uint64(r.voterCount))
+	buffer = codec.AppendUint(buffer, uint64(r.voterCount))
+	if format == formatTerms {
+		return buffer
+	}
+	buffer = codec.AppendInt(buffer, int64(r.commitIndex-r.readIndex))
+	buffer = codec.AppendInt(buffer, int64(r.sample-r.commitIndex))
+	buffer = codec.AppendUint(buffer, r.filter.Through-r.filter.After)
+	return codec.AppendBytes(buffer, r.filter.Hashes)
 }
 
-func decodeReadReply(reader *codec.Reader, probed directory.NodeID) readReply {
-	return readReply{
-		readProbe:  decodeReadProbe(reader, probed),
-		term:       reader.ReadUint(),
-		readIndex:  reader.ReadUint(),
-		generation: uint32(reader.ReadUint()),
-		voterCount: uint32(reader.ReadUint()),
+// decode replaces r. The hashes of its filter alias the input.
+func (r *readReply) decode(reader *codec.Reader, probed directory.NodeID, format probeFormat) {
+	*r = readReply{probeTarget: readProbeTarget(reader, probed)}
+	r.term = reader.ReadUint()
+	r.readIndex = reader.ReadUint()
+	r.generation = uint32(reader.ReadUint())
+	r.voterCount = uint32(reader.ReadUint())
+	r.commitIndex = r.readIndex
+	if format == formatTerms {
+		return
 	}
+	r.commitIndex += uint64(reader.ReadInt())
+	r.sample = r.commitIndex + uint64(reader.ReadInt())
+	r.filter = keylog.Filter{After: r.sample - reader.ReadUint(), Through: r.sample, Hashes: reader.ReadBytes()}
 }
 
 // probeResponder holds the state of handleProbes.
 type probeResponder struct {
 	probes  []receivedProbe
 	message []byte
+	hashes  []byte
 	memory  cpucache.Batch
 	// groups has only replicas of hostGroups, a value of Host.groups.
 	hostGroups *map[directory.GroupID]*Group
@@ -70,30 +132,31 @@ type probeResponder struct {
 }
 
 type receivedProbe struct {
-	// reply lacks only the read index.
-	reply readReply
-	// leaderStatus is nil unless the recipient is the leader.
-	leaderStatus *readStatus
+	readProbe
+	// The next two fields are zero unless the node has the recipient, and has admitted it.
+	voterState
+	status *readStatus
 }
 
 // probedGroup caches the reply of one replica, whose parts are in five cache lines.
 type probedGroup struct {
 	groupView
-	// answer is derived from status.
-	answer receivedProbe
+	replicaID directory.ReplicaID
+	// voterState is derived from status.
+	voterState
 }
 
-func (c *Confirmer) handleProbes(from peer.Address, payload []byte) {
+func (c *Confirmer) handleProbes(from peer.Address, payload []byte, format probeFormat) {
 	if c.host.config.IsStalled() {
 		return
 	}
-	if message := c.responder.buildReply(c.host, payload); message != nil {
-		c.port.Reply(from, peer.KindReadReplies, message)
+	if message := c.responder.buildReply(c.host, payload, format); message != nil {
+		c.port.Reply(from, probeKinds[format].replies, message)
 	}
 }
 
 // buildReply returns nil if payload is malformed.
-func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
+func (r *probeResponder) buildReply(host *Host, payload []byte, format probeFormat) []byte {
 	reader := codec.NewReader(payload)
 	round := reader.ReadUint()
 	r.dropRemovedGroups(host)
@@ -101,24 +164,19 @@ func (r *probeResponder) buildReply(host *Host, payload []byte) []byte {
 	self := host.config.Endpoint.GetNodeID()
 	r.probes = r.probes[:0]
 	for reader.HasMore() {
-		r.probes = append(r.probes, receivedProbe{})
-		r.probes[len(r.probes)-1].reply.readProbe = decodeReadProbe(reader, self)
+		r.probes = append(r.probes, receivedProbe{readProbe: decodeReadProbe(reader, self, format)})
 	}
 	if reader.Err() != nil {
 		return nil
 	}
 	r.prefetchGroups()
 	for index := range r.probes {
-		r.answerProbe(&r.probes[index], statusVersion)
+		r.findStatus(&r.probes[index], statusVersion)
 	}
 	r.memory.PrefetchRanges()
 	r.message = codec.AppendUint(r.message[:0], round)
 	for index := range r.probes {
-		probe := &r.probes[index]
-		if probe.leaderStatus != nil {
-			probe.reply.readIndex = probe.leaderStatus.readIndex.Load()
-		}
-		r.message = probe.reply.appendTo(r.message)
+		r.appendReply(&r.probes[index], format)
 	}
 	return r.message
 }
@@ -132,45 +190,55 @@ func (r *probeResponder) dropRemovedGroups(host *Host) {
 
 func (r *probeResponder) prefetchGroups() {
 	for index := range r.probes {
-		if known := r.groups.GetValue(r.probes[index].reply.group); known != nil {
+		if known := r.groups.GetValue(r.probes[index].group); known != nil {
 			cpucache.AddValue(&r.memory, known)
 		}
 	}
 	r.memory.PrefetchRanges()
 }
 
-// answerProbe completes received, which has only its readProbe.
-func (r *probeResponder) answerProbe(received *receivedProbe, statusVersion uint64) {
-	probe := received.reply.readProbe
-	known := r.groups.GetValue(probe.group)
+// findStatus completes received, which has only its readProbe.
+func (r *probeResponder) findStatus(received *receivedProbe, statusVersion uint64) {
+	known := r.groups.GetValue(received.group)
 	if known == nil {
-		if g := (*r.hostGroups)[probe.group]; g != nil {
-			known = &probedGroup{groupView: groupView{group: g}}
-			r.groups.SetValue(probe.group, known)
+		g := (*r.hostGroups)[received.group]
+		if g == nil {
+			return
 		}
+		known = &probedGroup{groupView: groupView{group: g}, replicaID: g.replicaID}
+		r.groups.SetValue(received.group, known)
 	}
-	if known != nil && known.refreshView(statusVersion) {
-		known.answer = buildAnswer(readProbe{group: probe.group, recipient: known.group.replicaID}, known.status)
+	if known.refreshView(statusVersion) {
+		known.voterState = getVoterState(known.status, known.replicaID)
 	}
-	if known == nil || known.answer.reply.readProbe != probe || known.admission != admissionGranted {
-		return
+	if known.replicaID == received.recipient && known.admission == admissionGranted {
+		received.voterState = known.voterState
+		received.status = known.status
+		known.status.prefetchIndexes(&r.memory)
 	}
-	if status := known.answer.leaderStatus; status != nil {
-		cpucache.AddValue(&r.memory, status)
-	}
-	*received = known.answer
 }
 
-func buildAnswer(probe readProbe, status *readStatus) receivedProbe {
-	membership := status.membership
-	answer := receivedProbe{reply: readReply{readProbe: probe, term: status.term, generation: membership.Generation}}
-	if isSimpleVoter(membership, probe.recipient) {
-		answer.reply.voterCount = uint32(len(membership.Voters))
+func (r *probeResponder) appendReply(probe *receivedProbe, format probeFormat) {
+	reply := readReply{probeTarget: probe.probeTarget, voterState: probe.voterState}
+	if status := probe.status; status != nil {
+		reply.readIndex = status.readIndex.Load()
+		reply.commitIndex = status.commitIndex.Load()
+		reply.sample = status.sample.Load()
+		if probe.heldIndex != 0 && probe.heldIndex < reply.sample && reply.sample <= status.keys.GetLastIndex() {
+			reply.filter.Hashes = r.hashes
+			status.keys.FillFilter(&reply.filter, probe.heldIndex, reply.sample)
+			r.hashes = reply.filter.Hashes
+		}
 	}
-	if status.leader == probe.recipient {
-		answer.leaderStatus = status
+	r.message = reply.appendTo(r.message, format)
+}
+
+func getVoterState(status *readStatus, replica directory.ReplicaID) voterState {
+	state := voterState{term: status.term, generation: status.membership.Generation}
+	if isSimpleVoter(status.membership, replica) {
+		state.voterCount = uint32(len(status.membership.Voters))
 	}
-	return answer
+	return state
 }
 
 // isSimpleVoter reports whether membership is not joint, and has replica as a voter.

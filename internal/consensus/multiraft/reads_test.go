@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"encoding/binary"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -31,12 +34,13 @@ type readScript struct {
 	group     *Group
 	queries   map[string]TermQuery
 	events    []string
+	format    probeFormat
 }
 
-func newReadScript() *readScript {
-	s := &readScript{scheduler: environment.NewScheduler(1), queries: make(map[string]TermQuery)}
+func newReadScript(format probeFormat) *readScript {
+	s := &readScript{format: format, scheduler: environment.NewScheduler(1), queries: make(map[string]TermQuery)}
 	network := environment.NewNetwork(s.scheduler)
-	cluster := new(directory.Directory)
+	cluster := &directory.Directory{FeatureLevel: directory.FeatureLevelQuorumReads - 1 + directory.FeatureLevel(format)}
 	for id := directory.NodeID(1); id <= 5; id++ {
 		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: id, PeerAddress: fmt.Sprint("node", id)})
 	}
@@ -46,7 +50,7 @@ func newReadScript() *readScript {
 		if node.ID == 1 {
 			s.createGroup(Config{Endpoint: endpoint, Clock: config.Clock, Logger: config.Logger, IsStalled: config.IsStalled}, port)
 		} else {
-			port.Subscribe(peer.KindReadProbes, func(_ peer.Address, payload []byte) {
+			port.Subscribe(probeKinds[format].probes, func(_ peer.Address, payload []byte) {
 				s.recordEvent("probe of round %d to node %d", codec.NewReader(payload).ReadUint(), node.ID)
 			})
 		}
@@ -89,6 +93,15 @@ func (a scriptArguments) getReplicas(key string) (replicas []directory.ReplicaID
 	return replicas
 }
 
+func (a scriptArguments) getKeys(name string) (keys [][]byte) {
+	var texts []string
+	a.MaybeScanArgs(a.t, name, &texts)
+	for _, text := range texts {
+		keys = append(keys, []byte(text))
+	}
+	return keys
+}
+
 type verdictCallback func(Verdict)
 
 func (c verdictCallback) HandleVerdict(verdict Verdict) { c(verdict) }
@@ -100,34 +113,46 @@ func (s *readScript) runCommand(a scriptArguments) {
 	term := a.getNumber("term", 2)
 	generation := uint32(a.getNumber("generation", 1))
 	leader := directory.ReplicaID(a.getNumber("leader", 0))
-	finishRead := func(_ uint32, err error) { s.recordEvent("%s finished with error %v", name, err) }
+	request := ReadRequest{Done: func(_ uint32, err error) { s.recordEvent("%s finished with error %v", name, err) }}
+	if keys := a.getKeys("key"); len(keys) > 0 {
+		request.Key = keylog.HashKey(keys[0])
+	}
 	switch a.Cmd {
 	case "publish":
 		membership := &directory.Membership{Generation: generation, Voters: a.getReplicas("voters"), Outgoing: a.getReplicas("outgoing")}
 		status := &readStatus{readEpoch: readEpoch{term: term, leader: leader, membership: membership}}
 		status.readIndex.Store(a.getNumber("read-index", 0))
+		status.sample.Store(a.getNumber("sample", 0))
 		s.group.replaceReadStatus(status)
+	case "append":
+		s.group.readStatus.Load().keys.AddEntry(a.getNumber("index", 0), a.getKeys("keys"), !a.HasArg("all-keys"))
+	case "sync":
+		s.group.readStatus.Load().sample.Store(a.getNumber("index", 0))
 	case "revoke":
 		s.group.setAdmissionState(admissionRevoked)
 	case "probe":
-		probe := readProbe{group: localGroupID, recipient: 1}
-		message := s.confirmer.responder.buildReply(s.group.host, probe.appendTo([]byte{1}))
-		reply := decodeReadReply(codec.NewReader(message[1:]), 1)
+		probe := readProbe{probeTarget: probeTarget{group: localGroupID, recipient: 1}, heldIndex: a.getNumber("held", 0)}
+		message := s.confirmer.responder.buildReply(s.group.host, probe.appendTo([]byte{1}, s.format), s.format)
+		var reply readReply
+		reply.decode(codec.NewReader(message[1:]), 1, s.format)
 		s.recordEvent("term=%d read-index=%d generation=%d", reply.term, reply.readIndex, reply.generation)
+		if filter := reply.filter; reply.sample != 0 {
+			s.recordEvent("sample=%d filter=(%d,%d] keys=%d", reply.sample, filter.After, filter.Through, len(filter.Hashes)/2)
+		}
 	case "apply":
 		s.group.applied.index = a.getNumber("index", 0)
 		s.group.publishApplied()
 	case "read":
-		s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, finishRead)
+		s.group.ConfirmReadWith(s.confirmer, localGroupID, request)
 	case "read-repeatedly":
 		// Each read arrives in a turn of its own.
 		for index := range a.getNumber("count", 0) {
 			s.confirmer.port.GetLoop().PostAfter(time.Duration(index)*100*time.Microsecond, func() {
-				s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, finishRead)
+				s.group.ConfirmReadWith(s.confirmer, localGroupID, request)
 			})
 		}
 	case "claim":
-		s.recordEvent("%s claims %+v", name, s.group.ClaimLeadership(s.confirmer, 0, finishRead))
+		s.recordEvent("%s claims %+v", name, s.group.ClaimLeadership(request.Key))
 	case "query":
 		s.queries[name] = s.confirmer.QueryTerms(remoteGroupID, a.getReplicas("voters"), leader.GetNode())
 	case "check":
@@ -135,14 +160,18 @@ func (s *readScript) runCommand(a scriptArguments) {
 	case "reply":
 		sender := directory.ReplicaID(a.getNumber("from", 0))
 		reply := readReply{
-			readProbe:  readProbe{group: directory.GroupID(a.getNumber("group", localGroupID)), recipient: sender},
-			term:       term,
-			readIndex:  a.getNumber("read-index", 0),
-			generation: generation,
-			voterCount: uint32(a.getNumber("voter-count", 3)),
+			probeTarget: probeTarget{group: directory.GroupID(a.getNumber("group", localGroupID)), recipient: sender},
+			voterState:  voterState{term: term, generation: generation, voterCount: uint32(a.getNumber("voter-count", 3))},
+			readIndex:   a.getNumber("read-index", 0),
+			sample:      a.getNumber("sample", 0),
 		}
-		message := reply.appendTo(codec.AppendUint(nil, a.getNumber("round", 0)))
-		s.confirmer.handleReplies(peer.Address{Node: sender.GetNode()}, message)
+		reply.commitIndex = reply.readIndex
+		reply.filter = keylog.Filter{After: a.getNumber("filter-after", reply.sample), Through: reply.sample}
+		for _, key := range a.getKeys("keys") {
+			reply.filter.Hashes = binary.LittleEndian.AppendUint16(reply.filter.Hashes, uint16(keylog.HashKey(key)))
+		}
+		message := reply.appendTo(codec.AppendUint(nil, a.getNumber("round", s.confirmer.prober.nextRound-1)), s.format)
+		s.confirmer.handleReplies(peer.Address{Node: sender.GetNode()}, message, s.format)
 	case "wait":
 	default:
 		a.Fatalf(a.t, "unknown command %q", a.Cmd)
@@ -160,9 +189,14 @@ func (s *readScript) checkClaim(name string, claim LeaderClaim, leader directory
 	}
 }
 
+// The scripts in the subdirectory samples run at directory.FeatureLevelQuorumReads, and the others below it.
 func TestReadScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/reads", func(t *testing.T, path string) {
-		s := newReadScript()
+		format := formatTerms
+		if filepath.Base(filepath.Dir(path)) == "samples" {
+			format = formatSamples
+		}
+		s := newReadScript(format)
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
 			arguments := scriptArguments{TestData: data, t: t}
 			s.events = nil
@@ -179,20 +213,27 @@ func TestReadScripts(t *testing.T) {
 }
 
 func FuzzReadProbesAndReplies(f *testing.F) {
-	probe := readProbe{group: localGroupID, recipient: 1}
-	f.Add(probe.appendTo([]byte{1}))
-	f.Add(readReply{readProbe: probe, term: 2, generation: 1, readIndex: 5}.appendTo([]byte{1}))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		s := newReadScript()
-		if reply := new(probeResponder).buildReply(s.group.host, payload); len(reply) > 32*len(payload) {
+	target := probeTarget{group: localGroupID, recipient: 1}
+	reply := readReply{probeTarget: target, voterState: voterState{term: 2, generation: 1}, readIndex: 5, sample: 5}
+	for _, format := range []probeFormat{formatTerms, formatSamples} {
+		f.Add(readProbe{probeTarget: target, heldIndex: 3}.appendTo([]byte{1}, format), format == formatSamples)
+		f.Add(reply.appendTo([]byte{1}, format), format == formatSamples)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte, hasSamples bool) {
+		format := formatTerms
+		if hasSamples {
+			format = formatSamples
+		}
+		s := newReadScript(format)
+		if reply := new(probeResponder).buildReply(s.group.host, payload, format); len(reply) > 32*len(payload) {
 			t.Fatalf("a probe message of %d bytes has a reply of %d", len(payload), len(reply))
 		}
 		s.confirmer.port.GetLoop().Post(func() {
-			// Without a leader no probe is sent, so no reply may confirm the read.
-			s.group.ConfirmReadWith(s.confirmer, localGroupID, 0, false, func(uint32, error) {
+			// No probe has been sent yet, so no reply may confirm the read.
+			s.group.ConfirmReadWith(s.confirmer, localGroupID, ReadRequest{Done: func(uint32, error) {
 				t.Fatal("a reply without a probe confirmed the read")
-			})
-			s.confirmer.handleReplies(peer.Address{Node: 2}, payload)
+			}})
+			s.confirmer.handleReplies(peer.Address{Node: 2}, payload, format)
 		})
 		s.scheduler.RunFor(stepDuration)
 	})

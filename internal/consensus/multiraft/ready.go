@@ -53,13 +53,14 @@ func (g *Group) drainUntilApplyPauses() {
 func (g *Group) handleOutput(output *raftnode.Output) {
 	previousTerm, previousCommit := g.hardState.Term, g.hardState.Commit
 	g.hardState = output.HardState
+	g.recordChanges(output.Entries)
 	leader := directory.ReplicaID(output.Leader)
 	if g.hardState.Term != previousTerm {
 		g.election.recordNewTerm()
 	}
 	if leader != g.leader || g.hardState.Term != previousTerm {
 		g.setLeader(leader)
-	} else if g.hardState.Commit != previousCommit && leader == g.replicaID {
+	} else if g.hardState.Commit != previousCommit || len(output.Entries) > 0 {
 		g.publishReadStatus()
 	}
 	if g.isFlushDueAtCommit && g.hardState.Commit != previousCommit {
@@ -120,8 +121,15 @@ func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 }
 
 func (g *Group) deliverResponses(responses []raftpb.Message) {
+	hasAcknowledged := false
 	for index := range responses {
 		response := &responses[index]
+		// A response without an index tells a leader that its term is over.
+		isAcknowledgement := response.Type == raftpb.MsgAppResp && !response.Reject && response.Index != 0 && response.To != 0
+		if isAcknowledgement {
+			g.recordAcknowledgement(response)
+			hasAcknowledged = true
+		}
 		if response.To == uint64(g.replicaID) {
 			// Step fails only for the own response of a replica that was removed.
 			_ = g.node.Step(response)
@@ -133,9 +141,8 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			continue
 		}
 		g.admission.assertMayRespond(response)
-		// A response without an index tells a leader that its term is over. It may be lost,
-		// so each one is sent.
-		if response.Type == raftpb.MsgAppResp && !response.Reject && response.Index != 0 {
+		// Any other response may be lost, so each one is sent.
+		if isAcknowledgement {
 			acknowledged := entryID{term: response.Term, index: response.Index}
 			if acknowledged == g.lastAcknowledged {
 				continue
@@ -146,5 +153,8 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			}
 		}
 		g.loop.sendMessage(g.id, kindRaft, response)
+	}
+	if hasAcknowledged {
+		g.handleSync()
 	}
 }

@@ -56,7 +56,9 @@ func (r *replication) sendAppend(m *raftpb.Message, hasNewCommit bool) {
 	switch {
 	case isAbsorbed:
 	case hasNewCommit:
-		r.group.sendCommitNotice(m)
+		if !r.group.withholdCommitNotice(m) {
+			r.group.sendCommitNotice(m)
+		}
 	default:
 		r.group.loop.sendMessage(r.group.id, kindRaft, m)
 	}

@@ -85,6 +85,10 @@ func encodeScriptMessage(t *testing.T, line string, to address) []byte {
 	if control := buildControlMessage(fields, to.recipient); control != nil {
 		return appendControlMessage(nil, to, control)
 	}
+	if name == "syncNotice" {
+		grant := commitGrant{term: fields.getNumber("term", 0), generation: fields.getMembership().Generation}
+		return appendSyncNotice(nil, to, syncNotice{commitGrant: grant, index: fields.getNumber("index", 0)})
+	}
 	return appendMessage(nil, to.group, kindRaft, buildRaftMessage(fields, to))
 }
 
@@ -120,6 +124,11 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 		return creditMark{offset: int64(fields.getNumber("offset", 0)), isReturned: fields.data.HasArg("returned")}
 	case "logRequest":
 		return logRequest{last: fields.getNamedEntry("last"), previous: fields.getEntry(), commitIndex: fields.getNumber("commit", 0)}
+	case "logExchange":
+		// The entries end the log of the sender.
+		last := fields.getNamedEntry("last")
+		entries := newEmptyEntries(last.term, last.index+1-fields.getNumber("entries", 0), last.index)
+		return logExchange{last: last, commitIndex: fields.getNumber("commit", 0), entries: entries}
 	case "logSegment":
 		// The segment has one entry, of term.
 		previous := fields.getEntry()
@@ -145,6 +154,8 @@ func buildRaftMessage(fields arguments, to address) *raftpb.Message {
 		Commit: fields.getNumber("commit", 0), Reject: fields.data.HasArg("rejected"),
 		RejectHint: fields.getNumber("hint", 0),
 	}
+	// An append may have further empty entries.
+	m.Entries = newEmptyEntries(m.Term, m.Index+1, m.Index+fields.getNumber("entries", 0))
 	if fields.data.HasArg("transfer") {
 		m.Context = []byte("CampaignTransfer")
 	}
@@ -160,7 +171,17 @@ func buildRaftMessage(fields arguments, to address) *raftpb.Message {
 	return m
 }
 
+func newEmptyEntries(term, firstIndex, lastIndex uint64) (entries []raftpb.Entry) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		entries = append(entries, raftpb.Entry{Term: term, Index: index})
+	}
+	return entries
+}
+
 func formatScriptMessage(m *message) string {
+	if m.kind == kindSyncNotice {
+		return fmt.Sprintf("syncNotice term=%d generation=%d index=%d", m.notice.term, m.notice.generation, m.notice.index)
+	}
 	switch control := m.control.(type) {
 	case nil:
 		return formatRaftMessage(&m.Message)
@@ -174,6 +195,9 @@ func formatScriptMessage(m *message) string {
 	case logSegment:
 		return fmt.Sprintf("logSegment entry=%d/%d commit=%d entries=%d",
 			control.previous.term, control.previous.index, control.commitIndex, len(control.entries))
+	case logExchange:
+		return fmt.Sprintf("logExchange last=%d/%d commit=%d entries=%d",
+			control.last.term, control.last.index, control.commitIndex, len(control.entries))
 	case heartbeatReply:
 		return strings.Replace(fmt.Sprintf("heartbeatReply%+v", control), " lacksQuorum:false", "", 1)
 	case admissionQuery:

@@ -35,6 +35,9 @@ const scriptGroupID = 2
 //	upgrade             Enables the newest feature level.
 //	drain               Makes the node give up its leaderships.
 //	propose [count=1] [kib=0 | split]
+//	    Only a split affects other keys than its own.
+//	exchange index=N    Starts a log exchange, as a read that waits for that index does.
+//	read-status         Prints what the replica has published for reads.
 //	request-checkpoint
 //	compact index=N     Drops the log through that index, as the limit of the retained log does.
 //	status
@@ -102,6 +105,16 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "disconnect":
 		s.group.host.config.Endpoint.HandleDisconnect(directory.NodeID(command.getNumber("node", 0)))
 		s.scheduler.RunFor(time.Millisecond)
+	case "upgrade":
+		upgraded := newTestDirectory()
+		upgraded.Version, upgraded.FeatureLevel = 1, directory.SupportedFeatureLevel
+		s.group.host.config.Endpoint.SetDirectory(upgraded)
+	case "exchange":
+		s.group.startLogExchange(command.getNumber("index", 0))
+	case "read-status":
+		status := s.group.readStatus.Load()
+		s.output = append(s.output, fmt.Sprintf("read-index=%d sample=%d commit=%d",
+			status.readIndex.Load(), status.sample.Load(), status.commitIndex.Load()))
 	case "drain":
 		s.group.host.Drain()
 	case "propose":
@@ -147,6 +160,9 @@ func (s *script) startReplica(command arguments) {
 			return GroupOptions{
 				SilenceTimeout:      command.getDuration("silence-timeout"),
 				RequiresClusterTime: command.data.HasArg("requires-cluster-time"),
+				ListChangedKeys: func(proposal []byte, keys [][]byte) ([][]byte, bool) {
+					return append(keys, proposal), string(proposal) != splitProposal
+				},
 			}
 		},
 	}, earlierStarts...)

@@ -69,7 +69,7 @@ func (g *Group) isWokenBy(m *message) bool {
 	if m.kind == kindHeartbeat || m.kind == kindHeartbeatReply {
 		return false
 	}
-	isReplication := m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp
+	isReplication := m.Type == raftpb.MsgApp || m.Type == raftpb.MsgAppResp || m.kind == kindSyncNotice
 	return !isReplication || !g.allowsSparseHeartbeats()
 }
 

@@ -53,7 +53,8 @@ type termPoll struct {
 }
 
 type termSample struct {
-	readReply
+	voterState
+	node  directory.NodeID
 	round uint64
 }
 
@@ -82,7 +83,7 @@ func (c *Confirmer) QueryTerms(
 	poll.probedCount = 0
 	for _, voter := range voters {
 		if voter.GetNode() != leader && c.host.config.Endpoint.IsLive(voter.GetNode()) {
-			c.prober.addProbe(readProbe{group: group, recipient: voter}, &poll.marks)
+			poll.addProbe(&c.prober, voter)
 			poll.probedCount++
 		}
 	}
@@ -90,6 +91,18 @@ func (c *Confirmer) QueryTerms(
 		return TermQuery{}
 	}
 	return TermQuery{poll: poll, round: c.prober.nextRound}
+}
+
+// addProbe adds a probe of voter to the next message for its node, unless that has one.
+func (p *termPoll) addProbe(sender *prober, voter directory.ReplicaID) {
+	index := slices.IndexFunc(p.marks, func(mark probeMark) bool { return mark.recipient == voter })
+	if index < 0 {
+		index = len(p.marks)
+		p.marks = append(p.marks, sender.newMark(voter, probeRequired))
+	}
+	if mark := &p.marks[index]; mark.isDue() {
+		sender.addProbe(mark, p.group, 0)
+	}
 }
 
 // IsActive reports whether q can check a claim.
@@ -102,7 +115,7 @@ func (q TermQuery) CheckClaim(claim LeaderClaim, leader directory.NodeID) Verdic
 	answeredCount := 0
 	for index := range q.poll.samples {
 		sample := &q.poll.samples[index]
-		if sample.round < q.round || sample.recipient.GetNode() == leader {
+		if sample.round < q.round || sample.node == leader {
 			continue
 		}
 		answeredCount++
@@ -133,13 +146,13 @@ func (c *Confirmer) AwaitVerdict(query TermQuery, claim LeaderClaim, leader dire
 	query.poll.waiters = append(query.poll.waiters, waiting)
 }
 
-func (p *termPoll) handleReply(reply readReply, round uint64) {
-	node := reply.recipient.GetNode()
-	index := slices.IndexFunc(p.samples, func(known termSample) bool { return known.recipient.GetNode() == node })
+func (p *termPoll) handleReply(reply *readReply, round uint64) {
+	received := termSample{voterState: reply.voterState, node: reply.recipient.GetNode(), round: round}
+	index := slices.IndexFunc(p.samples, func(known termSample) bool { return known.node == received.node })
 	if index < 0 {
-		p.samples = append(p.samples, termSample{readReply: reply, round: round})
+		p.samples = append(p.samples, received)
 	} else if round > p.samples[index].round {
-		p.samples[index] = termSample{readReply: reply, round: round}
+		p.samples[index] = received
 	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiting waitingClaim) bool {
 		verdict := TermQuery{poll: p, round: waiting.round}.CheckClaim(waiting.claim, waiting.leader)

@@ -180,6 +180,27 @@ func (n *Node) appendFromLeader(m *raftpb.Message) bool {
 	return true
 }
 
+// CommitEntry commits the log of a follower through entry, which it has and which is of the term of its leader. The caller
+// knows that a majority has synced entry in that term, so the effect is that of an append of the leader without entries.
+func (n *Node) CommitEntry(entry EntryID) {
+	if s := &n.steady; s.isActive {
+		s.hasOutput = s.hasOutput || entry.Index > s.commitIndex
+		s.commitIndex = max(s.commitIndex, entry.Index)
+		return
+	}
+	mustSucceed(n.library.Step(raftpb.Message{
+		Type: raftpb.MsgApp, From: n.leader, To: n.id, Term: entry.Term, LogTerm: entry.Term, Index: entry.Index, Commit: entry.Index,
+	}))
+}
+
+// GetCommitIndex returns the commit index that the next Output will have.
+func (n *Node) GetCommitIndex() uint64 {
+	if n.steady.isActive {
+		return n.steady.commitIndex
+	}
+	return n.library.BasicStatus().Commit
+}
+
 // recordAcknowledgement is transition 3.
 func (n *Node) recordAcknowledgement(m *raftpb.Message) bool {
 	s := &n.steady

@@ -76,10 +76,10 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 		config:          &g.config,
 		port:            port,
 		confirmer:       g.config.Host.NewConfirmer(port),
-		writer:          g.config.Replicas.NewWriter(loop),
 		requestIDPrefix: g.config.Random.Uint64(),
 		origins:         originTable{byAddress: make(map[peer.Address][]*origin)},
 	}
+	f.writer = g.config.Replicas.NewWriter(loop, f.takeForwardedWrite)
 	f.reader = g.config.Replicas.NewReader(loop, f.confirmer)
 	f.submissions = executor.NewQueue(loop, f.startSubmissions)
 	f.finishTask = f.finishTurn

@@ -103,6 +103,9 @@ const (
 	// and the later ones.
 	FeatureLevelFinalizedUpgrades
 
+	// FeatureLevelQuorumReads adds the peer messages with which any majority confirms a read, and a follower commits.
+	FeatureLevelQuorumReads
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -33,12 +33,15 @@ const (
 	// kindDirectoryQuery has no subscriber, and always has recoveryIDFlag.
 	kindDirectoryQuery
 	kindRelayed
+	// KindSampleProbes and KindSampleReplies need directory.FeatureLevelQuorumReads.
+	KindSampleProbes
+	KindSampleReplies
 	kindCount
 )
 
 func (k Kind) getLane() transport.Lane {
 	switch k {
-	case KindGroup, KindReadProbes, KindReadReplies:
+	case KindGroup, KindReadProbes, KindReadReplies, KindSampleProbes, KindSampleReplies:
 		return transport.LaneControl
 	case KindForwardReply:
 		return transport.LaneReply

@@ -67,6 +67,8 @@ func TestTTLRunsFromSlowCommitBelowRevisionOfCell(t *testing.T) {
 		store.requirePut(formatLeasedKey(s.cell, "due"), &cutlinev1.PutRequest{TtlMs: 500})
 		store.highestRevision = leader.GetRunning().Gateway.GetClusterTime() + lead.Microseconds()
 		store.requirePut(formatLeasedKey(s.cell, "ahead"), &cutlinev1.PutRequest{})
+		// A follower that has yet to write that put would write the next one with it, without the delay.
+		s.Scheduler.RunFor(5 * time.Millisecond)
 		committedAt := s.Scheduler.GetTime() + commitDelay
 		// A leader would propose nothing to paused followers.
 		for _, follower := range excludeNodes(s.Nodes, leader) {

@@ -62,6 +62,11 @@ func TestSlowNodeCampaignsLast(t *testing.T) {
 		t.Fatal("the node with the slow disk has kept its leadership")
 	}
 	initialCount := slowed.GetGroup(cellID).GetWonElectionCount()
+	// Raft elects the follower with the longer log, whatever the order of the campaigns.
+	hasShorterLog := func(member *Node) bool { return !member.GetGroup(cellID).IsLogAtLeast(successor.GetGroup(cellID)) }
+	if !c.Scheduler.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(c.ListReplicaNodes(cellID), hasShorterLog) }) {
+		t.Fatal("the followers never have the whole log")
+	}
 	successor.Kill()
 	c.WaitUntil(150*time.Millisecond, "the cell has a leader", func() bool { return c.FindLeader(cellID) != nil })
 	checkAtMost(t, "the election count of the slow node", slowed.GetGroup(cellID).GetWonElectionCount(), initialCount)
