@@ -1,6 +1,6 @@
 # Model of quorum reads and follower commit
 
-`tests/quorummodel` checks the rules below. It found three counterexamples, and the model includes their repairs. It does not show that the product has them.
+`tests/quorummodel` checks the rules below. It found four counterexamples, and the model includes their repairs. It does not show that the product has them.
 
 ## Rules
 
@@ -23,11 +23,14 @@ A leads term 1. `2-` is the empty entry of term 2, and `1a` writes key a in term
 
 1. **One round of admission replies loses a committed write,** also without the rules above (`TestAdmissionNeedsSecondRound`). B acknowledges entry 2, which A has not synced, and returns with an old disk.
    C answers its query with last index 1. C then acknowledges entry 2, and A commits it. A crashes, and answers with last index 1. B is admitted with floor 1, and elects A.
-   Repair: B takes its floors from replies to a second query, which it sends after every voter has answered the first.
+   Repair: B takes its floors from replies to a second query, which it sends after every voter has answered the first. The product has this repair (rule 6 of `multiraft/admission.go`).
 2. **A stored notice outlives the disk of its sender** (`TestNoticeMustNotOutliveAdmission`). B syncs entry 2 and notifies C, whose append is delayed. A crashes without the entry. B returns with an old disk,
    and is admitted with floor 1. C receives and syncs the entry, and commits it with the stored notice. Repair: a replica discards stored notices when it answers an admission query.
 3. **A filter that spans an earlier term omits its writes** (fault `c12 earlier terms`). The reader holds `1-`, and `1- 1a 2-` is committed. A filter of the entries of term 2 in (1, 3] lacks key a.
    Repair: every entry in the range of a filter has term T.
+4. **The voters that the replies name are too few** (`TestAdmissionNeedsJoiningVoter`, `TestAdmissionNeedsOutgoingVoter`). Only D knows that joint consensus is committed. B loses its vote for D, is admitted by A and C,
+   and votes for A in the same term. Likewise, a joining voter can lose an acknowledgement to an outgoing leader. Repair, also in the product (rule 7): the replica asks the voters of the named membership and of its next step.
+   Both traces are scripted.
 
 ## Method
 
@@ -58,7 +61,6 @@ The tests catch a fault for c1 to c15, c17 and c19, with c8 by a script. These f
 | c19, for a candidate in T or a recipient in an earlier term | Redundant: the leader could have sent that append. |
 | c16 | Required: an acknowledgement in a later term does not commit an entry of T. |
 | The commit index in a relay | Required: the barrier must be synced with it. |
-| Admission by the voters of the newest committed membership | Open. The product asks only the voters that the replies name. |
 
 ## Omissions
 

@@ -1,7 +1,6 @@
 package quorummodel
 
-// applyRestorationAction models the return with an old disk, and rules 2 and 3 of multiraft/admission.go with a second
-// round of queries.
+// applyRestorationAction models the return with an old disk, and rules 2, 3, 6 and 7 of multiraft/admission.go.
 func (m *model) applyRestorationAction(s *state, a action) bool {
 	r, restored := &s.replicas[a.actor], &s.restoration
 	switch a.kind {
@@ -28,17 +27,16 @@ func (m *model) applyRestorationAction(s *state, a action) bool {
 		}
 		m.answerAdmission(s, a.actor)
 	case actionAdmit:
-		required := m.memberships[restored.membershipID].getVoters()
-		if _, newest := m.getCommittedMemberships(s); !m.hasFault(faultAdmissionByKnownVoters) {
-			required |= newest.getVoters()
-		}
-		if !r.isAwaitingAdmission || required&^restored.replied != 0 {
+		known := &m.memberships[restored.membershipID]
+		required := m.getPromiseHolders(known, a.actor)
+		if !r.isAwaitingAdmission || required&^restored.replied != 0 || !known.hasQuorum(restored.replied|restored.earlierReplied) {
 			return false
 		}
 		// Until a leader has replied, it can commit with a lost acknowledgement and without its own sync, and then crash. Only
 		// a later reply of the other follower covers that entry.
-		if !restored.isSecondRound && !m.hasFault(faultSingleAdmissionRound) {
-			restored.isSecondRound, restored.replied = true, 1<<a.actor
+		if required&^restored.earlierReplied != 0 && !m.hasFault(faultSingleAdmissionRound) {
+			restored.earlierReplied |= restored.replied
+			restored.replied = 1 << a.actor
 			return true
 		}
 		if restored.highestTerm > r.term || r.vote == 0 {
@@ -48,6 +46,24 @@ func (m *model) applyRestorationAction(s *state, a action) bool {
 		*restored = restoration{copiedDisk: restored.copiedDisk, copiedID: a.actor, hasStarted: true}
 	}
 	return true
+}
+
+// getPromiseHolders returns the replicas that must reply to restoredID, if known is the newest membership of the replies.
+func (m *model) getPromiseHolders(known *membership, restoredID uint8) replicaSet {
+	nextVoters := known.voters
+	if len(known.successorIDs) > 0 {
+		nextVoters = m.memberships[known.successorIDs[0]].voters
+	}
+	switch {
+	case !known.getVoters().hasReplica(restoredID) && nextVoters != known.voters:
+		return nextVoters
+	case known.hasQuorum(^replicaSet(1<<restoredID)) && !m.hasFault(faultAdmissionByKnownVoters):
+		return known.getVoters() | nextVoters
+	case known.isJoint() && !known.outgoing.hasReplica(restoredID):
+		return known.voters
+	default:
+		return known.getVoters()
+	}
 }
 
 func (m *model) answerAdmission(s *state, id uint8) {

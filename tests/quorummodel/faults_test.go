@@ -39,7 +39,7 @@ const (
 	faultRelayWithoutCommit                        // a relay without the commit index
 	faultNoBarrier                                 // joint consensus ends without a barrier
 	faultSingleAdmissionRound                      // the floors come from the first reply of each voter
-	faultAdmissionByKnownVoters                    // the admission asks only the voters that the replies name
+	faultAdmissionByKnownVoters                    // the admission omits joining voters, and a joining voter omits outgoing ones
 )
 
 func (m *model) hasFault(f fault) bool { return m.faults&f != 0 }

@@ -2,6 +2,7 @@ package quorummodel
 
 import (
 	"flag"
+	"slices"
 	"testing"
 )
 
@@ -127,6 +128,7 @@ const (
 	replicaA uint8 = iota
 	replicaB
 	replicaC
+	replicaD
 )
 
 func TestNoticeMustNotOutliveAdmission(t *testing.T) {
@@ -173,6 +175,87 @@ func TestAdmissionNeedsSecondRound(t *testing.T) {
 		{kind: actionSync, actor: replicaB},
 		{kind: actionGrantVote, actor: replicaB, peer: replicaA},
 	})
+}
+
+// listReplicationActions makes A sync its log, and send it to followers, which sync and acknowledge it. Each applies one entry.
+func listReplicationActions(followers ...uint8) []action {
+	actions := []action{{kind: actionSync, actor: replicaA}}
+	for _, follower := range followers {
+		actions = append(actions,
+			action{kind: actionSendAppend, actor: replicaA, peer: follower},
+			action{kind: actionSync, actor: follower},
+			action{kind: actionApply, actor: follower},
+			action{kind: actionAcknowledge, actor: follower, peer: replicaA})
+	}
+	return append(actions, action{kind: actionApply, actor: replicaA})
+}
+
+// Only D knows that joint consensus is committed. B loses its vote for D, and votes for A in the same term.
+func TestAdmissionNeedsJoiningVoter(t *testing.T) {
+	checkCounterexample(t, getRandomBounds("ABC+D ABD"), faultAdmissionByKnownVoters, slices.Concat([]action{
+		{kind: actionCopyDisk, actor: replicaB},
+		{kind: actionProposeChange, actor: replicaA},
+	}, listReplicationActions(replicaC, replicaD), []action{
+		{kind: actionSendAppend, actor: replicaA, peer: replicaB},
+		{kind: actionCrash, actor: replicaA},
+		{kind: actionCampaign, actor: replicaD},
+		{kind: actionRequestVote, actor: replicaD, peer: replicaB},
+		{kind: actionSync, actor: replicaB},
+		{kind: actionGrantVote, actor: replicaB, peer: replicaD},
+		{kind: actionRestoreDisk, actor: replicaB},
+		{kind: actionAnswerAdmission, actor: replicaA},
+		{kind: actionAnswerAdmission, actor: replicaC},
+		{kind: actionAdmit, actor: replicaB},
+		{kind: actionAnswerAdmission, actor: replicaA},
+		{kind: actionAnswerAdmission, actor: replicaC},
+		{kind: actionAdmit, actor: replicaB},
+		{kind: actionRequestVote, actor: replicaD, peer: replicaC},
+		{kind: actionSync, actor: replicaC},
+		{kind: actionGrantVote, actor: replicaC, peer: replicaD},
+		{kind: actionCampaign, actor: replicaA},
+		{kind: actionRequestVote, actor: replicaA, peer: replicaB},
+		{kind: actionSync, actor: replicaB},
+		{kind: actionGrantVote, actor: replicaB, peer: replicaA},
+	}))
+}
+
+// Outgoing leader C commits with an acknowledgement that D has lost. B then ends joint consensus early, and D elects it.
+func TestAdmissionNeedsOutgoingVoter(t *testing.T) {
+	proposal := []action{{kind: actionProposeChange, actor: replicaA}}
+	committedStep := slices.Concat(proposal, listReplicationActions(replicaB, replicaC, replicaD))
+	checkCounterexample(t, getRandomBounds("ABC+D ABD"), faultAdmissionByKnownVoters, slices.Concat(committedStep, committedStep, proposal, []action{
+		{kind: actionSendAppend, actor: replicaA, peer: replicaB},
+		{kind: actionSync, actor: replicaB},
+		{kind: actionSendAppend, actor: replicaA, peer: replicaC},
+		{kind: actionCopyDisk, actor: replicaD},
+		{kind: actionCampaign, actor: replicaC},
+		{kind: actionRequestVote, actor: replicaC, peer: replicaA},
+		{kind: actionSync, actor: replicaA},
+		{kind: actionGrantVote, actor: replicaA, peer: replicaC},
+		{kind: actionRequestVote, actor: replicaC, peer: replicaD},
+		{kind: actionSync, actor: replicaD},
+		{kind: actionGrantVote, actor: replicaD, peer: replicaC},
+		{kind: actionSync, actor: replicaC},
+		{kind: actionSendAppend, actor: replicaC, peer: replicaD},
+		{kind: actionSync, actor: replicaD},
+		{kind: actionAcknowledge, actor: replicaD, peer: replicaC},
+		{kind: actionRestoreDisk, actor: replicaD},
+		{kind: actionAnswerAdmission, actor: replicaA},
+		{kind: actionAnswerAdmission, actor: replicaB},
+		{kind: actionAdmit, actor: replicaD},
+		{kind: actionAnswerAdmission, actor: replicaA},
+		{kind: actionAnswerAdmission, actor: replicaB},
+		{kind: actionAdmit, actor: replicaD},
+		{kind: actionSendAppend, actor: replicaC, peer: replicaA},
+		{kind: actionSync, actor: replicaA},
+		{kind: actionAcknowledge, actor: replicaA, peer: replicaC},
+		{kind: actionExitEarly, actor: replicaB},
+		{kind: actionCampaign, actor: replicaB},
+		{kind: actionCampaign, actor: replicaB},
+		{kind: actionRequestVote, actor: replicaB, peer: replicaD},
+		{kind: actionSync, actor: replicaD},
+		{kind: actionGrantVote, actor: replicaD, peer: replicaB},
+	}))
 }
 
 // A deposed leader would take its own entries for those below the sample of a later term.

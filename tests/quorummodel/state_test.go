@@ -226,8 +226,8 @@ type restoration struct {
 	copiedDisk image
 	copiedID   uint8
 	hasStarted bool
-	// isSecondRound is set once every voter has answered the first query.
-	isSecondRound bool
+	// earlierReplied has the replicas that have answered a query before the current round.
+	earlierReplied replicaSet
 	// The remaining fields merge the replies to the admission query.
 	replied                   replicaSet
 	highestTerm, membershipID uint8

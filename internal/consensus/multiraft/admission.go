@@ -18,12 +18,15 @@ const deferralWarningDelay = 5 * time.Second
 // relayedQueryInterval limits the queries through relays, which are not batched.
 const relayedQueryInterval = 250 * time.Millisecond
 
+// laterRoundFlag marks the ID of a query that follows the first round (rule 6).
+const laterRoundFlag = 1 << 63
+
 // admission enforces I10: a replica that has lost acknowledged entries or votes never votes or acknowledges
 // under its old ID.
 //
 // Raft assumes that a disk keeps what it has synced. Suppose that voters A and B have committed entry 20, and that
 // B restarts from an older disk. B and C could elect C, whose log ends at 19, and the entry would be lost. B could
-// also vote a second time in one term, which would give that term two leaders. Five rules prevent both.
+// also vote a second time in one term, which would give that term two leaders. Seven rules prevent both.
 //
 //  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
 //     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
@@ -44,6 +47,15 @@ const relayedQueryInterval = 250 * time.Millisecond
 //     admitted while a majority of the voters are copies that have neither recovered nor been confirmed by an operator.
 //     Until a node can exclude that for all its voters, it admits no other replica either: the first admission makes
 //     peers keep the stamps of the copy, after which the original directory counts as rolled back.
+//  6. A lost promise can take effect between two replies. Leader A has B's lost acknowledgement of entry 20, and has not
+//     synced that entry. C replies with entry 19, and then acknowledges entry 20, which A commits. A crashes, and replies
+//     with entry 19 too. The replica of rule 2 therefore queries all voters again once all have replied. By then each has
+//     either reported what B promised to it or forgotten that, so the second reply of C covers entry 20. A voter that first
+//     replies in a later round causes one more round.
+//  7. The replies may not name the newest membership, because the commit index is not synced by itself. D replaces C, and
+//     only D knows that joint consensus is committed. B votes for D and loses that vote, after which B and C elect D, and
+//     B and A elect A in the same term. A log proves every step of a change but its last, so a reply in a later round names
+//     the last committed membership in the log, applied or not. "Every voter" in rules 2 and 6 includes those of the next step.
 //
 // testdata/scripts/admission has a script for each rule but the fourth.
 type admission struct {
@@ -59,9 +71,11 @@ type admission struct {
 	// deferredAt is the time since which that holds, or 0.
 	deferredAt time.Duration
 
-	// isSuspect selects rules 2 and 3.
+	// isSuspect selects rules 2, 3, 6 and 7.
 	isSuspect bool
 	witnesses []witness
+	// completedRoundCount counts the rounds of queries before the current one.
+	completedRoundCount uint64
 	// nextRelayedQueryAt is an elapsed time.
 	nextRelayedQueryAt time.Duration
 	// highestTerm and bestEntry are the maxima of the replies.
@@ -75,8 +89,13 @@ type admission struct {
 }
 
 type witness struct {
-	replica    directory.ReplicaID
+	replica directory.ReplicaID
+	// hasReplied is set by a reply in any round.
 	hasReplied bool
+	// hasRepliedBeforeRound is the value of hasReplied at the start of the current round.
+	hasRepliedBeforeRound bool
+	// hasRepliedInRound is set by a reply to the query of the current round.
+	hasRepliedInRound bool
 	// isUnconfirmedCopy is that of the last reply.
 	isUnconfirmedCopy bool
 }
@@ -163,17 +182,51 @@ func (a *admission) handleTick(now time.Duration) {
 		if !g.IsRecovered() && a.hasRecoveredLosses() {
 			a.isRecovered.Store(true)
 		}
-	case a.hasRequiredReplies() && !a.deferAdmission(now):
+	case a.hasRequiredReplies() && a.advanceRounds() && !a.deferAdmission(now):
 		a.admitReplica(now)
 	default:
 		// The highest generation comes from whichever witness replies, so all are asked.
 		for _, queried := range a.witnesses {
 			if queried.replica != g.replicaID {
-				g.sendControl(queried.replica, admissionQuery{startID: g.host.config.Endpoint.GetStartID()})
+				g.sendControl(queried.replica, admissionQuery{startID: a.getQueryID()})
 			}
 		}
 		a.sendRelayedQueries(now)
 	}
+}
+
+// getQueryID returns the admissionQuery.startID of the current round. Every release returns that value in its reply.
+func (a *admission) getQueryID() uint64 {
+	startID := a.group.host.config.Endpoint.GetStartID()
+	if a.completedRoundCount == 0 {
+		return startID
+	}
+	return (startID + a.completedRoundCount) | laterRoundFlag
+}
+
+// advanceRounds applies rule 6 to a replica that has its required replies. It starts another round if a promise holder
+// had not replied before the current one, and reports whether the last round is complete.
+func (a *admission) advanceRounds() (isComplete bool) {
+	if !a.isSuspect {
+		return true
+	}
+	needsNextRound, isComplete := false, true
+	for _, holder := range a.listPromiseHolders() {
+		if queried := a.addWitness(holder); holder != a.group.replicaID {
+			needsNextRound = needsNextRound || !queried.hasRepliedBeforeRound
+			isComplete = isComplete && queried.hasRepliedInRound
+		}
+	}
+	if !needsNextRound {
+		return isComplete
+	}
+	a.completedRoundCount++
+	for index := range a.witnesses {
+		queried := &a.witnesses[index]
+		queried.hasRepliedBeforeRound = queried.hasReplied
+		queried.hasRepliedInRound = false
+	}
+	return false
 }
 
 // sendRelayedQueries asks the unreachable witnesses through those that have replied, while those are no majority.
@@ -215,7 +268,7 @@ func (a *admission) hasRequiredReplies() bool {
 	}
 	hasReplied := func(voter directory.ReplicaID) bool { return a.addWitness(voter).hasReplied }
 	missingCount := 0
-	for _, voter := range listPromiseHolders(membership, a.group.replicaID) {
+	for _, voter := range a.listPromiseHolders() {
 		if !hasReplied(voter) {
 			missingCount++
 		}
@@ -274,14 +327,22 @@ func (a *admission) isUnconfirmedVoter(voter directory.ReplicaID) bool {
 	return a.addWitness(voter).isUnconfirmedCopy
 }
 
-// listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of replica.
-func listPromiseHolders(membership directory.Membership, replica directory.ReplicaID) []directory.ReplicaID {
+// listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of this replica.
+// The result may have duplicates.
+func (a *admission) listPromiseHolders() []directory.ReplicaID {
+	membership, replica := a.group.changes.getNewestMembership(), a.group.replicaID
 	isJoining := membership.IsChanging() && !membership.IsVoter(replica)
+	isOtherVoter := func(voter directory.ReplicaID) bool { return voter != replica }
 	switch {
 	case membership.HasRemoved(replica):
 		// A majority holds the entry of the removal, which supersedes every promise of this replica. Waiting for a
 		// voter that is gone would keep this replica from being deleted, and its node from replacing that voter.
 		return nil
+	case a.isSuspect && !isJoining && !a.group.host.isCopyConfirmed.Load() && membership.HasQuorum(isOtherVoter):
+		// Rule 7. If a joining or an outgoing voter is lost, the other voters cancel or finish the change without this replica.
+		// The cases below apply if they cannot: a confirmed copy has lost nothing, and voters that are no quorum without this
+		// replica have one member in every quorum.
+		return slices.Concat(membership.ListVoters(), membership.NextVoters)
 	case !slices.Contains(membership.Outgoing, replica) && (membership.IsJoint() || isJoining):
 		// The replica can have counted only in a majority of the target of the change.
 		return membership.NextVoters
@@ -345,6 +406,9 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 		term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership(), startID: query.startID,
 		isUnconfirmedCopy: a.isUnconfirmedCopy(),
 	}
+	if query.startID&laterRoundFlag != 0 {
+		reply.membership = g.findCommittedMembership()
+	}
 	sendReply := func() {
 		if !g.fence.isFenced() {
 			g.sendControlThroughRelay(query.relay, sender, reply)
@@ -358,12 +422,31 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 	}
 }
 
+// findCommittedMembership returns the membership that this replica will have once it has applied its committed entries,
+// up to the start of another epoch. A replica whose Machine is loading or paused can be several changes behind that.
+func (g *Group) findCommittedMembership() directory.Membership {
+	membership := g.GetMembership()
+	for _, entry := range g.listEntries(g.applied.index+1, g.hardState.Commit+1) {
+		if entry.Type != raftpb.EntryConfChangeV2 {
+			continue
+		}
+		if next, err := decodeMembershipChange(entry.Data); err == nil && next.Generation == membership.Generation+1 {
+			membership = next
+		}
+	}
+	return membership
+}
+
 func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
 	// A delayed reply to an earlier start omits what its sender has seen of this disk since.
-	if a.group.IsAdmitted() || reply.startID != a.group.host.config.Endpoint.GetStartID() {
+	isOfCurrentRound := reply.startID == a.getQueryID()
+	if a.group.IsAdmitted() || !isOfCurrentRound && reply.startID != a.group.host.config.Endpoint.GetStartID() {
 		return
 	}
-	*a.addWitness(sender) = witness{replica: sender, hasReplied: true, isUnconfirmedCopy: reply.isUnconfirmedCopy}
+	replier := a.addWitness(sender)
+	replier.hasReplied = true
+	replier.hasRepliedInRound = replier.hasRepliedInRound || isOfCurrentRound
+	replier.isUnconfirmedCopy = reply.isUnconfirmedCopy
 	a.highestTerm = max(a.highestTerm, reply.term)
 	a.floorEpoch = max(a.floorEpoch, reply.membership.GetEpoch())
 	if reply.lastEntry.isAtLeast(a.bestEntry) {

@@ -45,7 +45,7 @@ type checkpointOffer struct {
 
 // admissionQuery asks for an admissionReply.
 type admissionQuery struct {
-	// startID is the result of peer.Endpoint.GetStartID on the sender. The encoding omits 0.
+	// startID is the result of admission.getQueryID on the sender. The encoding omits 0.
 	startID uint64
 	// relay is the node that passes on the query and its reply, or 0. It needs a startID, and the encoding omits 0.
 	relay directory.NodeID

@@ -24,7 +24,7 @@ func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
-	reply := admissionReply{term: term, lastEntry: last, membership: g.GetMembership(), startID: g.host.config.Endpoint.GetStartID()}
+	reply := admissionReply{term: term, lastEntry: last, membership: g.GetMembership(), startID: g.admission.getQueryID()}
 	g.admission.handleReply(directory.ReplicaID(from), reply)
 	g.admission.handleTick(0)
 }
@@ -68,6 +68,9 @@ func TestRestoredReplicaRespectsWhatItMayHaveForgotten(t *testing.T) {
 	if receiveAdmissionReply(g, 3, 2, entryID{term: 2, index: 9}); g.IsAdmitted() {
 		t.Fatal("a restored replica was admitted without the reply of voter 2")
 	}
+	receiveAdmissionReply(g, 2, 4, entryID{term: 4, index: 20})
+	// These replies answer the second round.
+	receiveAdmissionReply(g, 3, 2, entryID{term: 2, index: 9})
 	receiveAdmissionReply(g, 2, 4, entryID{term: 4, index: 20})
 	var grants []bool
 	for _, request := range []raftpb.Message{{Term: 4, Index: 20}, {Term: 5, Index: 19}, {Term: 5, Index: 20}} {

@@ -46,7 +46,7 @@ func (a arguments) getNamedEntry(key string) (entry entryID) {
 	return entry
 }
 
-// getMembership returns the arguments generation=1, membership-term=0, voters=(1,2,3) and outgoing=().
+// getMembership returns the arguments generation=1, membership-term=0, voters=(1,2,3), outgoing=() and next-voters=().
 func (a arguments) getMembership() directory.Membership {
 	membership := directory.Membership{
 		Generation: uint32(a.getNumber("generation", 1)),
@@ -61,6 +61,14 @@ func (a arguments) getMembership() directory.Membership {
 	a.data.MaybeScanArgs(a.t, "outgoing", &outgoingNodes)
 	for _, node := range outgoingNodes {
 		membership.Outgoing, membership.NextVoters = append(membership.Outgoing, newScriptReplicaID(node)), membership.Voters
+	}
+	var nextNodes []uint64
+	a.data.MaybeScanArgs(a.t, "next-voters", &nextNodes)
+	for _, node := range nextNodes {
+		membership.NextVoters = append(membership.NextVoters, newScriptReplicaID(node))
+		if !membership.IsVoter(newScriptReplicaID(node)) {
+			membership.Learners = append(membership.Learners, newScriptReplicaID(node))
+		}
 	}
 	return membership
 }
@@ -107,10 +115,10 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 			isReadyToLead: fields.data.HasArg("ready"), isCongested: fields.data.HasArg("congested"),
 		}
 	case "admissionQuery":
-		return admissionQuery{startID: fields.getNumber("start", 0)}
+		return admissionQuery{startID: fields.getQueryID(0)}
 	case "admissionReply":
 		return admissionReply{
-			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getNumber("start", 1),
+			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getQueryID(1),
 			isUnconfirmedCopy: fields.data.HasArg("copy"),
 		}
 	case "membershipNotice":
@@ -188,8 +196,7 @@ func formatScriptMessage(m *message) string {
 	case membershipNotice:
 		return fmt.Sprintf("membershipNotice generation=%d", control.membership.Generation)
 	case admissionReply:
-		return fmt.Sprintf("admissionReply term=%d entry=%d/%d start=%d",
-			control.term, control.lastEntry.term, control.lastEntry.index, control.startID)
+		return formatAdmissionReply(control)
 	case replicaAnnouncement:
 		return "replicaAnnouncement"
 	case logSegment:
@@ -201,7 +208,7 @@ func formatScriptMessage(m *message) string {
 	case heartbeatReply:
 		return strings.Replace(fmt.Sprintf("heartbeatReply%+v", control), " lacksQuorum:false", "", 1)
 	case admissionQuery:
-		return fmt.Sprintf("admissionQuery{startID:%d}", control.startID)
+		return fmt.Sprintf("admissionQuery{startID:%s}", formatQueryID(control.startID))
 	default:
 		return strings.TrimPrefix(fmt.Sprintf("%T%+v", control, control), "multiraft.")
 	}

@@ -33,6 +33,7 @@ const scriptGroupID = 2
 //	run for=D           Advances the time, with its ticks. Each output line starts with the time since the command.
 //	disconnect node=N   Makes a peer count as lost.
 //	upgrade             Enables the newest feature level.
+//	close-machine       Leaves committed entries unapplied, as a Machine that is loading does.
 //	drain               Makes the node give up its leaderships.
 //	propose [count=1] [kib=0 | split]
 //	    Only a split affects other keys than its own.
@@ -115,6 +116,8 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		status := s.group.readStatus.Load()
 		s.output = append(s.output, fmt.Sprintf("read-index=%d sample=%d commit=%d",
 			status.readIndex.Load(), status.sample.Load(), status.commitIndex.Load()))
+	case "close-machine":
+		s.group.recovery.closeMachine()
 	case "drain":
 		s.group.host.Drain()
 	case "propose":

@@ -13,17 +13,24 @@ func TestUnstartedChildOfCopyIsSourceOfGrandchild(t *testing.T) {
 		write := s.waitForPut(failoverTimeout, key, lostNodes...)
 		s.Scheduler.RunFor(2 * time.Second)
 		mirror.Kill()
+		// The parent gets two rounds of replies from all voters, and the child only the reply of the leader. The leader
+		// answers the first round before the splits.
+		leader, followers := s.getRoles(s.cell.ID)
+		s.blockLinks([]*Node{mirror}, excludeNodes(followers, mirror))
+		startOnCopy(mirror)
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(mirror)
 		s.splitAt(formatKey(s.cell, "y"), lostNodes...)
 		s.splitAt(key, lostNodes...)
-		// The parent gets the replies of all voters, and the child only that of the leader.
-		leader, followers := s.getRoles(s.cell.ID)
+		s.Network.Heal()
 		s.blockLinks([]*Node{mirror}, []*Node{leader})
-		startOnCopy(mirror)
 		s.Scheduler.RunFor(4 * time.Second)
 		s.Network.Heal()
 		s.blockLinks([]*Node{mirror}, excludeNodes(followers, mirror))
 		splitCount := s.countLogLines("split a cell")
 		s.WaitUntil(failoverTimeout, "the mirror has split", func() bool { return s.countLogLines("split a cell") > splitCount })
+		child := mirror.GetGroup(s.FindCell([]byte(formatKey(s.cell, "y"))).ID)
+		s.require(child == nil || !child.IsAdmitted(), "the child is admitted on the mirror")
 		cutPower(lostNodes)
 		request := newPrefixRecovery("r02")
 		request.AllowEmpty = true
