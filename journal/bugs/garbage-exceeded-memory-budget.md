@@ -6,7 +6,7 @@
 heap, every 250 ms. An idle node had up to 2,000%, which a burst then multiplied with a much larger live heap.
 
 **Fix.** The percentage is at most what gives half of the budget at a live heap of 64 MiB or more, but the budget does not lower it below 25%. With the default budget on a
-machine of 4 GiB or more, it is unchanged for a live heap of 16 MiB or more. A soft memory limit was not tried: the runtime would collect continuously once the live heap passed it.
+machine of 4 GiB or more, it is unchanged for a live heap of 16 MiB or more. A [soft memory limit](../memory-accounts.md) bounds the whole process.
 
 Peak resident MiB of the largest of three nodes, from one rehearsal each on a shared machine. A node has 50 to 70 MiB before the burst, and more in the last row.
 

@@ -7,7 +7,7 @@
 **Cause.** A scan read its pages and then waited in `ChargePage`, where no account counted them. Feeds, etcd watches, `Observe` and `WatchCuts` waited with
 their responses in the same way.
 
-**Fix.** A stream that starts to wait reserves its rows in an `InputBudget`, and a scan keeps that reservation until it ends. A new scan or native feed is
+**Fix.** A stream that starts to wait reserves its rows in a `flow.Account`, and a scan keeps that reservation until it ends. A new scan or native feed is
 refused before it reads while the share is full. The error is that of unread streams, which the Go client retries while its other streams advance. The same load
 now takes 247 MiB.
 
