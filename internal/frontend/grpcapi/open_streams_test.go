@@ -36,6 +36,6 @@ func TestEstablishedStreamsAreBounded(t *testing.T) {
 		t.Fatalf("the error of stream %d is %v, expected UNAVAILABLE", permittedCount+1, err)
 	}
 	cancel()
-	waitForEmptyAccount(t, func() int64 { return int64(f.memory.OpenStreams.GetHeldBytes() - otherBytes) })
+	waitForEmptyAccount(t, func() int64 { return f.memory.OpenStreams.GetHeldBytes() - otherBytes })
 	checkSuccess(t, openStream(t.Context()))
 }
