@@ -62,6 +62,9 @@ The last row exceeds its limit, and served 4,469 puts/s instead of 5,536.
 With one starved node, puts varied from 2,706 to 14,480 a second, and some runs had an outage of over 4 s. The accounts were suspected first, but none was near its limit in the slowest run.
 In four further alternating pairs, the code without them had three such outages, and the code with them had none. The cause is unknown.
 
+A follower with a budget of 512 MiB that caught up on 4,000 small entries, each of which rewrites a value of 1 MiB, peaked at 1,261 MiB. Its process limit was 853 MiB, and 0.5 had peaked at 1,852 MiB.
+That excess was not profiled.
+
 The cgroup cases ran with files in a chroot, not under a real limit. With `memory.high` or a lowered `memory.max` of 256 MiB, puts were refused at 262 and 267 MiB resident, where 0.5 grew to 1,009 and 771 MiB.
 
 The main job is no slower. In eight alternating pairs of `make bench RATE=150000 WARMUP=2 DURATION=10` on four CPUs, the servers used a mean of 27.1 s of CPU time before (23.7 to 28.6), and 27.2 s after (25.0 to 29.0).
