@@ -37,6 +37,4 @@ The test now permits twice and three times the missed writes. [Performance](../d
 
 ## Voting before the history has arrived
 
-Not built. A new replica still copies all retained history before it votes. Copying the live state first would shorten only the replacement of a dead voter: a move could not
-remove its source any earlier. It needs a stored mark on incomplete histories, which splits inherit. Reads must report that as unavailable, because the gateway treats `EXPIRED` as final,
-and `history` omits what seems collected. Removal, `safe-to-stop`, the choice of a source for a copy and `recover` must all discount such a replica, and the last must settle history that no survivor has.
+[Deferred history](deferred-history.md) has that design.

@@ -83,7 +83,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.MayShrinkRetention, "shrink-retention", false,
 		"while this disk is low, delete history of the whole cluster early, down to a default window of 5 minutes")
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
-	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for moves and mirrors (default 32MiB)")
+	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for moves, mirrors and older history (default 50MiB a core and at least 100MiB; 32MiB for mirrors and between regions)")
 	flags.Var((*byteSize)(&settings.FlushBytes), "flush-size", "writes of a cell per history file, for benchmarks (default 16MiB)")
 	flags.Var((*byteSize)(&settings.SplitBytes), "split-size",
 		"split a cell whose rows take more memory than this (default 512MiB)")

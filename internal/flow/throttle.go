@@ -22,6 +22,8 @@ type ThrottleConfig struct {
 	FloorBytesPerSecond int
 	// MoveFloorBytesPerSecond replaces FloorBytesPerSecond for Throttle.Moves if it is higher.
 	MoveFloorBytesPerSecond int
+	// BusyMoveFloorBytesPerSecond does so too, unless the network is congested. A busy node is the one that moves relieve.
+	BusyMoveFloorBytesPerSecond int
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
 	// PostAfter runs task after delay, and never inline.
@@ -68,7 +70,10 @@ func NewThrottle(config ThrottleConfig) *Throttle {
 		refilledAt: now - maxBurst,
 	}
 	t.WorkQueue = &WorkQueue{throttle: t}
-	t.Moves = &WorkQueue{throttle: t, minBytesPerSecond: float64(config.MoveFloorBytesPerSecond)}
+	t.Moves = &WorkQueue{
+		throttle: t, minBytesPerSecond: float64(config.MoveFloorBytesPerSecond),
+		minBusyBytesPerSecond: float64(config.BusyMoveFloorBytesPerSecond),
+	}
 	return t
 }
 

@@ -7,6 +7,8 @@ type WorkQueue struct {
 	throttle *Throttle
 	// minBytesPerSecond applies while the rate of throttle is lower.
 	minBytesPerSecond float64
+	// minBusyBytesPerSecond does so too, but only while the latency of requests is the cause, and not the network.
+	minBusyBytesPerSecond float64
 	// balanceBytes is the allowance at throttle.refilledAt. Work starts unless it is negative, and may leave a deficit.
 	balanceBytes float64
 	// While waiting is not empty, a call of startDueWork is posted.
@@ -21,7 +23,11 @@ type waitingWork struct {
 
 // getRate requires the mutex.
 func (q *WorkQueue) getRate() float64 {
-	return max(q.throttle.rate.bytesPerSecond, q.minBytesPerSecond)
+	rate := max(q.throttle.rate.bytesPerSecond, q.minBytesPerSecond)
+	if q.throttle.rate.isLimitedByRequests {
+		return max(rate, q.minBusyBytesPerSecond)
+	}
+	return rate
 }
 
 // refillBalance requires the mutex.

@@ -82,6 +82,7 @@ func collectReplicas(metrics sink, running *Running, health *node.Health) {
 	addGauge(metrics, "serving_replicas", "Replicas that are admitted and loaded.", health.ServingCount)
 	addGauge(metrics, "leaders", "Groups that this node leads.", health.LeaderCount)
 	addGauge(metrics, "leaderless_replicas", "Replicas on this node that know no live leader.", health.LeaderlessCount)
+	addGauge(metrics, "incomplete_history_replicas", "Replicas that have not yet copied their older history.", health.IncompleteHistoryCount)
 	addGauge(metrics, "under_replicated_groups", "Groups that this node leads in which a voter is down or lost.", health.UnderReplicatedCount)
 	addCounter(metrics, "balancer_moves_total", "Moves of replicas and leaders that this node has requested.", uint64(running.Balancer.GetMoveCount()))
 	addCounter(metrics, "move_copied_bytes_total", "Bytes that moves of replicas have copied to this node.",

@@ -20,7 +20,9 @@ type Health struct {
 	// LeaderlessCount counts the replicas that know no live leader, and UnderReplicatedCount
 	// the groups that this node leads in which a voter is down, is lost or does not catch up.
 	LeaderlessCount, UnderReplicatedCount int
-	IsRefusingGrowth                      bool
+	// IncompleteHistoryCount counts the replicas that await older history.
+	IncompleteHistoryCount int
+	IsRefusingGrowth       bool
 	// WithoutQuorumCount counts the leaderless replicas that reach no majority of their voters.
 	WithoutQuorumCount int
 	// These are false unless the node has a root replica.
@@ -38,11 +40,12 @@ type Health struct {
 // GetHealth returns the current state. It does not wait for an event loop.
 func (n *Node) GetHealth() Health {
 	result := Health{
-		IsRefusingGrowth: n.checkGrowth() != nil,
-		ClockOffset:      n.getClockOffset(),
-		LogBytes:         n.log.GetSizeBytes(),
-		LatestCut:        n.rootService.GetLatestCut(),
-		LogLatency:       n.log.GetLatency(),
+		IsRefusingGrowth:       n.checkGrowth() != nil,
+		IncompleteHistoryCount: len(n.listIncompleteCells()),
+		ClockOffset:            n.getClockOffset(),
+		LogBytes:               n.log.GetSizeBytes(),
+		LatestCut:              n.rootService.GetLatestCut(),
+		LogLatency:             n.log.GetLatency(),
 	}
 	if now, isValid := n.clock.GetClusterTime(); isValid {
 		result.ClusterTime = now

@@ -147,7 +147,7 @@ func (d *keptData) listPaths() (paths []string, _ error) {
 			return nil, err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			if group, isValid := parseStoreName(name); !isValid || group == directory.RootGroupID {
+			if group, isValid := parseStoreName(name); !isValid || group == directory.RootGroupID || multiraft.IsBackfillName(name) {
 				continue
 			}
 			path := filepath.Join(parent, name)

@@ -46,6 +46,8 @@ const (
 	backgroundFloorPerCore = 512 << 10
 	// Replica moves get moveFloorBytesPerSecond on any node. They only transfer files, whereas a scan decodes each row.
 	moveFloorBytesPerSecond = 2 << 20
+	// They get busyMoveFloorPerCore for each core while the network has room.
+	busyMoveFloorPerCore = 8 << 20
 	// From minApplyWorkerCoreCount cores, a worker shares the backlog of each consensus loop.
 	minApplyWorkerCoreCount = 3
 	// stallTimeout is how long a WAL write may take before the node gives up its
@@ -256,10 +258,11 @@ func (n *Node) recoverState() error {
 		n.Memory.SetLimits(0, config.Budgets.MemoryBytes)
 	}
 	n.Background = flow.NewThrottle(flow.ThrottleConfig{
-		FloorBytesPerSecond:     max(config.CoreCount, 1) * backgroundFloorPerCore,
-		MoveFloorBytesPerSecond: moveFloorBytesPerSecond,
-		GetElapsed:              n.clock.GetElapsed,
-		PostAfter:               config.Executors.NewExecutor("throttle", 1).PostAfter,
+		FloorBytesPerSecond:         max(config.CoreCount, 1) * backgroundFloorPerCore,
+		MoveFloorBytesPerSecond:     moveFloorBytesPerSecond,
+		BusyMoveFloorBytesPerSecond: max(config.CoreCount, 1) * busyMoveFloorPerCore,
+		GetElapsed:                  n.clock.GetElapsed,
+		PostAfter:                   config.Executors.NewExecutor("throttle", 1).PostAfter,
 	})
 	n.controlLoop = config.Executors.NewExecutor("control", 1)
 	n.endpoint = peer.NewEndpoint(peer.Config{
@@ -315,8 +318,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Background: n.Background,
 		GetOptions: getGroupOptions,
 		FS:         disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
-		LoopCount: len(n.Loops.Consensus),
-		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
+		LoopCount: len(n.Loops.Consensus), CoreCount: config.CoreCount,
+		Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		Accounts:             n.Memory,
 		Memory:               n.Replicas.GetArena(),
@@ -324,6 +327,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		IsSplitEntry:         cell.IsSplitEntry,
 		CopyPlanner:          history.CopyPlanner{SkipsCompression: config.UsesTLS},
 		AcquireAncestorFiles: n.acquireAncestorFiles,
+		CheckHistorySpace:    n.checkHistorySpace,
 		WasRestored:          disk.identity.WasRestored,
 		RecordSource:         n.recordSource,
 		MustKeepKeys:         n.mustKeepKeys,

@@ -29,6 +29,8 @@ var warningChecks = []struct {
 	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
 	{health.KindDamagedFiles, (*Node).describeDamagedFiles},
 	{health.KindFailingFlushes, (*Node).describeFailingFlushes},
+	{health.KindIncompleteHistory, (*Node).describeIncompleteHistory},
+	{health.KindLostHistory, (*Node).describeLostHistory},
 	{health.KindTxnInDoubt, (*Node).describeTxnsInDoubt},
 	{health.KindUnconfirmedRoot, (*Node).describeUnconfirmedRoot},
 }

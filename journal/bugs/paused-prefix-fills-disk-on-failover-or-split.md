@@ -23,10 +23,9 @@ A paused node that loses that exemption stays paused, and stops the puts until t
 `TestFollowerThatPausedForDiskShareResumes` required the bug: on a disk without other data, it demanded more history than fits and then a failover, which left 0.9 of 16 MiB.
 Its follower now has the same free space on a nearly full disk.
 
-## Open: a node that is nearly full or down
+## A node that is nearly full or down
 
-If the history exceeds the space of a voter, one of three things must give: the puts of the prefix, the majority of its cell after one failure, or the space of the
-neighbours. For a nearly full node it is the last, because a full disk must not stop a cell with a healthy majority. A node that is down reports no share,
-so only the other disks bound what it copies on its return.
+Release 0.5 left this open. If the history exceeds the space of a voter, it gave up the space of the neighbours, to keep both the puts of the prefix and the
+majority of its cell. A fourth choice keeps all three: the voter copies only the current state, which the quota bounds, and [defers the rest](../deferred-history.md) until that fits its share.
 
-`TestKnownBugPausedFollowerExceedsDiskShareAfterFailover` shows the first.
+`TestPausedFollowerKeepsDiskShareAfterFailover` and `TestReturningFollowerKeepsDiskShare` test it.

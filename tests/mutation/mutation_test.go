@@ -53,6 +53,7 @@ var safetyChecks = []struct {
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
 	{"invariant: no disk space or memory leaks", regexp.MustCompile(`node \S+ leaks, `)},
+	{"invariant: history keeps two copies", regexp.MustCompile(`replicas with the whole history`)},
 	{"invariant: a merge keeps the regions of a rule", regexp.MustCompile(`whose keys need replicas in \d+ regions`)},
 	{"scenario: the start of a revert separates writes", regexp.MustCompile(`is on the wrong side of the write`)},
 	{"scenario: a source keeps the etcd writes of its log", regexp.MustCompile(`the source has not kept the etcd put`)},

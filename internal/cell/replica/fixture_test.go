@@ -79,6 +79,7 @@ func (f *fixture) IsLeader() bool                  { return f.isLeader }
 func (f *fixture) IsMirror() bool                  { return false }
 func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
+func (f *fixture) TransferToFullerHistory()        {}
 func (f *fixture) SetUnreadable(bool)              {}
 func (f *fixture) RequestFlushAfterCommit()        { f.RequestFlush() }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }

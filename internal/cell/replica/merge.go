@@ -113,6 +113,8 @@ func (r *replica) findMergeObstacle(merge *directory.Merge) string {
 		return "is splitting"
 	case r.id == merge.Right && r.group.IsLeader() && r.hasUnrecordedBoundary():
 		return "has a requested split that the root has not recorded"
+	case r.id == merge.Right && r.group.IsLeader() && r.history.GetGap().IsOpen():
+		return "has a leader that is still copying older history"
 	case r.id == merge.Left && r.manager.IsRefusingGrowth():
 		return "has a replica on a node without space"
 	case merge.IsAutomatic && (!r.isCool() || !r.isSmall()):

@@ -19,10 +19,11 @@ func (r *registry) findHistoryReplica(id directory.GroupID) (*replica, *cutlinev
 	return r.findReplica(id)
 }
 
-// CanReadHistory reports whether a local replica of the cell with id accepts ReadPage and ReadChanges.
-func (m *Manager) CanReadHistory(id directory.GroupID) bool {
+// CanReadHistory reports whether a local replica of the cell with id accepts ReadPage and ReadChanges, and awaits no
+// copy of position.
+func (m *Manager) CanReadHistory(id directory.GroupID, position int64) bool {
 	found := m.registry.Load().byID[id]
-	return found != nil && found.servesAppliedState()
+	return found != nil && found.servesAppliedState() && !found.history.GetGap().Includes(position)
 }
 
 // servesAppliedState reports whether r answers the reads that need only its position. It is safe for concurrent use.

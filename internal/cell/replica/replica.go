@@ -34,6 +34,7 @@ type raftGroup interface {
 	HasProposedAllUncommitted() bool
 	ReportCorruption(err error)
 	SetUnreadable(isUnreadable bool)
+	TransferToFullerHistory()
 	GetMembership() directory.Membership
 	GetReplicaID() directory.ReplicaID
 	GetLaggingVoters() []directory.ReplicaID
@@ -406,6 +407,9 @@ func (r *replica) Close() {
 	r.resumeChangeReads(math.MaxInt64)
 	r.closeSplits()
 	r.history.Close()
+	if gapTask := r.maintenance.gapTask; gapTask != nil {
+		r.config.MergeWorkers.Post(gapTask) // It fails, and releases its files.
+	}
 	r.cellMutex.Lock()
 	r.cell.Release()
 	r.cellMutex.Unlock()

@@ -117,6 +117,9 @@ func (r *replica) startRestoreSearch(batch *restoreBatch) {
 			if r.isClosed.Load() {
 				return
 			}
+			if errors.Is(err, history.ErrIncomplete) {
+				r.group.TransferToFullerHistory()
+			}
 			if err != nil {
 				r.failRestoreBatch(batch, newUnavailableError("search the history of cell %d: %v", r.id, err))
 			}

@@ -26,6 +26,8 @@ type maintenanceSchedule struct {
 	isRunning       bool
 	// ioErrorCount counts the consecutive runs that have failed with EIO.
 	ioErrorCount int
+	// gapTask, if set, precedes the next run (history_gap.go).
+	gapTask func()
 }
 
 // GetRetention returns the last argument of SetRetention, or one that retains everything.
@@ -33,14 +35,19 @@ func (m *Manager) GetRetention() *cut.Retention { return m.retention.Load() }
 
 // startMaintenance merges, collects and verifies history files on a worker, if that is due.
 func (r *replica) startMaintenance(now time.Duration) {
-	if r.maintenance.isRunning || now < r.maintenance.dueAt {
+	if r.maintenance.isRunning || now < r.maintenance.dueAt && r.maintenance.gapTask == nil {
 		return
 	}
 	r.scheduleMaintenance(now)
 	r.maintenance.isRunning = true
 	r.history.SetLiveBytes(r.cell.GetTableBytes())
 	isVerifyDue := now >= r.maintenance.verifyAt
+	gapTask := r.maintenance.gapTask
+	r.maintenance.gapTask = nil
 	r.config.MergeWorkers.Post(func() {
+		if gapTask != nil {
+			gapTask()
+		}
 		retention := r.manager.GetRetention()
 		var verifiedBytes int64
 		err := r.history.Maintain(retention)

@@ -44,7 +44,7 @@ func (r *Reader) PrefetchSnapshotKeys() {
 func (m *Manager) FindSnapshotRow(
 	request *PageRequest, buffer *SnapshotRowBuffer,
 ) (row *cutlinev1.Row, isAnswered bool) {
-	if !m.CanReadHistory(request.Cell) {
+	if !m.CanReadHistory(request.Cell, request.Position) {
 		return nil, false
 	}
 	target, refusal := m.registry.Load().findHistoryReplica(request.Cell)

@@ -35,6 +35,8 @@ type heartbeatReply struct {
 	isCongested bool
 	// lacksQuorum is the result of election.isJoiningWithoutQuorum. It is encoded only if it is set, which earlier releases reject.
 	lacksQuorum bool
+	// gap is encoded only if it is open, which needs directory.FeatureLevelDeferredHistory.
+	gap HistoryGap
 }
 
 // checkpointOffer replaces the MsgSnap of the library. The leader of term has dropped its log through entry.
@@ -118,6 +120,9 @@ func (m heartbeat) appendTo(buffer []byte) []byte {
 func (m heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = appendUints(buffer, m.term, uint64(m.generation))
 	buffer = codec.AppendBool(codec.AppendBool(buffer, m.isReadyToLead), m.isCongested)
+	if m.gap.IsOpen {
+		return codec.AppendInt(codec.AppendBool(buffer, m.lacksQuorum), m.gap.CompleteThrough)
+	}
 	if m.lacksQuorum {
 		return codec.AppendBool(buffer, true)
 	}
@@ -209,6 +214,7 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		return heartbeatReply{
 			term: readTerm(reader), generation: uint32(reader.ReadUint()),
 			isReadyToLead: reader.ReadBool(), isCongested: reader.ReadBool(), lacksQuorum: reader.HasMore() && reader.ReadBool(),
+			gap: readHistoryGap(reader),
 		}
 	case kindCheckpointOffer:
 		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}
@@ -239,6 +245,13 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		reader.Fail()
 		return nil
 	}
+}
+
+func readHistoryGap(reader *codec.Reader) HistoryGap {
+	if !reader.HasMore() {
+		return HistoryGap{}
+	}
+	return HistoryGap{IsOpen: true, CompleteThrough: reader.ReadInt()}
 }
 
 // readTerm rejects term 0, with which the library would take a message for a local one, and skip its term checks.

@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/consensus/transfer"
@@ -15,6 +18,7 @@ func newTransferService(host *Host) *transfer.Service {
 		Endpoint:           host.config.Endpoint,
 		Clock:              host.config.Clock,
 		Workers:            host.config.Workers,
+		CoreCount:          host.config.CoreCount,
 		Background:         host.config.Background,
 		MoveBytesPerSecond: host.config.MoveBytesPerSecond,
 		Planner:            host.config.CopyPlanner,
@@ -41,6 +45,33 @@ func (r *recovery) selectLocalFiles(request *transfer.Request) {
 	case r.mayHaveAncestor():
 		request.Local = config.AcquireAncestorFiles(g.id)
 		request.IsLocalAncestor = true
+	}
+}
+
+// errHistorySpace ends a copy whose older history has failed Config.CheckHistorySpace.
+var errHistorySpace = errors.New("the older history must wait")
+
+// selectScope lets the copy of a cell defer older history. A new mirror and a move into another region do so only if that
+// does not fit. No write waits for either, and each would be the source of a recovery if the region of the voters were lost.
+func (r *recovery) selectScope(request *transfer.Request) {
+	g, config := r.group, &r.group.host.config
+	if config.CheckHistorySpace == nil || config.Endpoint.GetFeatureLevel() < directory.FeatureLevelDeferredHistory || g.id == directory.RootGroupID {
+		return
+	}
+	known := g.changes.getNewestMembership()
+	isNewMirror := request.Local == nil && known.IsMirrorNode(g.replicaID.GetNode())
+	// A move of several voters counts as a repair while one of the old ones is down, but needs two whole copies in any case.
+	isMove := request.Class == transfer.ClassMove || known.IsChanging() && len(known.ListJoining()) > 1 && !known.IsRecoveryGrowth()
+	isRemoteMove := isMove && !slices.ContainsFunc(directory.ListNodes(known.Voters), config.Endpoint.IsRegional)
+	if !isNewMirror && !isRemoteMove || r.lacksHistorySpace {
+		request.Scope = checkpoint.ScopeCurrent
+		return
+	}
+	request.CheckSpace = func(writtenBytes, remainingBytes int64) error {
+		if err := config.CheckHistorySpace(g.id, writtenBytes, remainingBytes); err != nil {
+			return fmt.Errorf("%w: %w", errHistorySpace, err)
+		}
+		return nil
 	}
 }
 

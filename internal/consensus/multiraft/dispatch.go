@@ -23,6 +23,7 @@ func (g *Group) handleTick(now time.Duration) {
 	}
 	g.releaseAcknowledgement()
 	g.recovery.handleTick(now)
+	g.backfill.handleTick(now)
 	g.admission.handleTick(now)
 	if g.IsLeader() {
 		g.sendWithheldCommits()

@@ -92,6 +92,7 @@ type Group struct {
 	logMarks
 
 	appendPause    appendPause
+	backfill       backfill
 	changes        membershipChanges
 	election       election
 	fence          fence
@@ -128,6 +129,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.storedEpoch = image.findNewestEpoch()
 	g.admission.group = g
 	g.admission.isSuspect = g.host.mayHaveLostState(id, image.id, image.storeNumber)
+	g.backfill.group = g
 	g.changes.group = g
 	g.election.group = g
 	g.fence.group = g

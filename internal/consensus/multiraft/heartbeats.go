@@ -141,6 +141,7 @@ func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isRe
 		term:          term,
 		generation:    g.membership.Load().Generation,
 		isReadyToLead: isReadyToLead,
+		gap:           g.getHistoryGap(),
 		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
 		lacksQuorum:   g.election.isJoiningWithoutQuorum(),
 	})

@@ -37,6 +37,8 @@ type Config struct {
 	Clock     clock.Clock
 	// LoopCount is the number of consensus loops of Endpoint, at most 64.
 	LoopCount int
+	// CoreCount scales the bandwidth of copies.
+	CoreCount int
 	// Workers load, copy and delete checkpoints.
 	Workers executor.Executor
 	Random  *rand.Rand
@@ -51,6 +53,9 @@ type Config struct {
 	// AcquireAncestorFiles returns the checkpoint of a local replica from before the split that has led to child, or
 	// nil. It is set if CopyPlanner is.
 	AcquireAncestorFiles func(child directory.GroupID) *checkpoint.Version
+	// CheckHistorySpace, if set, returns an error unless the older history of the replica of group may take remainingBytes
+	// beyond the writtenBytes that have arrived. It runs on a worker. Only then does a copy defer history (backfill.go).
+	CheckHistorySpace func(group directory.GroupID, writtenBytes, remainingBytes int64) error
 	// ApplyWorkers, if set, share the apply of a loop that has at least ParallelApplyBytes of committed
 	// entries in one turn; 0 selects the default.
 	ApplyWorkers       executor.Executor
@@ -243,7 +248,7 @@ func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 	}
 	names, err := fileSystem.List(h.config.Directory)
 	for _, name := range names {
-		if usedStores[name] || h.adoptPartialCopy(name) {
+		if usedStores[name] || h.adoptPartialCopy(name) || h.adoptPartialBackfill(name) {
 			continue
 		}
 		// A file with a damaged inode cannot be unlinked. Nothing reads it, so it only costs space.

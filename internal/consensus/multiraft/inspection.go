@@ -17,6 +17,8 @@ type LeaderStatus struct {
 	CaughtUp []directory.ReplicaID `json:"caught_up"`
 	// LaggingVoters is the result of Group.GetLaggingVoters.
 	LaggingVoters []directory.ReplicaID `json:"lagging_voters,omitempty"`
+	// LackingHistory holds the replicas that have not yet copied their older history.
+	LackingHistory []directory.ReplicaID `json:"lacking_history,omitempty"`
 	// CheckpointBytes is the size of the files that a new replica copies.
 	CheckpointBytes int64 `json:"checkpoint_bytes"`
 }
@@ -62,6 +64,9 @@ func (l *loop) inspectLeaders() (statuses []LeaderStatus) {
 		for _, member := range status.Membership.ListReplicas() {
 			if member == g.replicaID || g.leadership.isCaughtUp(member, now) {
 				status.CaughtUp = append(status.CaughtUp, member)
+			}
+			if g.leadership.getHistoryGap(member).IsOpen {
+				status.LackingHistory = append(status.LackingHistory, member)
 			}
 		}
 		statuses = append(statuses, status)
@@ -111,6 +116,8 @@ type ReplicaStatus struct {
 	IsFenced bool `json:"is_fenced,omitempty"`
 	// HasUnappliedSplit is set for a loaded replica whose apply is paused before a committed split.
 	HasUnappliedSplit bool `json:"has_unapplied_split,omitempty"`
+	// LacksHistory is set while the replica has not copied its older history.
+	LacksHistory bool `json:"lacks_history,omitempty"`
 }
 
 // InspectReplicas calls done, on a loop, with all replicas of this node.
@@ -129,6 +136,7 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
 			NeedsAllVoters: g.admission.needsFloors(), IsCopiedWithinEpoch: g.admission.appliesCopyRule(),
 			NewestEpoch: g.fence.newestEpoch, IsFenced: g.fence.isFenced(), HasUnappliedSplit: g.machine != nil && g.hasUnappliedSplit(),
+			LacksHistory: g.getHistoryGap().IsOpen,
 		})
 		if status := statuses[len(statuses)-1]; status.HasUnappliedSplit && !status.HasLeader {
 			// A recovery waits for the keys that the replica has after that split.

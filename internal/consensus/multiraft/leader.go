@@ -28,7 +28,9 @@ const (
 type leadership struct {
 	group *Group
 
-	readiness         map[directory.ReplicaID]readiness
+	readiness map[directory.ReplicaID]readiness
+	// firstReplyAt is when readiness got its first entry.
+	firstReplyAt      time.Duration
 	isTransferStarted bool
 	lastHeartbeat     heartbeatState
 	// earlierCommits holds the commit index at each of the last heartbeats, the newest first.
@@ -48,6 +50,7 @@ type readiness struct {
 	isCongested  bool
 	// connectedAt is the time of the last reply without heartbeatReply.lacksQuorum.
 	connectedAt time.Duration
+	gap         HistoryGap
 }
 
 // handleTick runs on the leader.
@@ -177,6 +180,7 @@ func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbe
 	}
 	if l.readiness == nil {
 		l.readiness = make(map[directory.ReplicaID]readiness)
+		l.firstReplyAt = now
 	}
 	interval := l.readiness[follower]
 	if now >= interval.until {
@@ -195,6 +199,7 @@ func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbe
 	}
 	interval.generation = reply.generation
 	interval.isCongested = reply.isCongested
+	interval.gap = reply.gap
 	l.readiness[follower] = interval
 }
 

@@ -117,6 +117,9 @@ func (c *membershipChanges) beginChange(current directory.Membership, voters, le
 		return
 	}
 	next := current.BeginChange(voters, learners)
+	if !next.IsChanging() && !c.keepsHistoryCopies(current, next, c.group.loop.getNow()) {
+		return
+	}
 	if !next.IsChanging() || !slices.ContainsFunc(next.ListJoining(), c.isIneligible) {
 		c.proposeMembership(next)
 	}
@@ -196,7 +199,7 @@ func (c *membershipChanges) awaitJoining(current directory.Membership, now time.
 		g.logger.Warn("cancelling a membership change, because a new replica did not catch up",
 			"joining", fmt.Sprint(current.ListJoining()))
 		c.proposeMembership(current.CancelChange())
-	} else if isReady && next.HasQuorum(g.isLive) {
+	} else if isReady && next.HasQuorum(g.isLive) && c.keepsHistoryCopies(current, next, now) {
 		c.proposeMembership(next)
 	}
 }

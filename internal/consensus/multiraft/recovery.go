@@ -58,6 +58,8 @@ type recovery struct {
 	failureCount  int
 	// needsWholeCopy is set once a copy that built on local files could not use them, as after their corruption.
 	needsWholeCopy bool
+	// lacksHistorySpace is set once a copy has failed with errHistorySpace.
+	lacksHistorySpace bool
 }
 
 func newRecovery(g *Group) recovery {
@@ -131,6 +133,7 @@ func (r *recovery) closeMachine() {
 	r.store.Close()
 	g.splits.handleMachineClose(r.store)
 	g.truncation.handleMachineClose()
+	g.backfill.discardCopy()
 	r.store = nil
 	// The next checkpoint must reach the entries that are still in memory.
 	if compacted := g.getCompactedEntry(); compacted.index > g.base.Index {
@@ -237,6 +240,7 @@ func (r *recovery) fetchCopy() {
 		request.Minimum.Index = max(request.Minimum.Index, g.admission.voteFloor.index)
 	}
 	r.selectLocalFiles(&request)
+	r.selectScope(&request)
 	_, isLoadDeferred := g.machine.(Splitter)
 	hasLocalFiles := request.Local != nil
 	r.runningCopy = g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
@@ -442,6 +446,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
 	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles)
+	r.lacksHistorySpace = r.lacksHistorySpace || errors.Is(err, errHistorySpace)
 	g.lacksSpace.Store(errors.Is(err, checkpoint.ErrInsufficientSpace))
 	if g.LacksSpace() {
 		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
@@ -524,10 +529,17 @@ func (image *replicaImage) advanceBase(base checkpoint.Metadata, isLogKept bool)
 }
 
 func (r *recovery) removeStore(storeNumber uint64) {
-	g := r.group
+	r.group.removeDirectory(r.group.host.getStorePath(r.group.id, storeNumber), nil)
+}
+
+// removeDirectory deletes the closed checkpoint at path on a worker. done, unless it is nil, then runs on the loop.
+func (g *Group) removeDirectory(path string, done func()) {
 	g.host.config.Workers.Post(func() {
-		if err := checkpoint.Remove(g.host.config.FS, g.host.getStorePath(g.id, storeNumber)); err != nil {
+		if err := checkpoint.Remove(g.host.config.FS, path); err != nil {
 			g.logger.Warn("could not remove an obsolete checkpoint until the next start", "error", err)
+		}
+		if done != nil {
+			g.loop.executor.Post(done)
 		}
 	})
 }

@@ -138,6 +138,7 @@ func (r *removal) deleteReplica() {
 	g.addPendingWrite(nil, nil)
 	g.recovery.removeStore(g.storeNumber)
 	g.recovery.removePartialCopy()
+	g.backfill.discardCopy()
 }
 
 // mayDropBacklog reports whether the removed replica may be deleted with unapplied entries, because its checkpoints fail.

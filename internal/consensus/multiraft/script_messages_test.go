@@ -206,7 +206,8 @@ func formatScriptMessage(m *message) string {
 		return fmt.Sprintf("logExchange last=%d/%d commit=%d entries=%d",
 			control.last.term, control.last.index, control.commitIndex, len(control.entries))
 	case heartbeatReply:
-		return strings.Replace(fmt.Sprintf("heartbeatReply%+v", control), " lacksQuorum:false", "", 1)
+		defaults := strings.NewReplacer(" lacksQuorum:false", "", fmt.Sprintf(" gap:%+v", HistoryGap{}), "")
+		return defaults.Replace(fmt.Sprintf("heartbeatReply%+v", control))
 	case admissionQuery:
 		return fmt.Sprintf("admissionQuery{startID:%s}", formatQueryID(control.startID))
 	default:

@@ -32,11 +32,13 @@ const (
 // checkpointCall is a request from the receiver of a copy to its source.
 type checkpointCall struct {
 	operation uint64
-	// group and minimum are those of the Request. isMove is set while the copy has ClassMove.
+	// group and minimum are those of the Request. isMove is set while the copy is background work.
 	group   directory.GroupID
 	minimum Minimum
 	isMove  bool
-	leaseID uint64
+	// isHistory marks ClassHistory. It is encoded only if it is set, which needs directory.FeatureLevelDeferredHistory.
+	isHistory bool
+	leaseID   uint64
 	// fileNumber, offset and size select a chunk.
 	fileNumber, offset, size uint64
 }
@@ -49,7 +51,11 @@ func (call checkpointCall) encodePayload() (payload []byte) {
 	for _, field := range fields {
 		payload = codec.AppendUint(payload, field)
 	}
-	return codec.AppendBool(payload, call.isMove)
+	payload = codec.AppendBool(payload, call.isMove)
+	if call.isHistory {
+		return codec.AppendBool(payload, true)
+	}
+	return payload
 }
 
 func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
@@ -63,6 +69,7 @@ func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
 		offset:     reader.ReadUint(),
 		size:       reader.ReadUint(),
 		isMove:     reader.ReadBool(),
+		isHistory:  reader.HasMore() && reader.ReadBool(),
 	}
 	if call.operation > operationReadManifest || call.size > maxChunkBytes {
 		reader.Fail()

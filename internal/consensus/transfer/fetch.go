@@ -54,12 +54,17 @@ type Request struct {
 	IsResumed bool
 	// Interrupted, if set, is the last copy to Path, which has ended with ErrInterrupted. Its files are not read again.
 	Interrupted *Copy
-	// Local, if set, is a checkpoint that the copy builds on, and releases. It must precede that of Source in one log
+	// Local, if set, is a checkpoint that the copy builds on, and releases. It must be from the log of Source
 	// if both are in the same epoch. IsLocalAncestor means that it belongs to a group from which Group was split off.
 	Local           *checkpoint.Version
 	IsLocalAncestor bool
+	Scope           checkpoint.CopyScope
+	// CheckSpace, if set, runs on a worker before each batch of chunks. An error ends the copy.
+	CheckSpace func(writtenBytes, remainingBytes int64) error
 	// Class is the initial class of the copy.
 	Class Class
+	// IsAwaited marks a copy of ClassHistory for which a move waits. It takes a slot of ClassMove, and yields to no other copy.
+	IsAwaited bool
 	// Rebuild, if set, runs on a worker for each file that is corrupt on Source.
 	Rebuild checkpoint.RebuildFunc
 	// IsCancelled is called on any goroutine, at least before each response is handled.
@@ -152,6 +157,9 @@ type fetch struct {
 // of request.Class are in use.
 func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, error)) *Copy {
 	fetchCount := &s.fetchCounts[request.Class]
+	if request.IsAwaited {
+		fetchCount = &s.fetchCounts[ClassMove]
+	}
 	if fetchCount.Add(1) > maxFetchCount {
 		fetchCount.Add(-1)
 		if request.Local != nil {
@@ -200,7 +208,7 @@ func (f *fetch) renewLease() {
 	}
 	config := &f.service.config
 	config.Workers.PostAfter(leaseRenewalInterval, f.renewLease)
-	if resumeBatch := f.resumeBatch.Load(); resumeBatch != nil && (f.getClass() != ClassMove || f.IsCancelled()) {
+	if resumeBatch := f.resumeBatch.Load(); resumeBatch != nil && (!f.getClass().isBackground() || f.IsCancelled()) {
 		(*resumeBatch)()
 	}
 	if f.handlerCount.Load() > 0 {
@@ -220,26 +228,36 @@ func (f *fetch) startRound() {
 	request := checkpointCall{operation: operationOpen, minimum: f.Minimum, fileNumber: f.keptLeaseID}
 	f.keptLeaseID = 0
 	if f.Local != nil {
-		request.offset = f.service.config.Planner.GetPosition(f.Local.Manifest)
+		request.offset = f.service.config.Planner.GetPosition(f.Local.Manifest, f.Scope)
 	}
 	f.callSource(f.handleLease, request)
 }
 
-// selectFiles divides the files of the copy between f.Local and remote. Within one epoch, all checkpoints of a group hold
+// planCopy divides the files of the copy between f.Local and remote. Within one epoch, all checkpoints of a group hold
 // committed entries of one log. Epochs of different groups are not comparable, so an ancestor requires the first.
-func (f *fetch) selectFiles(remote *checkpoint.Manifest) (kept, fetched []checkpoint.File, err error) {
+func (f *fetch) planCopy(remote *checkpoint.Manifest) (plan checkpoint.CopyPlan, err error) {
+	planner := f.service.config.Planner
+	if f.Local == nil && f.Scope == checkpoint.ScopeWhole {
+		return checkpoint.CopyPlan{Manifest: remote}, nil
+	} else if f.Local == nil {
+		return planner.PlanCopy(nil, remote, f.Scope)
+	}
 	localEpoch, remoteEpoch := f.Local.Manifest.Membership.GetEpoch(), remote.Membership.GetEpoch()
 	if localEpoch != remoteEpoch || f.IsLocalAncestor && remoteEpoch != 0 {
-		return nil, nil, fmt.Errorf("they are from epoch %d, and the checkpoint from epoch %d", localEpoch, remoteEpoch)
+		return plan, fmt.Errorf("%w: they are from epoch %d, and the checkpoint from epoch %d", ErrLocalFiles, localEpoch, remoteEpoch)
 	}
-	return f.service.config.Planner.SelectFiles(f.Local.Manifest, remote)
+	if plan, err = planner.PlanCopy(f.Local.Manifest, remote, f.Scope); err != nil {
+		return plan, fmt.Errorf("%w: %w", ErrLocalFiles, err)
+	}
+	return plan, nil
 }
 
 // sendCall makes one attempt. done runs on any goroutine.
 func (f *fetch) sendCall(request checkpointCall, timeout time.Duration, done func([]byte, error)) {
 	request.group = f.Group
 	request.leaseID = f.leaseID.Load()
-	request.isMove = f.getClass() == ClassMove
+	request.isMove = f.getClass().isBackground()
+	request.isHistory = f.getClass() == ClassHistory
 	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, request.encodePayload(), timeout, done)
 }
 
@@ -329,20 +347,19 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 		f.callSource(f.handleManifestChunk, request)
 		return nil
 	}
-	manifest, err := checkpoint.DecodeManifest(f.manifest)
+	remote, err := checkpoint.DecodeManifest(f.manifest)
 	if err != nil {
 		return err
 	}
-	var keptFiles []checkpoint.File
-	if f.Local != nil {
-		if keptFiles, manifest.Files, err = f.selectFiles(manifest); err != nil {
-			return fmt.Errorf("%w: %w", ErrLocalFiles, err)
-		}
+	plan, err := f.planCopy(remote)
+	if err != nil {
+		return err
 	}
+	manifest := plan.Manifest
 	if f.isRepeatedRound && f.imported.CountMissingBytes(manifest) >= f.chunkBytes-f.roundStartBytes {
 		return f.finishImport()
 	}
-	f.keptFiles = keptFiles
+	f.keptFiles = plan.KeptFiles
 	f.roundStartBytes = f.chunkBytes
 	if f.imported == nil {
 		f.imported, err = checkpoint.NewImport(f.service.config.FS, f.Path, manifest)
@@ -390,6 +407,11 @@ func (f *fetch) requestChunks() error {
 		return err
 	}
 	written, unwritten := f.imported.GetByteCounts()
+	if f.CheckSpace != nil {
+		if err := f.CheckSpace(written, unwritten); err != nil {
+			return err
+		}
+	}
 	buffered := int64(len(f.partialChunk))
 	f.byteCounts.Store(&ByteCounts{
 		Received: f.chunkBytes, ResponseDuration: f.responseDuration, Copied: written + buffered, Remaining: unwritten - buffered,
@@ -409,7 +431,7 @@ func (f *fetch) requestChunks() error {
 		return nil
 	}
 	round := f.service.config.Clock.GetElapsed() - f.roundStartedAt
-	if round >= minRepeatedRound {
+	if round >= minRepeatedRound && f.Scope != checkpoint.ScopeGap {
 		f.isRepeatedRound = true
 		f.startRound()
 		return nil

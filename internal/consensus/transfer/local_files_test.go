@@ -13,15 +13,17 @@ import (
 // countingPlanner fetches every file, and counts the calls of TrimFile.
 type countingPlanner struct{ trimCount int }
 
-func (*countingPlanner) GetPosition(*checkpoint.Manifest) uint64 { return 1 }
+func (*countingPlanner) GetPosition(*checkpoint.Manifest, checkpoint.CopyScope) uint64 { return 1 }
+
+func (*countingPlanner) HasGap(*checkpoint.Manifest) bool { return false }
 
 func (p *countingPlanner) TrimFile(*checkpoint.Version, uint64) (checkpoint.File, []byte, error) {
 	p.trimCount++
 	return checkpoint.File{}, nil, nil
 }
 
-func (*countingPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetched []checkpoint.File, err error) {
-	return local.Files, remote.Files, nil
+func (*countingPlanner) PlanCopy(local, remote *checkpoint.Manifest, _ checkpoint.CopyScope) (checkpoint.CopyPlan, error) {
+	return checkpoint.CopyPlan{Manifest: remote, KeptFiles: local.Files}, nil
 }
 
 // A refused peer repeats its request five times a second, and each trim may merge 32 MiB.

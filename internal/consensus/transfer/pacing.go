@@ -1,13 +1,17 @@
 package transfer
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
 
 const (
-	// fetchBytesPerSecond limits the bandwidth of one repair.
-	fetchBytesPerSecond = 100 << 20
+	// One repair may receive fetchBytesPerCore a second for each core, and at least minFetchBytesPerSecond.
+	fetchBytesPerCore      = 50 << 20
+	minFetchBytesPerSecond = 100 << 20
+	// historyPollInterval is how often a copy of ClassHistory checks whether the copies that precede it have ended.
+	historyPollInterval = 100 * time.Millisecond
 	// The batches of other copies adapt, so that each waits for the bandwidth limits for at most about
 	// maxBatchDelay. A throttle delays the batch after a large one, so its queue may briefly be four times as long.
 	maxBatchDelay     = 200 * time.Millisecond
@@ -17,6 +21,11 @@ const (
 	maxRepairResponseDelay = fetchCallTimeout / 2
 	repairBatchGrowth      = 4
 )
+
+// getFetchBytesPerSecond returns the limit of one repair, which is also the default for all background copies within the region.
+func (c *Config) getFetchBytesPerSecond() int64 {
+	return max(minFetchBytesPerSecond, int64(c.CoreCount)*fetchBytesPerCore)
+}
 
 // pacer spaces out transfers. It is safe for concurrent use.
 type pacer struct {
@@ -35,10 +44,14 @@ func (p *pacer) reserveDelay(startedAt, now, duration time.Duration) time.Durati
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
 func (f *fetch) reserveDelay(byteCount int) time.Duration {
 	limiter := &f.pacer
-	bytesPerSecond := int64(fetchBytesPerSecond)
-	if f.getClass() != ClassRepair {
+	bytesPerSecond := f.service.config.getFetchBytesPerSecond()
+	if config, class := &f.service.config, f.getClass(); class != ClassRepair {
 		limiter = &f.service.movePacer
-		bytesPerSecond = f.service.config.MoveBytesPerSecond
+		// The throttle of background work observes only the requests and the round trips within the region.
+		if !class.isBackground() || !config.Endpoint.IsRegional(f.Source) {
+			bytesPerSecond = defaultMoveBytesPerSecond
+		}
+		bytesPerSecond = cmp.Or(config.MoveBytesPerSecond, bytesPerSecond)
 	}
 	duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
 	return limiter.reserveDelay(f.requestedAt, f.service.config.Clock.GetElapsed(), duration)
@@ -53,13 +66,27 @@ func (f *fetch) paceResponses(byteCount int, handle func()) {
 	if class != ClassRepair {
 		f.service.movedBytes.Add(uint64(byteCount))
 	}
+	if class == ClassHistory && !f.IsAwaited {
+		handleBatch := handle
+		handle = func() { f.runAfterFirstCopies(handleBatch) }
+	}
 	resumeBatch := sync.OnceFunc(func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
-	if class == ClassMove {
+	if class.isBackground() {
 		f.resumeBatch.Store(&resumeBatch)
 		config.Background.Moves.AdmitWork(byteCount, resumeBatch)
 	} else {
 		resumeBatch()
 	}
+}
+
+// runAfterFirstCopies runs task once no repair or move into this node is running. Each of those gives a replica its
+// vote, and would otherwise share the bandwidth with older history.
+func (f *fetch) runAfterFirstCopies(task func()) {
+	if counts := &f.service.fetchCounts; counts[ClassRepair].Load()+counts[ClassMove].Load() == 0 || f.IsCancelled() {
+		task()
+		return
+	}
+	f.service.config.Workers.PostAfter(historyPollInterval, func() { f.runAfterFirstCopies(task) })
 }
 
 // adjustBatchBytes sets the size of the next batch from the duration of the last one.

@@ -91,7 +91,7 @@ func (p *Probe) readChunk(file checkpoint.File, offset int64) {
 			p.readChunk(file, offset+size)
 			return
 		}
-		p.bytesPerSecond.Store(min(int64(float64(p.receivedBytes)/max(duration, time.Millisecond).Seconds()), fetchBytesPerSecond))
+		p.bytesPerSecond.Store(min(int64(float64(p.receivedBytes)/max(duration, time.Millisecond).Seconds()), p.config.getFetchBytesPerSecond()))
 		p.closeLease()
 	})
 }

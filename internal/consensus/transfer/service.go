@@ -6,7 +6,6 @@
 package transfer
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
+// defaultMoveBytesPerSecond applies to mirrors, and to copies from other regions.
 const defaultMoveBytesPerSecond = 32 << 20
 
 // Config holds the dependencies of a Service.
@@ -27,12 +27,13 @@ type Config struct {
 	Endpoint *peer.Endpoint
 	Clock    clock.Clock
 	// Workers read and write the files.
-	Workers executor.Executor
+	Workers   executor.Executor
+	CoreCount int
 	// Background paces the copies for moves, at both ends.
 	Background *flow.Throttle
-	// MoveBytesPerSecond limits all copies for moves and mirrors into this node together; 0 selects the default.
+	// MoveBytesPerSecond limits all copies but repairs into this node together; 0 selects the defaults.
 	MoveBytesPerSecond int64
-	// Planner is required for requests with Local.
+	// Planner is required for requests with Local or a Scope.
 	Planner checkpoint.CopyPlanner
 	// GetReplica returns the local replica of a group, or nil. Its results for one replica must be equal.
 	GetReplica func(directory.GroupID) Replica
@@ -50,8 +51,12 @@ const (
 	ClassMirror
 	// ClassMove adds no redundancy. It shares Config.MoveBytesPerSecond, and is background work at both ends.
 	ClassMove
+	// ClassHistory fills the gap of a replica that is already running. It has the limits of ClassMove.
+	ClassHistory
 	classCount
 )
+
+func (c Class) isBackground() bool { return c == ClassMove || c == ClassHistory }
 
 // Minimum is the oldest checkpoint that a receiver can use.
 type Minimum struct {
@@ -85,7 +90,6 @@ type Service struct {
 
 // NewService registers with config.Endpoint.
 func NewService(config Config) *Service {
-	config.MoveBytesPerSecond = cmp.Or(config.MoveBytesPerSecond, defaultMoveBytesPerSecond)
 	service := &Service{config: config}
 	service.source.config = &service.config
 	config.Endpoint.Serve(peer.MethodCheckpoint, service.source.handleCall)

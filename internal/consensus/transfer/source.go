@@ -118,7 +118,14 @@ func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respon
 		}
 		opened := &lease{holder: holder, replica: replica, version: version}
 		opened.queuedReads = make(map[checkpointCall]func([]byte, error))
-		if call.isMove {
+		if call.isHistory && s.config.Planner.HasGap(version.Manifest) {
+			s.config.Workers.Post(version.Release)
+			respond(nil, fmt.Errorf("the replica of group %d lacks older history too", call.group))
+			return
+		}
+		if call.isHistory {
+			opened.class = ClassHistory
+		} else if call.isMove {
 			opened.class = ClassMove
 		} else if replica.IsMirrorCopy(holder) {
 			opened.class = ClassMirror
@@ -172,7 +179,7 @@ func (s *source) openLease(opened *lease, call checkpointCall) ([]byte, error) {
 // and returns an error unless opened may start. It requires the mutex.
 func (s *source) admitLease(opened *lease, call checkpointCall) (held *lease, err error) {
 	index := slices.IndexFunc(s.leases, func(held *lease) bool {
-		return held.holder == opened.holder && held.replica == opened.replica
+		return held.holder == opened.holder && held.replica == opened.replica && (held.class == ClassHistory) == (opened.class == ClassHistory)
 	})
 	if index >= 0 {
 		held = s.leases[index]
@@ -197,7 +204,9 @@ func (s *source) admitLease(opened *lease, call checkpointCall) (held *lease, er
 func (s *source) renewLease(held *lease) {
 	now := s.config.Clock.GetElapsed()
 	held.expiresAt = now + leaseTimeout
-	held.replica.RetainLog(held.holder, now+maxLoadTime)
+	if held.class != ClassHistory {
+		held.replica.RetainLog(held.holder, now+maxLoadTime)
+	}
 }
 
 func (s *source) describeLease(held *lease) []byte {

@@ -113,8 +113,9 @@ func buildCellStates(cluster *directory.Directory, regions []string, reports rep
 	for id, led := range leaders {
 		if id != directory.RootGroupID {
 			cells = append(cells, placement.CellState{
-				ID: id, Range: led.Range, Membership: led.Membership, Leader: led.leader, IsCaughtUp: len(led.CaughtUp) >= len(led.Membership.Voters),
-				ReadRate: float64(readRates[id]), WriteRate: float64(led.WriteRate), MemoryBytes: led.MemoryBytes, DiskBytes: led.CheckpointBytes,
+				ID: id, Range: led.Range, Membership: led.Membership, Leader: led.leader,
+				IsCaughtUp: len(led.CaughtUp) >= len(led.Membership.Voters) && len(led.LackingHistory) == 0,
+				ReadRate:   float64(readRates[id]), WriteRate: float64(led.WriteRate), MemoryBytes: led.MemoryBytes, DiskBytes: led.CheckpointBytes,
 				TransientBytes: led.TransientBytes, LaggingVoters: led.listLaggingVoters(),
 			})
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 )
@@ -15,8 +16,8 @@ import (
 // maxProblemCount bounds the problems that CheckStop lists.
 const maxProblemCount = 20
 
-// CheckStop finds the groups that would lack a connected, caught-up majority if the nodes with names
-// stopped now. It does not need the root. done runs once, on any goroutine.
+// CheckStop finds the groups that would lack a connected, caught-up majority, or two copies of their history, if the
+// nodes with names stopped now. It does not need the root. done runs once, on any goroutine.
 func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error)) {
 	cluster := s.config.GetRoutedDirectory()
 	var stopped, asked []directory.NodeID
@@ -67,12 +68,30 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 				problems[group] = fmt.Sprintf("would refuse puts, because the disk or the memory of node %s is full", strings.Join(s.listNames([]directory.NodeID{full}), ""))
 			} else if isAffected(led.Membership) && len(led.FormerVoters) > 0 {
 				problems[group] = "is ending a change of its voters"
+			} else if copyCount, isReduced := led.countHistoryCopies(stopped); isReduced && copyCount < multiraft.MinHistoryCopyCount {
+				problems[group] = fmt.Sprintf("would have its older history on %d of its replicas, because node %s is still copying it",
+					copyCount, strings.Join(s.listNames(directory.ListNodes(led.LackingHistory[:1])), ""))
 			} else if slices.Contains(stopped, led.leader) && !reports.hasConnectedQuorum(led.Membership, nil, remaining) {
 				problems[group] = "could not elect a leader, because its remaining voters do not reach each other"
 			}
 		}
 		done(buildStopResponse(problems), nil)
 	})
+}
+
+// countHistoryCopies returns the number of caught-up replicas outside stopped that have the whole history. isReduced is
+// set if a replica lacks history, and one of stopped may have it.
+func (g *ledGroup) countHistoryCopies(stopped []directory.NodeID) (copyCount int, isReduced bool) {
+	for _, replica := range g.Membership.ListReplicas() {
+		switch {
+		case slices.Contains(g.LackingHistory, replica):
+		case slices.Contains(stopped, replica.GetNode()):
+			isReduced = len(g.LackingHistory) > 0
+		case slices.Contains(g.CaughtUp, replica):
+			copyCount++
+		}
+	}
+	return copyCount, isReduced
 }
 
 // findNeededFullNode returns a full node that the cell of led would need for a majority without stopped, or 0. It also

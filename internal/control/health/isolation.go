@@ -74,9 +74,9 @@ func (o *Observation) checkIsolation() []string {
 	case o.Status.CutOff:
 		return []string{fmt.Sprintf("this region is cut off: node %s reaches no node of %s, whose state is unknown; "+
 			"local cells with a leader still serve, but no new cut arrives",
-			o.Status.Observer, formatNames("region", silentRegions))}
+			o.Status.Observer, FormatNames("region", silentRegions))}
 	case len(silentRegions) > 0:
-		return []string{"no node answers in " + formatNames("region", silentRegions) + ": " + cutlinev1.UnreachableState +
+		return []string{"no node answers in " + FormatNames("region", silentRegions) + ": " + cutlinev1.UnreachableState +
 			" its own clients; reads and writes of its keys fail from here"}
 	default:
 		return nil

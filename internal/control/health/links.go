@@ -16,6 +16,6 @@ func (o *Observation) checkLinks() []string {
 	if len(links) == 0 {
 		return nil
 	}
-	return []string{"voters do not reach each other over " + formatNames("link", links) +
+	return []string{"voters do not reach each other over " + FormatNames("link", links) +
 		"; their groups may not survive the loss of another node"}
 }

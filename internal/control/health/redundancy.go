@@ -35,7 +35,7 @@ func (o *Observation) checkRedundancy() (warnings []string) {
 		addConditions("zone %s has several voters of ", group.SharedZones)
 	}
 	for _, condition := range slices.Sorted(maps.Keys(idsByCondition)) {
-		warnings = append(warnings, condition+formatNames("cell", idsByCondition[condition]))
+		warnings = append(warnings, condition+FormatNames("cell", idsByCondition[condition]))
 	}
 	return warnings
 }

@@ -34,17 +34,19 @@ type Kind string
 
 // The kinds of a NodeWarning.
 const (
-	KindRefusingPuts    Kind = "refusing_puts"
-	KindLowDisk         Kind = "low_disk"
-	KindClockOffset     Kind = "clock_offset"
-	KindSlow            Kind = "slow"
-	KindMirrorLag       Kind = "mirror_lag"
-	KindThrottling      Kind = "throttling"
-	KindUnconfirmedCopy Kind = "unconfirmed_copy"
-	KindDamagedFiles    Kind = "damaged_files"
-	KindFailingFlushes  Kind = "failing_flushes"
-	KindTxnInDoubt      Kind = "transactions_in_doubt"
-	KindUnconfirmedRoot Kind = "unconfirmed_root"
+	KindRefusingPuts      Kind = "refusing_puts"
+	KindLowDisk           Kind = "low_disk"
+	KindClockOffset       Kind = "clock_offset"
+	KindSlow              Kind = "slow"
+	KindMirrorLag         Kind = "mirror_lag"
+	KindThrottling        Kind = "throttling"
+	KindUnconfirmedCopy   Kind = "unconfirmed_copy"
+	KindDamagedFiles      Kind = "damaged_files"
+	KindFailingFlushes    Kind = "failing_flushes"
+	KindIncompleteHistory Kind = "incomplete_history"
+	KindLostHistory       Kind = "lost_history"
+	KindTxnInDoubt        Kind = "transactions_in_doubt"
+	KindUnconfirmedRoot   Kind = "unconfirmed_root"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

@@ -121,10 +121,10 @@ func (o *Observation) checkCells() (warnings []string) {
 	}
 	const effect = "; reads and writes of those keys fail"
 	if len(withoutQuorum) > 0 {
-		warnings = append(warnings, "no quorum is reachable for "+formatNames("cell", withoutQuorum)+effect)
+		warnings = append(warnings, "no quorum is reachable for "+FormatNames("cell", withoutQuorum)+effect)
 	}
 	if len(withoutLeader) > 0 {
-		warnings = append(warnings, "no leader is reachable for "+formatNames("cell", withoutLeader)+effect)
+		warnings = append(warnings, "no leader is reachable for "+FormatNames("cell", withoutLeader)+effect)
 	}
 	return warnings
 }
@@ -141,7 +141,7 @@ func (o *Observation) checkSingleVoters() (warnings []string) {
 		}
 	}
 	if len(ids) > 0 {
-		warnings = append(warnings, "there is only one voter for "+formatNames("cell", ids)+
+		warnings = append(warnings, "there is only one voter for "+FormatNames("cell", ids)+
 			"; reads of those keys work, and writes are refused until a second zone of the region has a copy")
 	}
 	return warnings
@@ -237,8 +237,8 @@ func (o *Observation) checkSpellings() (warnings []string) {
 	return warnings
 }
 
-// formatNames returns, for example, "cell 4", "cells 4, 5" or "cells 1, ..., 10 and 3 more".
-func formatNames(noun string, names []string) string {
+// FormatNames returns, for example, "cell 4", "cells 4, 5" or "cells 1, ..., 10 and 3 more".
+func FormatNames(noun string, names []string) string {
 	if len(names) == 1 {
 		return noun + " " + names[0]
 	}

@@ -61,7 +61,7 @@ type CellState struct {
 	Membership directory.Membership
 	// Leader is the node that has reported the other fields, or 0 if they are from the directory.
 	Leader directory.NodeID
-	// IsCaughtUp is set if all voters follow the leader closely.
+	// IsCaughtUp is set if all voters follow the leader closely, and no replica lacks older history.
 	IsCaughtUp bool
 	// LaggingVoters are the nodes of the voters that do not.
 	LaggingVoters []directory.NodeID

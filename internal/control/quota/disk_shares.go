@@ -1,12 +1,14 @@
 package quota
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -39,9 +41,13 @@ type diskUsage struct {
 
 // exceedsDiskShare reports whether prefix may not have usage on this node. The empty prefix has no neighbours.
 func (s *Service) exceedsDiskShare(prefix string, usage diskUsage) bool {
-	quotaBytes, fileBytes := s.limits.bytesByPrefix[prefix], usage.fileBytes+usage.missedBytes
+	return s.limits.exceedsDiskShare(prefix, usage, s.config.GetAvailableBytes())
+}
+
+func (l limits) exceedsDiskShare(prefix string, usage diskUsage, availableBytes int64) bool {
+	quotaBytes, fileBytes := l.bytesByPrefix[prefix], usage.fileBytes+usage.missedBytes
 	return prefix != "" && quotaBytes > 0 && fileBytes/fileAllowanceFactor > quotaBytes &&
-		fileBytes-fileAllowanceFactor*quotaBytes > s.config.GetAvailableBytes()-usage.missedBytes
+		fileBytes-fileAllowanceFactor*quotaBytes > availableBytes-usage.missedBytes
 }
 
 // isFilledByOtherData reports whether this node would lack space even if prefix, which has usage, had kept to its share.
@@ -176,4 +182,26 @@ func (s *Service) serveDiskRefusal(from directory.NodeID, request []byte, respon
 	s.measureCells(pausedCells, func(cell directory.GroupID, sizeBytes int64, _ []directory.NodeID) {
 		response = codec.AppendInt(codec.AppendUint(response, uint64(cell)), sizeBytes)
 	}, func() { respond(response, reader.Err()) })
+}
+
+// CheckHistoryCopy returns an error if the older history of the local replica of cell would take a prefix beyond its
+// share. writtenBytes of it are on the disk, and remainingBytes are not. It is safe for concurrent use.
+func (s *Service) CheckHistoryCopy(cell directory.GroupID, writtenBytes, remainingBytes int64) error {
+	cluster := s.config.GetDirectory()
+	current, keys := collectLimits(cluster.Rules), s.config.Replicas.GetRange(cell)
+	if recorded := cluster.FindCellByID(cell); recorded != nil && keys.Equal(keyspace.Range{}) {
+		keys = recorded.Range // The replica has no checkpoint yet.
+	}
+	for _, prefix := range current.listPrefixes(keys) {
+		usage := diskUsage{fileBytes: writtenBytes, missedBytes: remainingBytes}
+		for _, local := range s.config.Replicas.ListSizes() {
+			if keyspace.NewPrefixRange([]byte(prefix)).Includes(local.Range) {
+				usage.fileBytes += local.FileBytes
+			}
+		}
+		if current.exceedsDiskShare(prefix, usage, s.config.GetAvailableBytes()) {
+			return fmt.Errorf("%d more bytes of history exceed the disk share of the prefix %q", remainingBytes, prefix)
+		}
+	}
+	return nil
 }

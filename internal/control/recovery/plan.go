@@ -278,7 +278,7 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
 			return nil, s.newLoadingError(survivor)
 		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || s.lacksKeys(survivor):
-		case source == nil || compareLogs(survivor, source) > 0:
+		case source == nil || compareSources(survivor, source) > 0:
 			source = survivor
 		}
 	}
@@ -288,6 +288,19 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 			"that needs memory, or a disk on which it can flush", group, s.cluster.GetNode(source.ID.GetNode()).Name)
 	}
 	return source, nil
+}
+
+// compareSources is compareLogs, except that of equal logs it prefers one with the older history, which the others would lose.
+func compareSources(left, right *replicaReport) int {
+	hasSameLog := left.Membership.GetEpoch() == right.Membership.GetEpoch() && compareLastEntries(left, right) == 0
+	switch {
+	case !hasSameLog || left.LacksHistory == right.LacksHistory:
+		return compareLogs(left, right)
+	case left.LacksHistory:
+		return -1
+	default:
+		return 1
+	}
 }
 
 // compareLogs orders replicas as a Raft election does. Of equal logs, the one that is known to be committed

@@ -129,7 +129,7 @@ func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 
 func (g *Gateway) prefersLocalReplica(request *replica.ChangeRequest, route *ChangeRoute) bool {
 	group := g.config.Host.GetGroup(request.Cell)
-	if group == nil || !g.config.Replicas.CanReadHistory(request.Cell) || route.failureCount%2 != 0 {
+	if group == nil || !g.config.Replicas.CanReadHistory(request.Cell, request.After+1) || route.failureCount%2 != 0 {
 		return false
 	}
 	position := g.config.Replicas.GetPosition(request.Cell)

@@ -43,7 +43,7 @@ func (r *pageRead) startAttempt() {
 	}
 	readLocalPage := g.config.Replicas.ReadPage
 	if target == 0 {
-		if r.failureCount%2 == 0 && g.config.Replicas.CanReadHistory(r.request.Cell) {
+		if r.failureCount%2 == 0 && g.config.Replicas.CanReadHistory(r.request.Cell, r.request.GetLowestPosition()) {
 			target = g.self
 		} else {
 			target = g.selectHistorySource(owner.cell, r.failureCount, func() directory.NodeID {

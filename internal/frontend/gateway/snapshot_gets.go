@@ -171,7 +171,7 @@ func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
 		return false
 	}
 	source := f.gateway.selectPageSource(c.route.cell, 0)
-	if source == 0 || source == f.gateway.self || f.config.Replicas.CanReadHistory(c.route.cellID) {
+	if source == 0 || source == f.gateway.self || f.config.Replicas.CanReadHistory(c.route.cellID, position) {
 		return false
 	}
 	if c.copied == nil {

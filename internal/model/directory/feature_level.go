@@ -106,6 +106,10 @@ const (
 	// FeatureLevelQuorumReads adds the peer messages with which any majority confirms a read, and a follower commits.
 	FeatureLevelQuorumReads
 
+	// FeatureLevelDeferredHistory lets a replica vote before it has older history. It adds the gap in the manifest of a
+	// history and in a heartbeat reply, and the copies that fill a gap.
+	FeatureLevelDeferredHistory
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -218,17 +218,13 @@ func (i *Import) rebuildFile(corrupt File) error {
 // LinkFiles adds files of origin to the copy, as hard links with new numbers. Only Finish or Abort may follow.
 // A missing file wraps codec.ErrCorrupt.
 func (i *Import) LinkFiles(origin *Version, files []File) error {
-	number := i.store.nextNumber
-	for _, file := range files {
-		if err := origin.linkFile(file.Number, i.store.getFilePath(number)); err != nil {
-			return err
-		}
-		file.Number = number
-		i.manifest.Files = append(i.manifest.Files, file)
-		number++
+	linked, err := i.store.LinkFiles(origin, files)
+	if err != nil {
+		return err
 	}
+	i.manifest.Files = append(i.manifest.Files, linked...)
 	i.store = newStore(i.store.fs, i.store.path, i.manifest)
-	return durable.SyncDirectory(i.store.fs, i.store.path)
+	return nil
 }
 
 // Finish makes the copy durable, and returns its Store.

@@ -249,6 +249,33 @@ func (s *Store) releaseFiles(files []File) {
 	}
 }
 
+// LinkFiles returns files of origin, a version of any store, as finished files of s with new numbers.
+func (s *Store) LinkFiles(origin *Version, files []File) (linked []File, err error) {
+	if err := s.linkOrigin(); err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		s.mutex.Lock()
+		number := s.nextNumber
+		s.nextNumber++
+		s.referenceCounts[number] = 0
+		s.mutex.Unlock()
+		err = origin.linkFile(file.Number, s.getFilePath(number))
+		file.Number = number
+		if linked = append(linked, file); err != nil {
+			break
+		}
+	}
+	if err == nil {
+		err = durable.SyncDirectory(s.fs, s.path)
+	}
+	if err != nil {
+		s.DiscardFiles(linked)
+		return nil, err
+	}
+	return linked, nil
+}
+
 // DiscardFiles deletes finished files that were never passed to Update.
 func (s *Store) DiscardFiles(files []File) {
 	s.mutex.Lock()
@@ -281,12 +308,16 @@ func (s *Store) Acquire() *Version {
 // Versions stay readable until the directory is removed.
 func (s *Store) Close() { s.isClosed.Store(true) }
 
+// GetManifest returns the current manifest, which is immutable. It does no I/O, and keeps no file.
+func (s *Store) GetManifest() *Manifest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.current.Manifest
+}
+
 // GetSizeBytes returns the size of the files in the current manifest. It does no I/O.
 func (s *Store) GetSizeBytes() (sizeBytes int64) {
-	s.mutex.Lock()
-	files := s.current.Manifest.Files
-	s.mutex.Unlock()
-	for _, file := range files {
+	for _, file := range s.GetManifest().Files {
 		sizeBytes += file.Size
 	}
 	return sizeBytes

@@ -85,8 +85,11 @@ func (h *History) Absorb(spans []cut.Span, revision int64, versions iter.Seq[*re
 	h.config.Range = h.config.Range.Extend(h.ownedKeys)
 }
 
-// dropObsoleteSpans drops the spans whose merge precedes everything in files.
+// dropObsoleteSpans drops the spans whose merge precedes everything in files, unless older files may still arrive.
 func (a *absorptions) dropObsoleteSpans(files *layout) {
+	if files.gap.IsOpen() {
+		return
+	}
 	oldestRevision := files.headRevision
 	if len(files.bases) > 0 {
 		oldestRevision = min(oldestRevision, files.bases[0].revision)

@@ -168,11 +168,11 @@ func TestCopyKeepsNoFilesFromBeforeMerge(t *testing.T) {
 	s.writeVersions()
 	s.flushHistory()
 	merged := s.getManifest()
-	if _, _, err := (CopyPlanner{}).SelectFiles(unmerged, merged); err == nil {
+	if _, err := (CopyPlanner{}).PlanCopy(unmerged, merged, checkpoint.ScopeWhole); err == nil {
 		t.Fatal("a copy from after the merge builds on the files from before it")
 	}
 	s.writeVersions()
 	s.flushHistory()
-	_, _, err := CopyPlanner{}.SelectFiles(merged, s.getManifest())
+	_, err := CopyPlanner{}.PlanCopy(merged, s.getManifest(), checkpoint.ScopeWhole)
 	requireSuccess(t, err)
 }

@@ -60,7 +60,7 @@ func (v *View) ComparePositions(comparison Comparison) error {
 func (v *View) compareChain(files *layout, lowChain chain, comparison Comparison) error {
 	changes, isRetained := files.findChangeChain(comparison)
 	if comparison.VisitVersion != nil && !isRetained {
-		return newChangesExpiredError(comparison.Low, comparison.Keys)
+		return files.explainExpiry(newChangesExpiredError(comparison.Low, comparison.Keys))
 	}
 	if comparison.VisitVersion == nil && (!isRetained || v.isJoinCheaper(files, lowChain, changes, comparison.High)) {
 		return v.joinReads(comparison)

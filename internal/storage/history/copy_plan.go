@@ -29,7 +29,11 @@ const copiedBaseFactor = 3
 // the receiver, which its first flush after a restart raises, so a resumed copy can have to fetch that file again.
 const minTrimmedDivisor = 8
 
-var errUnresolvedHead = errors.New("the peer has collected the late versions that follow the local history")
+// A copy omits older files only if they exceed 1/minDeferredDivisor of the chain of the head. Smaller ones delay the
+// first vote by less than that, and are not worth a second copy.
+const minDeferredDivisor = 8
+
+var errUnresolvedHead = errors.New("the later history has collected the late versions that follow the earlier one")
 
 // CopyPlanner is the checkpoint.CopyPlanner of histories. A position is the revision of a head.
 type CopyPlanner struct {
@@ -38,13 +42,19 @@ type CopyPlanner struct {
 }
 
 // GetPosition implements checkpoint.CopyPlanner.
-func (CopyPlanner) GetPosition(local *checkpoint.Manifest) uint64 {
-	// The progress needs no file, and their number may be too large for an event loop.
-	own, err := decodeFiles(&checkpoint.Manifest{State: local.State}, &layout{})
-	if err != nil {
+func (CopyPlanner) GetPosition(local *checkpoint.Manifest, scope checkpoint.CopyScope) uint64 {
+	if scope == checkpoint.ScopeGap {
+		// The files before a gap may prove useless, and a trimmed delta would then be useless too.
 		return 0
 	}
+	own, _, _ := decodeState(local.State)
 	return uint64(own.headRevision)
+}
+
+// HasGap implements checkpoint.CopyPlanner.
+func (CopyPlanner) HasGap(manifest *checkpoint.Manifest) bool {
+	stored, _, _ := decodeState(manifest.State)
+	return stored.gap.IsOpen()
 }
 
 // TrimFile implements checkpoint.CopyPlanner.
@@ -72,33 +82,114 @@ func (p CopyPlanner) TrimFile(version *checkpoint.Version, position uint64) (tri
 	}, buffer.Bytes(), nil
 }
 
-// SelectFiles implements checkpoint.CopyPlanner. The kept and the fetched files together can read each position that
-// the peer can, unless local has collected it.
-func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetched []checkpoint.File, err error) {
-	own, ownErr := decodeLayout(local, &layout{})
+// PlanCopy implements checkpoint.CopyPlanner. Outside its gap, the result can read each position that the peer can,
+// unless local has collected it.
+func (CopyPlanner) PlanCopy(local, remote *checkpoint.Manifest, scope checkpoint.CopyScope) (checkpoint.CopyPlan, error) {
+	own, ownErr := &layout{}, error(nil)
+	if local != nil {
+		own, ownErr = decodeLayout(local, own)
+	}
 	peer, peerErr := decodeFiles(remote, &layout{})
 	if err := errors.Join(ownErr, peerErr); err != nil {
-		return nil, nil, err
+		return checkpoint.CopyPlan{}, err
 	}
-	if peer.headRevision < own.headRevision || peer.flushedRevision < own.flushedRevision {
-		return nil, nil, fmt.Errorf("the history of the peer has progress %+v, before the local %+v", peer.progress, own.progress)
+	if scope == checkpoint.ScopeGap {
+		return planGapCopy(own, peer), nil
 	}
-	if !peer.absorbed.describesFilesOf(own.absorbed) {
-		return nil, nil, fmt.Errorf("local files precede the merge of cells at revision %d", peer.absorbed.lastRevision)
+	selected, err := selectMissedFiles(own, peer)
+	if err != nil {
+		return checkpoint.CopyPlan{}, err
 	}
-	head := own.headRevision
-	deltas := peer.deltas[countThrough(peer.deltas, head):]
-	bases := peer.bases[countThrough(peer.bases, head):]
-	if isGapless(deltas, head, peer.headRevision) {
+	if scope == checkpoint.ScopeCurrent {
+		selected = selected.deferOlderFiles()
+	}
+	return selected.buildPlan(), nil
+}
+
+// copySelection is a copy that keeps all files of own, and fetches those in fetched from peer.
+type copySelection struct {
+	// own has no manifest if the copy keeps nothing.
+	own, peer *layout
+	fetched   []*tableFile
+	gap       Gap
+}
+
+func selectMissedFiles(own, peer *layout) (copySelection, error) {
+	selected := copySelection{own: own, peer: peer, fetched: slices.Concat(peer.deltas, peer.bases), gap: peer.gap}
+	if own.manifest == nil {
+		return selected, nil
+	}
+	deltas, bases, err := peer.listFilesAfter(own)
+	selected.gap = own.gap
+	if isGapless(deltas, own.headRevision, peer.headRevision) {
 		bases = selectSparseBases(bases, deltas)
-	} else if ownHead, _ := own.findHeadChain(); ownHead.getResolvedRevision() < head {
-		// The chain of a pin between the two revisions would end in the gap.
-		return nil, nil, fmt.Errorf("%w: revision %d is resolved only through %d",
-			errUnresolvedHead, head, ownHead.getResolvedRevision())
+	} else {
+		selected.gap = own.gap.addInterval(own.headRevision, peer.gap.Before)
+		selected.gap.LostBefore = max(own.gap.LostBefore, peer.gap.LostBefore)
 	}
-	selected := make(map[uint64]*tableFile, len(deltas)+len(bases))
-	for _, file := range slices.Concat(deltas, bases) {
+	selected.fetched = slices.Concat(deltas, bases)
+	return selected, err
+}
+
+// listFilesAfter returns the files of l that end after the head of earlier, or an error unless they can follow its files.
+func (l *layout) listFilesAfter(earlier *layout) (deltas, bases []*tableFile, _ error) {
+	head := earlier.headRevision
+	if l.headRevision < head || l.flushedRevision < earlier.flushedRevision {
+		return nil, nil, fmt.Errorf("a history with progress %+v cannot follow one with %+v", l.progress, earlier.progress)
+	}
+	if !l.absorbed.describesFilesOf(earlier.absorbed) {
+		return nil, nil, fmt.Errorf("the earlier files precede the merge of cells at revision %d", l.absorbed.lastRevision)
+	}
+	deltas = l.deltas[countThrough(l.deltas, head):]
+	if resolved := earlier.getResolvedHead(); resolved < head && !isGapless(deltas, head, l.headRevision) {
+		// The chain of a pin between the two revisions would end in the collected interval.
+		return nil, nil, fmt.Errorf("%w: revision %d is resolved only through %d", errUnresolvedHead, head, resolved)
+	}
+	return deltas, l.bases[countThrough(l.bases, head):], nil
+}
+
+func (l *layout) getResolvedHead() int64 {
+	head, _ := l.findHeadChain()
+	return head.getResolvedRevision()
+}
+
+// deferOlderFiles returns s with only the chain of the head of the peer, if that is sufficiently smaller.
+func (s copySelection) deferOlderFiles() copySelection {
+	ownHead := s.own.headRevision
+	head, isComplete := s.peer.findHeadChain()
+	if !isComplete || head.getBaseRevision() <= ownHead || len(head.deltas) > 0 && head.deltas[0].afterRevision <= ownHead {
+		return s
+	}
+	headBytes := sumSizes(head.listFiles())
+	if sumSizes(s.fetched)-headBytes <= headBytes/minDeferredDivisor {
+		return s
+	}
+	s.fetched = head.listFiles()
+	if s.own.getResolvedHead() < ownHead {
+		// The chains of the last own positions end in the gap, so collection may drop their files.
+		ownHead = 0
+	}
+	s.gap = s.gap.addInterval(ownHead, head.base.revision)
+	s.gap.LostBefore = max(s.gap.LostBefore, s.peer.gap.LostBefore)
+	return s
+}
+
+func sumSizes(files []*tableFile) (size int64) {
+	for _, file := range files {
+		size += file.size
+	}
+	return size
+}
+
+func (s copySelection) buildPlan() checkpoint.CopyPlan {
+	selected := make(map[uint64]*tableFile, len(s.fetched))
+	for _, file := range s.fetched {
 		selected[file.number] = file
+	}
+	remote, head := s.peer.manifest, s.own.headRevision
+	plan := checkpoint.CopyPlan{Manifest: &checkpoint.Manifest{Metadata: remote.Metadata, State: remote.State}}
+	if s.gap != s.peer.gap {
+		setGap(plan.Manifest, s.gap)
 	}
 	for _, listed := range remote.Files {
 		file := selected[listed.Number]
@@ -106,10 +197,51 @@ func (CopyPlanner) SelectFiles(local, remote *checkpoint.Manifest) (kept, fetche
 			listed.Description = file.startAfter(head).encodeDescription()
 		}
 		if file != nil || isStateFile(listed) {
-			fetched = append(fetched, listed)
+			plan.Manifest.Files = append(plan.Manifest.Files, listed)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(local.Files), isStateFile), fetched, nil
+	if s.own.manifest == nil {
+		return plan
+	}
+	isKept := make(map[uint64]bool)
+	for _, file := range slices.Concat(s.own.deltas, s.own.bases) {
+		isKept[file.number] = true
+	}
+	plan.KeptFiles = slices.DeleteFunc(slices.Clone(s.own.manifest.Files), func(listed checkpoint.File) bool { return !isKept[listed.Number] })
+	return plan
+}
+
+// planGapCopy plans a checkpoint with the files of own before its gap, and those of peer after them. If the former were
+// partly collected, it has only files of peer. Those that own has from its first copy are not fetched again.
+func planGapCopy(own, peer *layout) checkpoint.CopyPlan {
+	before := &layout{progress: progress{headRevision: own.gap.After, absorbed: own.absorbed}, manifest: own.manifest}
+	before.deltas = own.deltas[:countThrough(own.deltas, own.gap.After)]
+	before.bases = own.bases[:countThrough(own.bases, own.gap.After)]
+	_, isComplete := before.findHeadChain()
+	selected, err := selectMissedFiles(before, peer)
+	if err != nil || !isComplete || own.gap.After == 0 {
+		selected, _ = selectMissedFiles(&layout{}, peer)
+	}
+	plan := selected.buildPlan()
+	if own.manifest == nil {
+		return plan
+	}
+	ownFiles := make(map[uint64]checkpoint.File, len(own.manifest.Files))
+	for _, listed := range own.manifest.Files {
+		ownFiles[listed.Checksum] = listed
+	}
+	plan.Manifest.Files = slices.DeleteFunc(plan.Manifest.Files, func(listed checkpoint.File) bool {
+		if isStateFile(listed) {
+			return true
+		}
+		same, isOwned := ownFiles[listed.Checksum]
+		if isOwned = isOwned && same.Size == listed.Size; isOwned {
+			same.Description = listed.Description
+			plan.KeptFiles = append(plan.KeptFiles, same)
+		}
+		return isOwned
+	})
+	return plan
 }
 
 // startAfter returns d, a delta, without the versions that were applied through head.

@@ -40,31 +40,50 @@ func (r *copiedReplica) adoptModel(source *harness) {
 
 // copyCheckpoint brings r to the checkpoint of source, replays the later versions, and returns the fetched bytes.
 func (r *copiedReplica) copyCheckpoint(source *harness, isTrimmed bool) (fetchedBytes int) {
+	return r.installCopy(source, checkpoint.ScopeWhole, true, isTrimmed)
+}
+
+func (r *copiedReplica) installCopy(source *harness, scope checkpoint.CopyScope, keepsFiles, isTrimmed bool) (fetchedBytes int) {
+	_, fetchedBytes = r.fetchCheckpoint(source, scope, keepsFiles, isTrimmed)
+	r.config.Store.Close()
+	requireSuccess(r, r.fileSystem.RemoveAll(storePath))
+	requireSuccess(r, r.fileSystem.Rename(copyPath, storePath))
+	r.adoptModel(source)
+	r.reopenHistory(r.fileSystem)
+	return fetchedBytes
+}
+
+const copyPath = "/copy"
+
+// fetchCheckpoint copies the checkpoint of source to copyPath. With keepsFiles, that builds on the files of r.
+func (r *copiedReplica) fetchCheckpoint(
+	source *harness, scope checkpoint.CopyScope, keepsFiles, isTrimmed bool,
+) (_ *checkpoint.Store, fetchedBytes int) {
 	local, remote := r.config.Store.Acquire(), source.config.Store.Acquire()
 	defer local.Release()
 	defer remote.Release()
-	manifest := *remote.Manifest
+	manifest := remote.Manifest
 	var planner CopyPlanner
 	var trimmed checkpoint.File
 	var content []byte
-	var kept []checkpoint.File
+	var plan checkpoint.CopyPlan
 	var err error
-	if isTrimmed {
-		trimmed, content, err = planner.TrimFile(remote, planner.GetPosition(local.Manifest))
+	if isTrimmed && keepsFiles {
+		trimmed, content, err = planner.TrimFile(remote, planner.GetPosition(local.Manifest, scope))
 		requireSuccess(r, err)
 	}
 	if content != nil {
-		manifest = *manifest.ReplaceFile(trimmed)
+		manifest = manifest.ReplaceFile(trimmed)
 	}
-	kept, manifest.Files, err = planner.SelectFiles(local.Manifest, &manifest)
-	if errors.Is(err, errUnresolvedHead) {
-		// The replica then copies the whole checkpoint.
-		manifest = *remote.Manifest
-		content, err = nil, nil
+	if keepsFiles {
+		plan, err = planner.PlanCopy(local.Manifest, manifest, scope)
+	}
+	if !keepsFiles || errors.Is(err, errUnresolvedHead) {
+		content = nil
+		plan, err = planner.PlanCopy(nil, remote.Manifest, scope)
 	}
 	requireSuccess(r, err)
-	const copyPath = "/copy"
-	imported, err := checkpoint.NewImport(r.fileSystem, copyPath, &manifest)
+	imported, err := checkpoint.NewImport(r.fileSystem, copyPath, plan.Manifest)
 	requireSuccess(r, err)
 	for number, offset, size, isDone := imported.GetNextChunk(); !isDone; number, offset, size, isDone = imported.GetNextChunk() {
 		chunk := make([]byte, size)
@@ -76,15 +95,10 @@ func (r *copiedReplica) copyCheckpoint(source *harness, isTrimmed bool) (fetched
 		requireSuccess(r, imported.WriteChunk(chunk))
 		fetchedBytes += size
 	}
-	requireSuccess(r, imported.LinkFiles(local, kept))
-	_, err = imported.Finish()
+	requireSuccess(r, imported.LinkFiles(local, plan.KeptFiles))
+	store, err := imported.Finish()
 	requireSuccess(r, err)
-	r.config.Store.Close()
-	requireSuccess(r, r.fileSystem.RemoveAll(storePath))
-	requireSuccess(r, r.fileSystem.Rename(copyPath, storePath))
-	r.adoptModel(source)
-	r.reopenHistory(r.fileSystem)
-	return fetchedBytes
+	return store, fetchedBytes
 }
 
 // listChanges returns the encoded versions of keys after the revision after.

@@ -9,7 +9,7 @@
 //
 // Invariants:
 //   - Deltas are disjoint, and a file never omits a version of the keys that it covers,
-//     so a read whose chain has no gap is exact. Any other read fails with ErrExpired.
+//     so a read whose chain has no gap is exact. Any other read fails with ErrExpired, or with ErrIncomplete (gap.go).
 //   - The chain of the head, the newest revision in any file, has no gap and covers all keys.
 //   - A segment is dropped only after a durable manifest lists its delta, or a base that replaces it.
 //

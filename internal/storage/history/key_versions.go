@@ -25,7 +25,11 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 	if err != nil {
 		return ChangePage{}, err
 	}
-	if oldest := files.getOldestGaplessPosition(query.Range); oldest > max(floor, query.After) {
+	if err := files.checkVersionsAfter(query.After); err != nil {
+		return ChangePage{}, err
+	}
+	oldest := files.getOldestGaplessPosition(query.Range)
+	if floor = max(floor, min(oldest, files.gap.LostBefore)); oldest > max(floor, query.After) {
 		return ChangePage{}, fmt.Errorf("%w: its floor is %d, and versions through %d were collected",
 			ErrRetentionOutdated, floor, oldest)
 	}

@@ -22,6 +22,7 @@ func (h *History) Maintain(retention *cut.Retention) error {
 	if h.rangeSizes == nil {
 		h.rangeSizes = map[uint64]*rangeSize{}
 	}
+	gapErr := h.dropExpiredGap(retention)
 	for range maxJobsPerCall {
 		hasRun, err := h.runNextJob(retention, false)
 		lacksSpace := filesystem.IsNoSpace(err) || errors.Is(err, checkpoint.ErrInsufficientSpace)
@@ -37,7 +38,7 @@ func (h *History) Maintain(retention *cut.Retention) error {
 			break
 		}
 	}
-	return nil
+	return gapErr
 }
 
 func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun bool, err error) {

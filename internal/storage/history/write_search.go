@@ -27,6 +27,9 @@ func (v *View) SearchWrites(keys [][]byte, position int64, visit func(index int,
 	covered := keyspace.Range{Start: keys[0], End: keyspace.NewKeyRange(keys[len(keys)-1]).End}
 	position = min(position, v.lastRevision)
 	files, chains, err := v.listReadChains(covered, position)
+	if err == nil {
+		err = files.checkVersionsAfter(position)
+	}
 	if err != nil && !errors.Is(err, ErrExpired) {
 		return err
 	}

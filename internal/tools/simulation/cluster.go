@@ -285,6 +285,9 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 	}
 	for _, member := range c.ListReplicaNodes(group) {
 		replica := member.GetGroup(group)
+		if member.lacksHistory(group) {
+			return fmt.Errorf("the replica on %s has not copied its older history", member.Identity.Name)
+		}
 		if replica == nil || !membership.HasNode(member.GetID()) || !isReplicaHealthy(replica, leader.GetID(), membership) {
 			return fmt.Errorf("the replica on %s is missing or not serving under leader %s and membership %v", member.Identity.Name, leader.Identity.Name, membership)
 		}

@@ -266,7 +266,7 @@ func TestPausedFollowerWithInsufficientSpaceStaysPausedAndBoundsPrefix(t *testin
 	})
 }
 
-func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
+func TestPausedFollowerKeepsDiskShareAfterFailover(t *testing.T) {
 	runSeeds(t, newDiskShareOptions(), func(s *scenario) {
 		s.StopLoad()
 		prefix := s.startLimitedPrefix(0)
@@ -277,8 +277,12 @@ func TestKnownBugPausedFollowerExceedsDiskShareAfterFailover(t *testing.T) {
 		s.requireDiskSpaceForOthers(followers[0])
 		followers[1].Kill()
 		s.Scheduler.RunFor(RecoveryTimeout)
-		freeBytes := followers[0].GetRunning().GetUsage().DiskFreeBytes - shareReserveBytes
-		s.require(freeBytes < shareFreeBytes/8, "the follower keeps %d of %d bytes for other prefixes", freeBytes, shareFreeBytes)
+		s.requireDiskSpaceForOthers(followers[0])
+		cell := s.FindCell([]byte(prefix)).ID
+		s.require(followers[0].GetGroup(cell).IsServingVoter() && followers[0].lacksHistory(cell), "the follower has not deferred the missed history")
+		s.requireAcknowledged(s.deleteKey(prefix+"key", leader))
+		followers[0].SetDiskCapacity(shareReserveBytes + 8*shareFreeBytes)
+		s.WaitUntil(RecoveryTimeout, "the follower copies the history that fits", func() bool { return !followers[0].lacksHistory(cell) })
 	})
 }
 
@@ -316,4 +320,53 @@ func TestLogOfBurstDoesNotLiftDiskShare(t *testing.T) {
 
 func TestKnownBugBurstLiftsDiskShareBesideOtherData(t *testing.T) {
 	runBurst(t, shareFreeBytes, shareReserveBytes+shareFreeBytes/16, true, true)
+}
+
+func TestReturningFollowerKeepsDiskShare(t *testing.T) {
+	t.Parallel()
+	for _, hasSplit := range []bool{false, true} {
+		t.Run(fmt.Sprint("split=", hasSplit), func(t *testing.T) {
+			runSeeds(t, newDiskShareOptions(), func(s *scenario) {
+				s.StopLoad()
+				prefix := s.startLimitedPrefix(0)
+				s.setQuota(prefix, 2*shareValueBytes)
+				leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
+				followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+				followers[0].Kill()
+				s.overwriteKey(prefix, shareFreeBytes/2, leader)
+				if hasSplit {
+					s.splitAt(prefix+"k", leader)
+				}
+				s.overwriteKey(prefix, shareFreeBytes/4, leader)
+				followers[0].Start()
+				s.Scheduler.RunFor(RecoveryTimeout)
+				s.requireDiskSpaceForOthers(followers[0])
+				replica := followers[0].GetGroup(s.FindCell([]byte(prefix + "key")).ID)
+				s.require(replica != nil && replica.IsServingVoter(), "the follower does not vote")
+			})
+		})
+	}
+}
+
+func TestNewMirrorKeepsDiskShare(t *testing.T) {
+	options := newDiskShareOptions()
+	options.RegionCount = 3
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		prefix := s.startLimitedPrefix(0)
+		s.setQuota(prefix, 2*shareValueBytes)
+		cell := s.FindCell([]byte(prefix)).ID
+		leader, _ := s.getRoles(cell)
+		s.overwriteKey(prefix, shareFreeBytes, leader)
+		// The history fits, so the balancer selects such a node, but it exceeds half of the space.
+		availableBytes := sumFileBytes(leader, formatGroupPath(cell))*5/4 + shareReserveBytes
+		for _, candidate := range s.ListRegionNodes(1) {
+			candidate.SetDiskCapacity(shareReserveBytes + availableBytes)
+		}
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("operator", leader).SetMirrors(prefix, []string{"r01"}, done) }))
+		s.Scheduler.RunFor(RecoveryTimeout)
+		s.require(len(s.GetMembership(cell).ListMirrors()) == 1, "the cell has no mirror")
+		freeBytes := s.findMirror(cell).GetRunning().GetUsage().DiskFreeBytes - shareReserveBytes
+		s.require(freeBytes > availableBytes/2, "the mirror leaves %d of %d bytes", freeBytes, availableBytes)
+	})
 }

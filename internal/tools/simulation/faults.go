@@ -189,6 +189,7 @@ func (i *injector) injectFault() bool {
 	if i.random.IntN(3) >= fault.weight {
 		return false
 	}
+	hasHistoryGap := slices.ContainsFunc(i.Nodes, (*Node).lacksAnyHistory)
 	end := fault.inject(i, victim)
 	if end == nil {
 		return false
@@ -198,6 +199,9 @@ func (i *injector) injectFault() bool {
 	i.Scheduler.Schedule(duration, end)
 	i.spaceFrames(duration)
 	i.counts[fault.name]++
+	if hasHistoryGap {
+		i.counts["faults_beside_history_gap"]++
+	}
 	return true
 }
 

@@ -249,9 +249,9 @@ func TestMoveEndsWhileCellOutgrowsItsBandwidth(t *testing.T) {
 		target := s.findSubstitute(followers[0])
 		first := s.writeNumberedValues(50, leader)
 		s.RequestMove(s.cell.ID, followers[0], target)
-		s.WaitUntil(2*time.Minute, "the target is a voter", func() bool {
+		s.WaitUntil(2*time.Minute, "the target is a voter with the whole history", func() bool {
 			s.writeNumberedValues(10, leader)
-			return target.GetGroup(s.cell.ID) != nil && target.GetGroup(s.cell.ID).IsServingVoter()
+			return target.GetGroup(s.cell.ID) != nil && target.GetGroup(s.cell.ID).IsServingVoter() && !target.lacksHistory(s.cell.ID)
 		})
 		s.requireScan(first, getScenarioRange(s.cell), target)
 	})

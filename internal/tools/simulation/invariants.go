@@ -27,6 +27,7 @@ const maxRevisionLead = 2 * time.Second
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
 //   - A cell is absorbed only while it is frozen. It resumes only if its merge never commits.
+//   - No planned change of membership leaves fewer than two replicas with the whole history (history_copies.go).
 //   - A recovered cell commits no write on a single disk.
 //   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.

@@ -87,25 +87,3 @@ func TestCopyOntoCorruptFilesIsRepeatedWhole(t *testing.T) {
 		s.requireScan(before, getScenarioRange(s.cell), receiver)
 	})
 }
-
-// The live rows have 320 KiB, and the history has 6.25 MiB.
-func TestKnownBugNewReplicaVotesOnlyWithWholeHistory(t *testing.T) {
-	options := newSingleCopyOptions()
-	options.NodesPerRegion = 6
-	runSeeds(t, options, func(s *scenario) {
-		const putCount = 200
-		s.StopLoad()
-		leader, followers := s.getRoles(s.cell.ID)
-		target := s.findSubstitute(followers[0])
-		s.writeNumberedValues(putCount, leader)
-		followers[0].Destroy()
-		s.limitLinksTo(target, 1<<20)
-		startBytes := s.getReceivedBytes(target)
-		s.RequestMove(s.cell.ID, followers[0], target)
-		s.WaitUntil(2*time.Minute, "the target is a voter", func() bool {
-			return target.GetGroup(s.cell.ID) != nil && target.GetGroup(s.cell.ID).IsServingVoter()
-		})
-		receivedBytes := s.getReceivedBytes(target) - startBytes
-		s.require(receivedBytes >= putCount*historyValueBytes, "the target votes after %d bytes, so the bug is fixed", receivedBytes)
-	})
-}

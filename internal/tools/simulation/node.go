@@ -248,7 +248,10 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
 			c.invariants.checkMembership(n, group, membership)
 		},
-		ObserveMembershipProposal: c.recordMembershipProposal,
+		ObserveMembershipProposal: func(group directory.GroupID, proposed directory.Membership) {
+			c.recordMembershipProposal(group, proposed)
+			c.checkHistoryCopies(n, group, proposed)
+		},
 		ObserveLeadership: func(group directory.GroupID, epoch directory.Epoch, term uint64) {
 			c.invariants.checkLeadership(n, groupTerm{group: group, epoch: epoch, term: term})
 		},

@@ -37,6 +37,9 @@ func TestRandomFaults(t *testing.T) {
 			if stepCount := totals["forwarded_reads_after_removal"]; stepCount < runCount/2 {
 				t.Errorf("forwardReadsPastRemovedVoter has completed in %d of %d runs", stepCount, runCount)
 			}
+			if faultCount := totals["faults_beside_history_gap"]; faultCount < runCount {
+				t.Errorf("%d faults of %d runs have hit a cluster in which a replica lacked older history", faultCount, runCount)
+			}
 			minimumCounts := checker.AddRowsMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(1), 1), 1)
 			minimumCounts["bounded_read/ok"] = 1
 			for name := range checker.AddTransferMinimumCounts(minimumCounts, 1) {

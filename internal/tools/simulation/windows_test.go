@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/root/state"
@@ -358,9 +359,10 @@ func TestDiskPressureShrinksOnlyDefaultWindow(t *testing.T) {
 	})
 }
 
-// The leader's log reaches back for far less time than the copy of the history takes.
+// The leader's log reaches back for far less time than the copy of the history takes. This feature level defers no history.
 func TestCopyOfLongHistoryConverges(t *testing.T) {
 	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 256 << 10, FlushBytes: 8 << 10}}
+	config.FeatureLevel = directory.FeatureLevelDeferredHistory - 1
 	runScenario(t, scenarioOptions{Config: config, meanDelay: time.Second}, func(s *scenario) {
 		_, followers := s.getRoles(s.cell.ID)
 		follower, others := followers[1], excludeNodes(s.Nodes, followers[1])
