@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/namespace"
 	"github.com/muralto/cutline/internal/leasing"
@@ -65,8 +63,12 @@ func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
 	return request
 }
 
-// GetHash returns a value that different requests rarely share.
-func (k *RequestKey) GetHash() uint64 { return xxh3.Hash(k.ID[:]) }
+// HashID returns a byte that depends on all of k.ID.
+func (k *RequestKey) HashID() byte {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	low, high := binary.LittleEndian.Uint64(k.ID[:]), binary.LittleEndian.Uint64(k.ID[8:])
+	return byte((low ^ high) * goldenRatio >> 56)
+}
 
 // command is a decoded write. Its slices alias the entry.
 type command struct {

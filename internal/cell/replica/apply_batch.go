@@ -34,6 +34,7 @@ func (b *applyBatch) takeEntry(target *replica, data []byte) *cell.DecodedEntry 
 	for _, next := range b.announced {
 		cpucache.PrefetchValueForWrite(&next.cellMutex)
 		next.history.AddAppendMemory(&b.memory)
+		cpucache.AddSlice(&b.memory, next.forwarded.tags, 2*cpucache.LineBytes)
 		cpucache.AddSlice(&b.memory, next.writes.waiters[next.writes.finishedCount:], maxPrefetchedWaiterBytes)
 	}
 	// HandleOutcome reads the type of the operation that waits for each command.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/keylog"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -62,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 		Clock: f, FlushWorkers: f, MergeWorkers: f, ReadWorkers: f, FlushBytes: 1000, PageBytes: 100,
 		CheckGrowth: func() *cutlinev1.Error { return f.growthError },
 	})
-	f.writer = f.manager.NewWriter(f, f.takeForwardedWrite)
+	f.writer = f.manager.NewWriter(f, f.handleOutcomes)
 	f.reader = f.manager.NewReader(f, nil)
 	f.startReplica(checkpoint.Create(f.fs, storePath, checkpoint.Manifest{State: NewInitialState(directory.Cell{Range: testRange})}))
 	return f
@@ -115,10 +116,11 @@ func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ directory.GroupID, r
 	f.pendingConfirmations = append(f.pendingConfirmations, func(err error) { request.Done(request.Tag, err) })
 }
 
-func (f *fixture) takeForwardedWrite(id ForwardID) Attempt {
-	attempt := f.forwarded[id]
-	delete(f.forwarded, id)
-	return attempt
+func (f *fixture) handleOutcomes(outcomes []ForwardedOutcome) {
+	for _, applied := range outcomes {
+		attempt := f.forwarded[applied.ID]
+		attempt.Done.FinishAttempt(applied.Outcome.BuildResult(attempt.Operation, new(cell.ResultBuffer)))
+	}
 }
 
 func (f *fixture) SpansRegions() bool { return false }

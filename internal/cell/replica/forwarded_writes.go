@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"maps"
+	"bytes"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // A follower commits an entry about one round trip before the leader's reply to a forwarded write arrives
@@ -15,10 +16,12 @@ import (
 // follower may therefore forget a write at any time.
 
 const (
-	// maxAwaitedWrites bounds the forwarded writes of one cell that its follower looks for.
-	maxAwaitedWrites = maxWaitingAttempts
+	// maxAwaitedWrites bounds the forwarded writes of one cell that its follower looks for, and so the time of a search.
+	maxAwaitedWrites = 1024
 	// awaitedSweepInterval is the time between two searches for writes that their leader has refused.
 	awaitedSweepInterval = time.Second
+	// endedTag replaces the tag of a write that is no longer awaited.
+	endedTag = 0
 )
 
 // ForwardID names a forwarded attempt within its client loop.
@@ -29,53 +32,56 @@ type ForwardID struct {
 
 // forwardedWrite is a write whose attempt waits for the leader of target.
 type forwardedWrite struct {
-	request cell.RequestKey
-	id      ForwardID
-	channel *writeChannel
-	target  *replica
+	awaitedWrite
+	target *replica
 }
 
-// forwardedOutcome is the outcome of a forwardedWrite on its way to the Writer.
-type forwardedOutcome struct {
-	id      ForwardID
-	outcome cell.Outcome
+// ForwardedOutcome is the final outcome of a put, delete or increment that was forwarded with ID.
+type ForwardedOutcome struct {
+	ID      ForwardID
+	Outcome cell.Outcome
 }
 
-// forwardedWrites holds the forwarded writes of one follower.
+// forwardedWrites holds the forwarded writes of one follower. They are applied in nearly the order of their arrival, so a
+// linear search of one byte for each costs fewer cache misses than a map (journal/follower-commit.md).
 type forwardedWrites struct {
-	// awaited is indexed by cell.RequestKey.GetHash.
-	awaited map[uint64]awaitedWrite
+	// tags[i] is derived from awaited[i].request, or is endedTag. endedCount counts the latter.
+	tags       []byte
+	awaited    []awaitedWrite
+	endedCount int
+	// leader is the node that leads the cell, or 0.
+	leader directory.NodeID
 	// applied holds the outcomes since the last returnOutcomes. Another goroutine may apply the entries of a follower,
 	// and must not use the buffers of the loop.
 	applied []appliedWrite
-	// The next sweep is due at the elapsed time nextSweepAt, and sweepCount others have preceded it.
+	// The next sweep is due at the elapsed time nextSweepAt. It drops the first sweptCount of awaited.
 	nextSweepAt time.Duration
-	sweepCount  uint32
-	// peakCount is the highest length that awaited has had.
-	peakCount int
+	sweptCount  int
 }
 
+// awaitedWrite has the size of a cache line.
 type awaitedWrite struct {
-	request    cell.RequestKey
-	id         ForwardID
-	channel    *writeChannel
-	sweepCount uint32
-}
-
-type appliedWrite struct {
-	forwardedOutcome
+	request cell.RequestKey
+	id      ForwardID
 	channel *writeChannel
 }
 
+type appliedWrite struct {
+	ForwardedOutcome
+	channel *writeChannel
+}
+
+func computeTag(request *cell.RequestKey) byte { return max(request.HashID(), endedTag+1) }
+
 // AwaitForwardedWrite follows the forwarding of operation, a write, to the leader of a cell. If the local replica applies
-// that write before the reply arrives, w finishes the attempt with id. operation is not retained.
+// that write before the reply arrives, w passes on its outcome with id. operation is not retained.
 func (w *Writer) AwaitForwardedWrite(cellID directory.GroupID, operation *cutlinev1.Operation, id ForwardID) {
 	target := w.manager.registry.Load().byID[cellID]
 	if target == nil || !cell.IsSingleKeyWrite(operation.Type) {
 		return
 	}
 	channel := w.getChannel(target.loop)
-	forwarded := forwardedWrite{request: cell.GetRequestKey(operation), id: id, channel: channel, target: target}
+	forwarded := forwardedWrite{awaitedWrite{request: cell.GetRequestKey(operation), id: id, channel: channel}, target}
 	channel.unsubmittedForwards = append(channel.unsubmittedForwards, forwarded)
 }
 
@@ -87,36 +93,69 @@ func (c *writeChannel) submitForwards() {
 
 func (*eventLoop) acceptForwards(writes []forwardedWrite) {
 	for index := range writes {
-		// Only a replica with a leader applies nothing but committed entries.
-		if write := &writes[index]; write.target.group.GetLeader() == write.id.Node {
-			write.target.forwarded.addWrite(write)
+		for _, upcoming := range selectAhead(writes, index, prefetchDistance) {
+			cpucache.PrefetchPrefix(&upcoming.target.forwarded, cpucache.LineBytes)
 		}
+		writes[index].target.forwarded.addWrite(&writes[index].awaitedWrite)
 	}
 }
 
-func (f *forwardedWrites) addWrite(write *forwardedWrite) {
-	if len(f.awaited) >= maxAwaitedWrites {
+// setLeader follows each change of the leader or the term. It drops all writes, because a forced recovery applies entries
+// that are not committed, in a new term and without a leader.
+func (f *forwardedWrites) setLeader(leader directory.NodeID) {
+	*f = forwardedWrites{leader: leader, applied: f.applied}
+}
+
+func (f *forwardedWrites) addWrite(write *awaitedWrite) {
+	if write.id.Node != f.leader {
 		return
 	}
-	if f.awaited == nil {
-		f.awaited = make(map[uint64]awaitedWrite)
+	if len(f.tags) == cap(f.tags) && 2*f.endedCount >= len(f.tags) || len(f.tags) == maxAwaitedWrites && f.endedCount > 0 {
+		f.dropEnded()
 	}
-	added := awaitedWrite{request: write.request, id: write.id, channel: write.channel, sweepCount: f.sweepCount}
-	f.awaited[write.request.GetHash()] = added
-	f.peakCount = max(f.peakCount, len(f.awaited))
+	if len(f.tags) < maxAwaitedWrites {
+		f.tags = append(f.tags, computeTag(&write.request))
+		f.awaited = append(f.awaited, *write)
+		cpucache.PrefetchSpareCapacity(f.awaited, cpucache.LineBytes)
+	}
 }
+
+func (f *forwardedWrites) dropEnded() {
+	keptCount := 0
+	f.sweptCount -= bytes.Count(f.tags[:f.sweptCount], []byte{endedTag})
+	for index, tag := range f.tags {
+		if tag != endedTag {
+			f.tags[keptCount] = tag
+			f.awaited[keptCount] = f.awaited[index]
+			keptCount++
+		}
+	}
+	f.tags = f.tags[:keptCount]
+	f.awaited = f.awaited[:keptCount]
+	f.endedCount = 0
+}
+
+func (f *forwardedWrites) hasAwaitedWrites() bool { return len(f.tags) > f.endedCount }
 
 // recordOutcome runs during the apply of each command.
 func (f *forwardedWrites) recordOutcome(request *cell.RequestKey, outcome cell.Outcome) {
-	hash := request.GetHash()
-	write, isAwaited := f.awaited[hash]
-	if !isAwaited || write.request != *request {
-		return
-	}
-	delete(f.awaited, hash)
-	// The leader may repeat a command that has met a lock, and only it knows whether a refusal is that of this attempt.
-	if outcome.IsFinalForSingleKey() {
-		f.applied = append(f.applied, appliedWrite{forwardedOutcome{id: write.id, outcome: outcome}, write.channel})
+	tag := computeTag(request)
+	for index := 0; ; index++ {
+		offset := bytes.IndexByte(f.tags[index:], tag)
+		if offset < 0 {
+			return
+		}
+		index += offset
+		if write := &f.awaited[index]; write.request == *request {
+			f.tags[index] = endedTag
+			f.endedCount++
+			cpucache.PrefetchSlice(f.awaited[index+1:], 2*cpucache.LineBytes)
+			// The leader may repeat a command that has met a lock, and only it knows whether a refusal is that of this attempt.
+			if outcome.IsFinalForSingleKey() {
+				f.applied = append(f.applied, appliedWrite{ForwardedOutcome{ID: write.id, Outcome: outcome}, write.channel})
+			}
+			return
+		}
 	}
 }
 
@@ -125,30 +164,22 @@ func (f *forwardedWrites) returnOutcomes() {
 	for index := range f.applied {
 		applied := &f.applied[index]
 		applied.channel.scheduleReturn()
-		applied.channel.unreturnedOutcomes = append(applied.channel.unreturnedOutcomes, applied.forwardedOutcome)
+		applied.channel.unreturnedOutcomes = append(applied.channel.unreturnedOutcomes, applied.ForwardedOutcome)
 	}
 	f.applied = f.applied[:0]
 }
 
-// expireWrites drops the writes that have waited since before the previous sweep, and the memory of an earlier peak.
+// expireWrites drops the writes that have waited since before the previous sweep, and the memory of a cell without any.
 func (f *forwardedWrites) expireWrites(now time.Duration) {
 	if now < f.nextSweepAt {
 		return
 	}
+	clear(f.tags[:f.sweptCount])
+	f.dropEnded()
+	f.sweptCount = len(f.tags)
 	f.nextSweepAt = now + awaitedSweepInterval
-	maps.DeleteFunc(f.awaited, func(_ uint64, write awaitedWrite) bool { return write.sweepCount != f.sweepCount })
-	f.sweepCount++
-	if f.peakCount > maxRetainedWaiters && len(f.awaited) < f.peakCount/8 {
-		f.awaited = maps.Collect(maps.All(f.awaited))
-		f.applied = nil
-		f.peakCount = len(f.awaited)
-	}
-}
-
-func (w *Writer) deliverOutcomes(outcomes []forwardedOutcome) {
-	for _, returned := range outcomes {
-		if attempt := w.takeForwarded(returned.id); attempt.Done != nil {
-			attempt.Done.FinishAttempt(returned.outcome.BuildResult(attempt.Operation, &w.results))
-		}
+	if len(f.tags) == 0 {
+		f.tags = nil
+		f.awaited = nil
 	}
 }

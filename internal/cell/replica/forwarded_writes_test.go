@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -77,6 +78,26 @@ func TestFollowerLeavesOtherOutcomesToTheLeader(t *testing.T) {
 				t.Fatalf("the follower has answered with {%v}", forwarded.result)
 			}
 		})
+	}
+}
+
+func TestFollowerAnswersWritesInAnyOrderBehindRefusedOnes(t *testing.T) {
+	f := newFollowerFixture(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	for round := range 200 {
+		f.forwardWrite(f.newPut("c", "refused"))
+		var puts []*cutlinev1.Operation
+		var calls []*call
+		for range 1 + random.IntN(600) {
+			puts = append(puts, f.newPut("c", "value"))
+			calls = append(calls, f.forwardWrite(puts[len(puts)-1]))
+		}
+		if round%10 == 0 {
+			f.advanceTime(awaitedSweepInterval)
+		}
+		random.Shuffle(len(puts), func(first, second int) { puts[first], puts[second] = puts[second], puts[first] })
+		f.applyAsFollower(puts...)
+		f.checkCodes(succeeded, calls...)
 	}
 }
 

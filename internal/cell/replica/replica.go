@@ -198,6 +198,7 @@ func (m *Manager) newReplica(id directory.GroupID, versions *history.History, st
 // Start implements multiraft.Machine.
 func (r *replica) Start() {
 	r.scheduleFlush(firstFlushSpread)
+	r.forwarded.setLeader(r.group.GetLeader())
 	r.idle.flushSkipCount = r.random.IntN(idleFlushFactor)
 	r.publishMemoryBytes()
 	r.publishTxnResultBytes()
@@ -387,8 +388,7 @@ func (r *replica) Tick() {
 // HandleLeadershipChange implements multiraft.Machine.
 func (r *replica) HandleLeadershipChange() {
 	r.writes.abandonProposals("leadership changed before it was applied")
-	// A forced recovery applies entries that are not committed, in a new term.
-	r.forwarded.awaited = nil
+	r.forwarded.setLeader(r.group.GetLeader())
 	r.abandonTxns()
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.expiry.timing.firstEntryTime, r.expiry.timing.hasOwnEntry = 0, false

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -22,11 +21,10 @@ type Writer struct {
 	manager  *Manager
 	owner    executor.Executor
 	channels []*writeChannel
-	// takeForwarded is an argument of NewWriter.
-	takeForwarded func(ForwardID) Attempt
-	result        cutlinev1.Result
-	results       cell.ResultBuffer
-	memory        cpucache.Batch
+	// handleOutcomes is an argument of NewWriter.
+	handleOutcomes func([]ForwardedOutcome)
+	result         cutlinev1.Result
+	memory         cpucache.Batch
 }
 
 // routedWrite is an Attempt and the replica that serves it.
@@ -59,7 +57,7 @@ type writeChannel struct {
 	writes   *executor.Queue[routedWrite]
 	results  *executor.Queue[writeResult]
 	forwards *executor.Queue[forwardedWrite]
-	outcomes *executor.Queue[forwardedOutcome]
+	outcomes *executor.Queue[ForwardedOutcome]
 	_        cpu.CacheLinePad
 
 	// These belong to the Writer.
@@ -69,13 +67,13 @@ type writeChannel struct {
 
 	// These belong to the consensus loop.
 	unreturned         []writeResult
-	unreturnedOutcomes []forwardedOutcome
+	unreturnedOutcomes []ForwardedOutcome
 }
 
-// NewWriter returns a Writer that belongs to the serial executor owner. takeForwarded ends the wait for the reply to a
-// write of AwaitForwardedWrite, and returns its Operation and Done. It returns the zero Attempt if that wait has ended.
-func (m *Manager) NewWriter(owner executor.Executor, takeForwarded func(ForwardID) Attempt) *Writer {
-	return &Writer{manager: m, owner: owner, takeForwarded: takeForwarded}
+// NewWriter returns a Writer that belongs to the serial executor owner. handleOutcomes runs there with the outcomes for
+// AwaitForwardedWrite, which it borrows.
+func (m *Manager) NewWriter(owner executor.Executor, handleOutcomes func([]ForwardedOutcome)) *Writer {
+	return &Writer{manager: m, owner: owner, handleOutcomes: handleOutcomes}
 }
 
 // AddWrite adds a write to the next SubmitWrites. attempt.Done runs on the loop of w, possibly
@@ -114,7 +112,7 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 		writes:   executor.NewQueue(loop.executor, loop.acceptWrites),
 		results:  executor.NewQueue(w.owner, w.deliverResults),
 		forwards: executor.NewQueue(loop.executor, loop.acceptForwards),
-		outcomes: executor.NewQueue(w.owner, w.deliverOutcomes),
+		outcomes: executor.NewQueue(w.owner, w.handleOutcomes),
 	}
 	w.channels = append(w.channels, channel)
 	return channel

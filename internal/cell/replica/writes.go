@@ -270,7 +270,7 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it, unless it is an excess or isRefusalOfOtherEntry holds.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
-	if len(r.forwarded.awaited) > 0 {
+	if r.forwarded.hasAwaitedWrites() {
 		r.forwarded.recordOutcome(request, outcome)
 	}
 	if (len(r.txns.proposed) > 0 || outcome.IsOverCostLimit()) && !r.settleTxn(request, outcome) {

@@ -7,8 +7,11 @@ package keylog
 import (
 	"encoding/binary"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // Hash stands for a key. It is part of the peer protocol.
@@ -50,6 +53,13 @@ type Log struct {
 
 // GetLastIndex returns the index of the last added entry, or 0.
 func (l *Log) GetLastIndex() uint64 { return l.lastIndex.Load() }
+
+// PrefetchRecords adds the newest records to batch, ahead of a query.
+func (l *Log) PrefetchRecords(batch *cpucache.Batch) {
+	const prefetchedRecords = 24
+	end := (l.recordCount.Load()-1)%ringRecords + 1
+	cpucache.AddSlice(batch, l.records[end-min(end, prefetchedRecords):end], prefetchedRecords*unsafe.Sizeof(record(0)))
+}
 
 // AddEntry adds the entry at index, which follows the last one. It changes at most keys if isComplete is set, and
 // otherwise any key.

@@ -162,11 +162,7 @@ func (c *Confirmer) finishTurn() {
 		c.advanceReads()
 	}
 	c.probeNewReads()
-	oldestArrival := never
-	if len(c.reads) > 0 {
-		oldestArrival = c.reads[0].arrivedAt
-	}
-	c.prober.sendProbes(c.port, c.now, oldestArrival)
+	c.prober.sendProbes(c.port, c.now, c.hedgeOverdueReads())
 	hasState := c.trackers.GetLength() > 0 || len(c.reads) > 0 || len(c.polls.all) > 0
 	if hasState && !c.tickTimer.IsSet() {
 		c.tickTimer.Reset(tickInterval)
@@ -176,13 +172,13 @@ func (c *Confirmer) finishTurn() {
 func (c *Confirmer) handleReplies(from peer.Address, payload []byte, format probeFormat) {
 	reader := codec.NewReader(payload)
 	round := reader.ReadUint()
-	if !c.prober.acceptReply(from.Node, round) {
+	if !c.prober.hasSentRound(round) {
 		return
 	}
 	c.scheduleAdvance()
+	c.prober.recordReply(from.Node, round, c.now)
 	c.decidableRound = max(c.decidableRound, round)
 	c.decodeReplies(reader, from.Node, format)
-	defer c.memory.PrefetchRanges()
 	for index := range c.replies {
 		reply := &c.replies[index]
 		if tracker := c.trackers.GetValue(reply.group); tracker != nil {
@@ -193,6 +189,14 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte, format prob
 			poll.handleReply(reply, round)
 		}
 	}
+	c.memory.PrefetchRanges()
+	for index := range c.replies {
+		reply := &c.replies[index]
+		if tracker := c.trackers.GetValue(reply.group); tracker != nil && reply.sample > tracker.publishedApplied.Load() {
+			tracker.status.keys.PrefetchRecords(&c.memory)
+		}
+	}
+	c.memory.PrefetchRanges()
 }
 
 // decodeReplies sets c.replies to those of node before the first malformed one, and prefetches their trackers.

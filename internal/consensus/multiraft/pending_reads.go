@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sort"
 	"time"
 
 	"github.com/muralto/cutline/internal/consensus/keylog"
@@ -24,8 +25,8 @@ type pendingRead struct {
 	tag          uint32
 	key          keylog.Hash
 	isReroutable bool
-	// isProbed is set once probeNewReads has seen the read.
-	isProbed bool
+	// isProbed is set once probeNewReads has seen the read, and isHedged once hedgeOverdueReads has.
+	isProbed, isHedged bool
 }
 
 type readOutcome uint8
@@ -77,7 +78,7 @@ func (c *Confirmer) advanceReads() {
 		}
 		tracker := read.tracker
 		if tracker.passNumber != c.passNumber {
-			tracker.startPass(c.passNumber, statusVersion, &c.prober)
+			tracker.startPass(c.passNumber, statusVersion, &c.prober, c.now)
 		}
 		read.index = tracker.findRequiredIndex(read)
 		switch {
@@ -108,8 +109,28 @@ func (c *Confirmer) probeNewReads() {
 		if tracker := read.tracker; tracker.admission == admissionGranted {
 			read.ownSample = tracker.status.sample.Load()
 		}
-		read.tracker.addProbes(&c.prober)
+		read.tracker.addProbes(&c.prober, c.now)
 	}
+}
+
+// hedgeOverdueReads asks all voters for the reads that have become overdue, and returns the elapsed time at which the
+// next one does, or never.
+func (c *Confirmer) hedgeOverdueReads() time.Duration {
+	if c.prober.format == formatTerms {
+		return never
+	}
+	delay := c.prober.hedgeDelay
+	// The hedged reads precede the others.
+	index := sort.Search(len(c.reads), func(index int) bool { return !c.reads[index].isHedged })
+	for ; index < len(c.reads); index++ {
+		read := &c.reads[index]
+		if overdueAt := read.arrivedAt + delay; overdueAt > c.now {
+			return overdueAt
+		}
+		read.isHedged = true
+		read.tracker.addHedgedProbes(&c.prober)
+	}
+	return never
 }
 
 // addFinished schedules the callback of read.
@@ -160,7 +181,8 @@ func (c *Confirmer) tickReads() {
 		read.tracker.lastReadAt = c.now
 		// A probe or its reply may have been lost. The reply also shows whether an awaited entry is committed.
 		if c.now-read.arrivedAt >= probeTimeout {
-			read.tracker.addProbes(&c.prober)
+			read.tracker.addProbes(&c.prober, c.now)
+			read.tracker.addHedgedProbes(&c.prober)
 		}
 	}
 	c.failMatchingReads(func(read *pendingRead) bool {

@@ -16,8 +16,8 @@ const (
 	// A message holds back the next one for at most maxProbeHold. Without that bound, each read would wait for
 	// up to two round trips of a slow or distant peer.
 	maxProbeHold = 2 * time.Millisecond
-	// never is an elapsed time that no clock reaches, even after a delay is added.
-	never = time.Duration(math.MaxInt64 / 2)
+	// never is an elapsed time that no clock reaches.
+	never = time.Duration(math.MaxInt64)
 )
 
 // prober sends the probes of one Confirmer. The probes that are added while a message to their peer is
@@ -28,7 +28,7 @@ const (
 // notes nextRound when it arrives. A reply with at least that round therefore answers a message that was sent
 // after the read arrived, however long that message waited for the previous one.
 type prober struct {
-	// holdTimer starts a turn at the elapsed time holdEnd, while probes are held back.
+	// holdTimer starts a turn at the elapsed time holdEnd, while probes are held back or reads wait.
 	holdTimer executor.Timer
 	holdEnd   time.Duration
 	// hedgeDelay is the age at which a read is overdue.
@@ -41,30 +41,17 @@ type prober struct {
 	message               []byte
 }
 
-// probeUrgency tells when a probe is sent.
-type probeUrgency uint8
-
-const (
-	// probeRequired starts a message.
-	probeRequired probeUrgency = iota
-	// probeSampled does too, but is useful only in formatSamples.
-	probeSampled
-	// probeHedged is useful only in formatSamples, and costs no packet while the other replies are in time. It travels with
-	// the next message to its peer, and starts one only once a read is overdue.
-	probeHedged
-)
-
 type probedPeer struct {
 	node directory.NodeID
 	// probes holds the probes of the next message in format, which messageCount others have preceded.
 	probes       []byte
 	messageCount uint64
 	format       probeFormat
-	// isUrgent is false while all of probes are hedged.
-	isUrgent bool
 	// outstandingRound is that of the unanswered message from sentAt, or 0.
 	outstandingRound uint64
 	sentAt           time.Duration
+	// While outstandingRound is set, a reply has been due since awaitedSince.
+	awaitedSince time.Duration
 }
 
 // probeMark records that a message has a probe of one group, so that further reads add none.
@@ -73,11 +60,10 @@ type probeMark struct {
 	peer      *probedPeer
 	// messageNumber is that of the last message with the probe, counted from 1.
 	messageNumber uint64
-	urgency       probeUrgency
 }
 
-func (p *prober) newMark(recipient directory.ReplicaID, urgency probeUrgency) probeMark {
-	return probeMark{recipient: recipient, peer: p.getPeer(recipient.GetNode()), urgency: urgency}
+func (p *prober) newMark(recipient directory.ReplicaID) probeMark {
+	return probeMark{recipient: recipient, peer: p.getPeer(recipient.GetNode())}
 }
 
 // isDue reports whether the next message for the recipient lacks the probe.
@@ -89,13 +75,9 @@ func (p *prober) addProbe(mark *probeMark, group directory.GroupID, heldIndex ui
 	if len(target.probes) == 0 {
 		target.format = p.format
 	}
-	if target.format == formatTerms && mark.urgency != probeRequired {
-		return
-	}
 	mark.messageNumber = target.messageCount + 1
 	probe := readProbe{probeTarget: probeTarget{group: group, recipient: mark.recipient}, heldIndex: heldIndex}
 	target.probes = probe.appendTo(target.probes, target.format)
-	target.isUrgent = target.isUrgent || mark.urgency != probeHedged
 }
 
 func (p *prober) getPeer(node directory.NodeID) *probedPeer {
@@ -114,22 +96,24 @@ func (p *prober) updateHedgeDelay(speed peer.SpeedStatus) {
 	p.hedgeDelay = maxProbeHold + 2*speed.GetMedianAnswerDelay()
 }
 
-// sendProbes sends the messages that are due at now. The oldest waiting read has arrived at oldestArrival, which may be never.
-func (p *prober) sendProbes(port *peer.Port, now, oldestArrival time.Duration) {
-	round, holdEnd := p.nextRound, never
+// sendProbes sends the messages that are due at now. It starts a further turn by nextHedgeAt, unless that is never.
+func (p *prober) sendProbes(port *peer.Port, now, nextHedgeAt time.Duration) {
+	round, holdEnd := p.nextRound, nextHedgeAt
 	for _, target := range p.peers {
 		if len(target.probes) == 0 {
 			continue
 		}
-		if dueAt := target.getDueTime(oldestArrival + p.hedgeDelay); dueAt > now {
+		if dueAt := target.sentAt + maxProbeHold; target.outstandingRound != 0 && dueAt > now {
 			holdEnd = min(holdEnd, dueAt)
 			continue
 		}
 		p.message = append(codec.AppendUint(p.message[:0], round), target.probes...)
 		p.nextRound = round + 1
 		target.probes = target.probes[:0]
-		target.isUrgent = false
 		target.messageCount++
+		if target.outstandingRound == 0 {
+			target.awaitedSince = now
+		}
 		target.outstandingRound = round
 		target.sentAt = now
 		port.Send(target.node, probeKinds[target.format].probes, p.message)
@@ -142,24 +126,18 @@ func (p *prober) sendProbes(port *peer.Port, now, oldestArrival time.Duration) {
 	}
 }
 
-// getDueTime returns the elapsed time from which the next message may be sent. A read is overdue from overdueAt.
-func (t *probedPeer) getDueTime(overdueAt time.Duration) (dueAt time.Duration) {
-	if t.outstandingRound != 0 {
-		dueAt = t.sentAt + maxProbeHold
-	}
-	if !t.isUrgent {
-		dueAt = max(dueAt, overdueAt)
-	}
-	return dueAt
+// isOverdue reports whether the recipient of mark has left its probes unanswered for hedgeDelay at now.
+func (p *prober) isOverdue(mark *probeMark, now time.Duration) bool {
+	return mark.peer.outstandingRound != 0 && now-mark.peer.awaitedSince >= p.hedgeDelay
 }
 
-// acceptReply reports whether p has sent round, and then allows the next message to node.
-func (p *prober) acceptReply(node directory.NodeID, round uint64) bool {
-	if round < p.firstRound || round >= p.nextRound {
-		return false
-	}
-	if sender := p.getPeer(node); round >= sender.outstandingRound {
+func (p *prober) hasSentRound(round uint64) bool { return round >= p.firstRound && round < p.nextRound }
+
+// recordReply allows the next message to node, if round is that of the last one.
+func (p *prober) recordReply(node directory.NodeID, round uint64, now time.Duration) {
+	sender := p.getPeer(node)
+	sender.awaitedSince = now
+	if round >= sender.outstandingRound {
 		sender.outstandingRound = 0
 	}
-	return true
 }

@@ -174,6 +174,12 @@ func (r *probeResponder) buildReply(host *Host, payload []byte, format probeForm
 		r.findStatus(&r.probes[index], statusVersion)
 	}
 	r.memory.PrefetchRanges()
+	for index := range r.probes {
+		if probe := &r.probes[index]; probe.status != nil && probe.heldIndex != 0 && probe.heldIndex < probe.status.sample.Load() {
+			probe.status.keys.PrefetchRecords(&r.memory)
+		}
+	}
+	r.memory.PrefetchRanges()
 	r.message = codec.AppendUint(r.message[:0], round)
 	for index := range r.probes {
 		r.appendReply(&r.probes[index], format)

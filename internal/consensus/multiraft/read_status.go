@@ -36,9 +36,10 @@ type readEpoch struct {
 	hasAppliedInTerm bool
 }
 
-// prefetchIndexes adds the cache line that changes with each entry to batch.
+// prefetchIndexes adds the indexes, which change with each entry, to batch.
 func (s *readStatus) prefetchIndexes(batch *cpucache.Batch) {
-	cpucache.AddPrefix(batch, (*[5]uint64)(unsafe.Pointer(&s.readIndex)), cpucache.LineBytes)
+	cpucache.AddValue(batch, &s.readIndex)
+	cpucache.AddPrefix(batch, &s.keys, 2*unsafe.Sizeof(s.readIndex))
 }
 
 // findRequiredIndex returns the index that the replica must apply before it answers a read of key with bound. The

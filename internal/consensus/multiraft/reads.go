@@ -76,8 +76,9 @@ type readTracker struct {
 	needsOneReply bool
 	// quorumSize is the number of samples that give a bound.
 	quorumSize uint8
-	// voters are the probed ones. In a group of three they are stored in voterStorage.
-	voters []probedVoter
+	// Each read probes the first requiredCount of voters. In a group of three they are stored in voterStorage.
+	requiredCount uint8
+	voters        []probedVoter
 
 	// passNumber is that of the last pass over the pending reads that has called startPass. The next two fields are
 	// valid during that pass.
@@ -127,17 +128,24 @@ func (t *readTracker) discardReplies(sender *prober) {
 	t.needsOneReply = len(membership.Voters) <= 3 && isSimpleVoter(membership, self)
 	t.quorumSize = uint8(len(membership.Voters)/2 + 1)
 	t.voters = t.voterStorage[:0]
+	addVoter := func(voter directory.ReplicaID) {
+		t.voters = append(t.voters, probedVoter{probeMark: sender.newMark(voter)})
+	}
+	// A follower of three needs only the leader, as long as that answers in time.
+	isLeaderSufficient := t.needsOneReply && !t.isLeader
+	if isLeaderSufficient && membership.IsVoter(leader) {
+		addVoter(leader)
+	}
+	t.requiredCount = uint8(len(t.voters))
 	hasSamples := !membership.IsJoint() && !t.group.SpansRegions()
 	for _, voter := range membership.ListVoters() {
-		// A follower of three needs only the leader, as long as that answers in time.
-		urgency := probeRequired
-		if leader == 0 {
-			urgency = probeSampled
-		} else if t.needsOneReply && !t.isLeader && voter != leader {
-			urgency = probeHedged
-		}
-		if voter != self && (urgency == probeRequired || hasSamples) {
-			t.voters = append(t.voters, probedVoter{probeMark: sender.newMark(voter, urgency)})
+		switch {
+		case voter == self:
+		case leader != 0 && !isLeaderSufficient:
+			addVoter(voter)
+			t.requiredCount++
+		case voter != leader && hasSamples:
+			addVoter(voter)
 		}
 	}
 	// A single voter needs no reply.
@@ -146,10 +154,24 @@ func (t *readTracker) discardReplies(sender *prober) {
 	}
 }
 
-// addProbes requests a round for all reads that have arrived.
-func (t *readTracker) addProbes(sender *prober) {
-	for index := range t.voters {
-		if mark := &t.voters[index].probeMark; mark.isDue() {
+// addProbes requests a round for all reads that have arrived. It is hedged if the leader is unknown, or overdue at now.
+func (t *readTracker) addProbes(sender *prober, now time.Duration) {
+	t.probeVoters(sender, t.voters[:t.requiredCount])
+	if t.requiredCount == 0 || sender.isOverdue(&t.voters[0].probeMark, now) {
+		t.addHedgedProbes(sender)
+	}
+}
+
+// addHedgedProbes asks the voters that have only a sample to offer.
+func (t *readTracker) addHedgedProbes(sender *prober) {
+	if sender.format == formatSamples {
+		t.probeVoters(sender, t.voters[t.requiredCount:])
+	}
+}
+
+func (t *readTracker) probeVoters(sender *prober, voters []probedVoter) {
+	for index := range voters {
+		if mark := &voters[index].probeMark; mark.isDue() {
 			sender.addProbe(mark, t.groupID, t.getHeldIndex())
 		}
 	}
@@ -217,12 +239,12 @@ func (t *readTracker) hasQuorumForRound(round uint64) bool {
 
 // startPass observes this replica's own term. All reads of the pass with passNumber have arrived before
 // statusVersion was loaded.
-func (t *readTracker) startPass(passNumber, statusVersion uint64, sender *prober) {
+func (t *readTracker) startPass(passNumber, statusVersion uint64, sender *prober, now time.Duration) {
 	t.passNumber = passNumber
 	t.isApplyWatchStarted = false
 	if t.refreshView(statusVersion) {
 		t.discardReplies(sender)
-		t.addProbes(sender)
+		t.addProbes(sender, now)
 	}
 	t.appliedIndex = t.publishedApplied.Load()
 }

@@ -98,7 +98,7 @@ func (p *termPoll) addProbe(sender *prober, voter directory.ReplicaID) {
 	index := slices.IndexFunc(p.marks, func(mark probeMark) bool { return mark.recipient == voter })
 	if index < 0 {
 		index = len(p.marks)
-		p.marks = append(p.marks, sender.newMark(voter, probeRequired))
+		p.marks = append(p.marks, sender.newMark(voter))
 	}
 	if mark := &p.marks[index]; mark.isDue() {
 		sender.addProbe(mark, p.group, 0)

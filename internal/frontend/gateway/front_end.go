@@ -79,7 +79,7 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 		requestIDPrefix: g.config.Random.Uint64(),
 		origins:         originTable{byAddress: make(map[peer.Address][]*origin)},
 	}
-	f.writer = g.config.Replicas.NewWriter(loop, f.takeForwardedWrite)
+	f.writer = g.config.Replicas.NewWriter(loop, f.handleOutcomes)
 	f.reader = g.config.Replicas.NewReader(loop, f.confirmer)
 	f.submissions = executor.NewQueue(loop, f.startSubmissions)
 	f.finishTask = f.finishTurn

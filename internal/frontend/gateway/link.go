@@ -56,15 +56,22 @@ func (l *link) addAttempt(attempt forwardedAttempt) {
 	l.unsentCount++
 }
 
-// prefetchCalls loads the calls of replies and their operations into the CPU cache. It affects no result.
-func (l *link) prefetchCalls(replies []receivedReply) {
+// findCall returns the call of the attempt with id, or nil if that has ended.
+func (l *link) findCall(id uint64) *call {
+	if offset := id - l.firstID; offset < uint64(len(l.attempts)) {
+		return l.attempts[offset].call
+	}
+	return nil
+}
+
+// prefetchCalls loads the first callCount results of getCall, which may be nil, and their operations into the CPU cache.
+func prefetchCalls(callCount int, getCall func(index int) *call) {
 	var batch cpucache.Batch
 	calls := make([]*call, 0, replyBatchSize)
-	for replyIndex := range replies {
-		index := replies[replyIndex].requestID - l.firstID
-		if index < uint64(len(l.attempts)) && l.attempts[index].call != nil {
-			l.attempts[index].call.Prefetch(&batch)
-			calls = append(calls, l.attempts[index].call)
+	for index := range callCount {
+		if c := getCall(index); c != nil {
+			c.Prefetch(&batch)
+			calls = append(calls, c)
 		}
 	}
 	batch.PrefetchRanges()

@@ -17,7 +17,7 @@ const (
 	interfaceName  = "testbed"
 	// interfaceQueueLength is the number of packets that a host can send while its forwarder is not running.
 	interfaceQueueLength = 20_000
-	// Host number i has the address 10.77.0.(i+1).
+	// Host number i has the address 198.18.0.(i+1).
 	maxHostCount = 254
 )
 
@@ -32,7 +32,7 @@ type Host struct {
 }
 
 func getHostAddress(index int) netip.Addr {
-	return netip.AddrFrom4([4]byte{10, 77, 0, byte(index + 1)})
+	return netip.AddrFrom4([4]byte{198, 18, 0, byte(index + 1)})
 }
 
 // newHost creates a namespace, unless usesOwnNamespace selects that of this process.
