@@ -58,6 +58,11 @@ func (r *recovery) selectScope(request *transfer.Request) {
 	if config.CheckHistorySpace == nil || config.Endpoint.GetFeatureLevel() < directory.FeatureLevelDeferredHistory || g.id == directory.RootGroupID {
 		return
 	}
+	// After an I/O error, the copy replaces files that may be intact, and may be the last with the older history.
+	if hasUnreadableFiles := r.isDegraded() || g.getStorageState() == storageUnloaded; hasUnreadableFiles && !g.getHistoryGap().IsOpen {
+		request.RefusesGap = true
+		return
+	}
 	known := g.changes.getNewestMembership()
 	isNewMirror := request.Local == nil && known.IsMirrorNode(g.replicaID.GetNode())
 	// A move of several voters counts as a repair while one of the old ones is down, but needs two whole copies in any case.

@@ -59,6 +59,8 @@ type Request struct {
 	Local           *checkpoint.Version
 	IsLocalAncestor bool
 	Scope           checkpoint.CopyScope
+	// RefusesGap fails the copy if the checkpoint of Source has a gap.
+	RefusesGap bool
 	// CheckSpace, if set, runs on a worker before each batch of chunks. An error ends the copy.
 	CheckSpace func(writtenBytes, remainingBytes int64) error
 	// Class is the initial class of the copy.
@@ -237,6 +239,9 @@ func (f *fetch) startRound() {
 // committed entries of one log. Epochs of different groups are not comparable, so an ancestor requires the first.
 func (f *fetch) planCopy(remote *checkpoint.Manifest) (plan checkpoint.CopyPlan, err error) {
 	planner := f.service.config.Planner
+	if f.RefusesGap && planner.HasGap(remote) {
+		return plan, errors.New("the source lacks older history, which the local files may have")
+	}
 	if f.Local == nil && f.Scope == checkpoint.ScopeWhole {
 		return checkpoint.CopyPlan{Manifest: remote}, nil
 	} else if f.Local == nil {

@@ -100,7 +100,9 @@ func (CopyPlanner) PlanCopy(local, remote *checkpoint.Manifest, scope checkpoint
 	if err != nil {
 		return checkpoint.CopyPlan{}, err
 	}
-	if scope == checkpoint.ScopeCurrent {
+	// If the peer has a gap and local has none, local may be the last whole history, from which all others fill their gaps.
+	mayBeLastCopy := local != nil && !own.gap.IsOpen() && peer.gap.IsOpen()
+	if scope == checkpoint.ScopeCurrent && !mayBeLastCopy {
 		selected = selected.deferOlderFiles()
 	}
 	return selected.buildPlan(), nil

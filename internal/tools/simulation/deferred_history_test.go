@@ -229,3 +229,72 @@ func TestRetainedSnapshotsSurviveReplacement(t *testing.T) {
 		s.Finish(0)
 	})
 }
+
+// Each voter is down in turn, and returns before the previous one has copied the history that it has missed.
+func TestSuccessiveRestartsKeepHistory(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		voters, targets := append(slices.Clone(s.followers), s.leader), []Target{s.old}
+		for index, voter := range voters {
+			gateway := voters[(index+1)%len(voters)]
+			voter.Kill()
+			s.waitForPut(RecoveryTimeout, s.formatNumberedKey(0), gateway)
+			targets = append(targets, s.writeNumberedValues(deferredPutCount, gateway))
+			voter.Start()
+			s.waitForCopy(voter, s.cell.ID)
+			s.require(index > 0 || voter.lacksHistory(s.cell.ID), "%s has not deferred the missed history", voter.Identity.Name)
+		}
+		s.waitForHistory(voters...)
+		for _, target := range targets {
+			for _, voter := range voters {
+				s.requireOldRows(s.scanReplica(target, getScenarioRange(s.cell), voter))
+			}
+		}
+	})
+}
+
+// The reads of the only whole history fail with EIO for a while. The peers can supply the current rows, but not that history.
+func TestUnreadableReplicaKeepsLastCopyOfHistory(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			runDeferredScenario(t, func(s *deferredScenario) {
+				s.followers[0].Destroy()
+				first := s.addIncompleteVoter(s.followers[0])
+				s.followers[1].Destroy()
+				second := s.addIncompleteVoter(s.followers[1])
+				s.failHistoryReads(s.leader)
+				if isRestarted {
+					restartNodes(s.leader)
+				}
+				s.WaitUntil(backfillTimeout, "the replica has failed to read its files", func() bool {
+					s.putRandomValue(s.formatNumberedKey(0), historyValueBytes, first)
+					s.Scheduler.RunFor(100 * time.Millisecond)
+					return isRestarted || s.countLogLines("checkpoint is unreadable") > 0
+				})
+				s.Scheduler.RunFor(RecoveryTimeout)
+				s.leader.ClearDiskFaults()
+				s.waitForHistory(s.leader, first, second)
+				s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), first))
+			})
+		})
+	}
+}
+
+// The followers miss different intervals, so together they have the whole history when the disk of the leader is lost.
+func TestKnownBugDisjointGapsLoseHistory(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		for _, follower := range s.followers {
+			follower.Kill()
+			s.old = s.writeNumberedValues(deferredPutCount, s.leader)
+			follower.Start()
+			s.waitForCopy(follower, s.cell.ID)
+		}
+		s.Scheduler.RunFor(time.Second)
+		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), s.followers[0]))
+		s.leader.Destroy()
+		s.waitForLeader(failoverTimeout, s.cell.ID, s.followers...)
+		s.waitForHistory(s.followers[0], s.followers[1], s.replaceVoter(s.leader, RecoveryTimeout))
+		read := s.scanOld(s.followers[0])
+		s.require(read.Outcome == checker.OutcomeExpired, "the scan ended as %s, so the bug is fixed", read.Outcome)
+	})
+}
