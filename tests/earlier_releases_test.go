@@ -115,6 +115,26 @@ func (c *testCluster) requireUpgradeStatus(upgradedCount int, expectedStep strin
 	}
 }
 
+// This history has 48 clients. The check of a complete rollback would take minutes with as many.
+func TestEarlierReleaseIsUpgradedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startEarlierRelease(t, previousRelease, devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 4}})
+	c.splitCount = 8
+	names := c.listNames()
+	c.recordAndVerify(1, func() {
+		c.replaceBinary(names[0], binaryPath)
+		c.replaceBinary(names[0], getReleasePath(t, previousRelease))
+		for _, name := range names {
+			c.replaceBinary(name, binaryPath)
+			time.Sleep(2 * time.Second) // The load runs on each mixture of releases.
+		}
+		c.runCommand("upgrade", "finalize").requireExitCode(t, 0)
+		c.requireUpgradeStatus(len(names), "")
+		time.Sleep(2 * time.Second) // The load runs at the new level.
+	})
+	c.runCommand("verify").requireExitCode(t, 0)
+}
+
 func TestEarlierReleaseIsUpgradedAndRolledBackUnderLoad(t *testing.T) {
 	t.Parallel()
 	previousPath := getReleasePath(t, previousRelease)
@@ -345,12 +365,33 @@ func TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade(t *testing.T) {
 		return err
 	}
 	var tokens []client.FencingToken
+	// latestRevisions has the revision of the last write of each lock.
+	latestRevisions := map[string]int64{}
+	addToken := func(token client.FencingToken) {
+		tokens, latestRevisions[token.Key] = append(tokens, token), token.Revision
+		requireNoError(t, writeFenced(token))
+	}
+	updateLock := func(token client.FencingToken) {
+		latestRevisions[token.Key] = acquireLock(token.Key, token.Lease, latestRevisions[token.Key]).Revision
+		requireNoError(t, writeFenced(token))
+	}
 	for _, prefix := range []string{"lock/used/", "lock/idle/"} {
 		holder := grantLease()
 		for _, key := range []string{"first \"\n\xff", "second"} {
-			tokens = append(tokens, acquireLock(prefix+key, holder, 0))
-			requireNoError(t, writeFenced(tokens[len(tokens)-1]))
+			addToken(acquireLock(prefix+key, holder, 0))
 		}
+
+		addToken(acquireLock(prefix+"updated", grantLease(), 0))
+		updateLock(tokens[len(tokens)-1])
+
+		deleted := acquireLock(prefix+"recreated", grantLease(), 0)
+		_, err = store.Delete(ctx, deleted.Key)
+		requireNoError(t, err)
+		addToken(acquireLock(deleted.Key, deleted.Lease, 0))
+
+		swappedRevision, err := store.Put(ctx, prefix+"swapped", nil, client.WithTTL(time.Hour))
+		requireNoError(t, err)
+		addToken(acquireLock(prefix+"swapped", grantLease(), swappedRevision))
 	}
 	for index := range replicaCount {
 		c.stopNode(index)
@@ -367,8 +408,9 @@ func TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade(t *testing.T) {
 	for _, former := range tokens {
 		if strings.HasPrefix(former.Key, "lock/used/") {
 			requireNoError(t, writeFenced(former))
+			updateLock(former)
 		}
-		successor := acquireLock(former.Key, grantLease(), former.Revision)
+		successor := acquireLock(former.Key, grantLease(), latestRevisions[former.Key])
 		requireErrorClass(t, "a put of the former holder", writeFenced(former), client.ErrConditionFailed)
 		requireNoError(t, writeFenced(successor))
 	}

@@ -1,0 +1,52 @@
+# Changed checks of release 0.6
+
+An independent review read the removed and edited lines of the tests, checkers, simulation helpers and deliberate faults from 4a555cb9 to e056c31b, except those of 62407d8e and 2bd7654c and of the
+benchmarks. It asked whether each replacement is as strict, and whether each deleted test needed a node from before 0.5. Names without a package are in `internal/tools/simulation`.
+
+## Looser, and tightened
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `tests.TestEarlierReleaseIsUpgradedUnderLoad` | A test with a complete rollback replaced it, with 12 clients instead of 48. | It is back with 48 clients, from 0.5. The rollback keeps 12: with 48 it passed once in 739 s, mostly in the check of the feeds, which took 7 GB. |
+| `TestAsReportedFeedResumesDuringUpgrade` | Deleted. | It needed only a stored token, and `feed/reported_tokens.go` had no other test. It is back as `TestAsReportedFeedResumesFromTokenOfDefaultView`. |
+| `TestLockFromBeforeUpgradeFencesItsHolder`, `TestCellWithLockFromBeforeUpgradeMerges` | `tests.TestEarlierReleaseLocksFenceTheirHoldersAfterUpgrade` replaced them, because only a binary of 0.3 still writes such locks. | It had two of the five kinds of lock. It now also has the updated, recreated and swapped ones, and updates each used lock after the upgrade. |
+
+## Still looser
+
+The locks of 0.3 still open after the upgrade of a stopped cluster, but the simulation can no longer create them. `cell.TestLocksOfMigratingCellKeepTheirFences`,
+`cell.TestLeaseCommandsOfRelease03ReplayUnchanged` and the test above remain.
+
+| Check | What is no longer tested |
+| --- | --- |
+| `TestLockFromBeforeUpgradeFencesItsHolder` | A fenced write that passes its check before the upgrade, and arrives after it; a further lock of such a holder |
+| `TestRemainingKeyOfTxnFromBeforeUpgradeVerifiesOnlyItsOwnToken` | Two locks that one transaction has acquired on 0.3 |
+| `TestTokenIsValidWhileHeldAndInvalidOnceLost` | Random steps before the upgrade. The number of steps and the model are the same. |
+| `TestUpgradeOfStoppedClusterServesLocksWithoutRoot`, `TestContendedLocksSurviveUpgradeWithoutRoot` | The assertions are the same, but the locks from before the upgrade now have the current form. |
+
+## As strict, or stricter
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `TestUnstartedChildOfCopyIsSourceOfGrandchild` | The parent gets two rounds of admission replies. | The assertions remain, and a new one requires that the child is not admitted. Without both `unstartedChildren` and `hasAssumedKeys`, the former and the new test lose the row in both seeds. Both pass without only `unstartedChildren`. The new one also fails without the reset of `voteFloor`. |
+| `multiraft.TestRestoredReplicaRespectsWhatItMayHaveForgotten`, the admission scripts, `quorummodel` | A second round of replies. | The same votes are required. The model's replica no longer knows the committed membership, which a real one cannot know. |
+| `TestFeatureLevelRisesOnlyOnFinalization`, `TestNodeStopsOnceItLearnsOfHigherLevel` | The level needs `upgrade finalize`. | New contract. A stopped and a rolled-back node still prevent the level, and the refusal must name them. |
+| `TestRetryAfterRecoveryDuringUpgradeAppliesOnce` | Three seeds of a stopped upgrade replace three orders of a rolling one from 0.3. | That upgrade no longer exists. The assertions are the same. |
+| `TestRootRecoveryWithSilentNodesOfEarlierReleaseRepeatsNoCutNumber` | It was a known bug. | It now requires the correct result. |
+| `transport.TestHandshakeAdmitsPreviousReleaseOnlyAtMinimumLevel` | Seven cases instead of three. | Stricter. |
+| The recorder's bounded reads, the audit check, changed addresses and feed partitions | Exemptions for earlier levels are gone. | Stricter. |
+| The invariant of resumed merges, `etcdapi` sessions, `recovery` checkpoints, `placement` candidates, `node.TestCheckIdentityNamesTheMismatch`, `TestAuditLogFollowsUpgradeAndDecommission`, `TestGrantWithoutRegionGrantsNoLease` | The cases of earlier levels and clients are gone. | The code of those cases is gone too, and the others are unchanged. |
+| The accounts of `grpcapi`, `stream`, `etcdapi`, `etcdhttp` and `replica` | They use `flow.NodeMemory`. | The limits have the same values, and the assertions are the same. |
+| `heap.TestRuntimeLimitExcludesArenasAndLeavesRoomForGarbage` | 504 MiB instead of 564. | The test is new in this release, and the limit is lower. |
+| `cli` outputs, CSV columns and sizes; `feed` histories; `bulk` manifests | New fields and forms. `1.5GB` is valid. | New contracts, still compared exactly. |
+| The interval end of a restarted source | The time of the lost region is taken at the call of `recover`. | It has its original form again, without 5 s of tolerance. |
+
+## Deleted with the support of nodes before 0.5
+
+Each of these needs a running node or client of 0.4 or earlier, or a level that a running cluster can no longer keep.
+
+| Package | Tests |
+| --- | --- |
+| `client` | `TestClientEnforcesMinRevisionOnEarlierRelease`, `TestRecoveryRefusesCoordinatorOfEarlierRelease` |
+| `balancer`, `server` | `TestReturningNodeGivesNoReportToRelease03`, `TestRunningFeatureLevelIsLowestOfOtherMembers` |
+| Simulation | `TestNearbyCellsWriteLeasedKeysAtDistinctRevisionsDuringUpgrade`, `TestEtcdTransactionOfOldestPeerIsRefused`, `TestNodeWithEarlierLevelUsesMigratedCells`, `TestContendedLocksSurviveRollingUpgrade`, `TestConfirmedCopiesWaitForUpgradeOfLastNode`, and `TestFrozenCellAwaitsAbortBeforeUpgradeIsComplete` with its mutation |
+| `tests` | `TestEarlierReleaseSharesLocksWithUpgradedNode`, `TestEarlierReleaseConfirmsNoIgnoredRuleSetting`, `TestEarlierReleaseWithoutLockQueueServesWaiters`, `TestEarlierReleaseServesGetsAtASnapshot`, `TestEarlierReleaseRefusesRangeQueriesUntilUpgraded` |
