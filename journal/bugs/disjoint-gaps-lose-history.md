@@ -19,7 +19,7 @@ The first sequence lost a pin on three processes, with `--memory-budget 48MiB`, 
 3. The disk of A is lost, and its replica is replaced.
 4. C has the later gap, so it gives up interval 2. B then takes the files of C, and deletes its own copy of interval 2.
 
-`TestKnownBugDisjointGapsLoseHistory` shows that. By the code, one corrupt block on A has the same result, because A then discards all its files.
+`TestKnownBugDisjointGapsLoseHistory` shows that. One corrupt file on A also loses the older history, because A then discards all its files.
 
 C could fill its gap from B, whose gap ends before that of C starts, and `planGapCopy` already plans such a copy. The source would have to accept it, and the
 leader would have to delay `AbandonGap` while it runs or waits for space.
