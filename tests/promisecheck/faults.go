@@ -63,6 +63,7 @@ var faultsByName = map[string]func(*Injector){
 	"pause-cluster":        func(i *Injector) { i.pauseNodes(i.nodes...) },
 	"pause-region":         func(i *Injector) { i.pauseNodes(i.listRegionNodes(i.chooseRegion())...) },
 	"short-pauses":         (*Injector).repeatShortPauses,
+	"short-stalls":         (*Injector).stallReplicas,
 	"flapping-links":       (*Injector).flapLinks,
 	"kill-cluster-in-move": (*Injector).killClusterDuringMove,
 	"rolling-restart":      (*Injector).restartRegionGracefully,

@@ -29,6 +29,28 @@ func (i *Injector) repeatShortPauses() {
 	}
 }
 
+// stallReplicas pauses replicas, mostly leaders, for less than an election timeout. The followers then commit entries
+// and confirm reads without their leader. Some stalls overlap a split or end with SIGKILL.
+func (i *Injector) stallReplicas() {
+	for range 4 {
+		nodes := i.chooseReplicas()
+		i.recorder.logEvent("  stall %v repeatedly", listNames(nodes))
+		i.splitCells(i.random.IntN(2))
+		for range 8 {
+			signalNodes(syscall.SIGCONT, nodes...)
+			i.sleepBetween(0, 100)
+			signalNodes(syscall.SIGSTOP, chooseElement(i.random, []*Node{nodes[0], chooseElement(i.random, nodes)}))
+			i.sleepBetween(20, 400)
+		}
+		if i.random.IntN(3) == 0 {
+			i.recorder.logEvent("  kill %s", nodes[0].name)
+			stopNodes(syscall.SIGKILL, nodes[0])
+			i.startNodes(nodes[0])
+		}
+		signalNodes(syscall.SIGCONT, nodes...)
+	}
+}
+
 func (i *Injector) restartRegionGracefully() {
 	for _, node := range i.listRegionNodes(i.chooseRegion()) {
 		i.recorder.logEvent("  restart %s", node.name)
