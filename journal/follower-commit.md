@@ -46,3 +46,4 @@ A client without routes gains little, because only a sixth of its writes reach a
 The question was whether writes gain, and reads lose nothing, where packets cost CPU time and some machines are slow. The prototype had failed the second part only there.
 A second cluster asked whether the cheaper search and hedging have restored the saturated rate there.
 A third switched each part off, to find what still lowers that rate.
+A fourth asked whether reads that wait for committed entries avoid the waits for locks.
