@@ -42,8 +42,8 @@ func (s *readStatus) prefetchIndexes(batch *cpucache.Batch) {
 	cpucache.AddPrefix(batch, &s.keys, 2*unsafe.Sizeof(s.readIndex))
 }
 
-// findRequiredIndex returns the index that the replica must apply before it answers a read of key with bound. It skips
-// only entries after appliedIndex. isExcluded, if set, reports whether key is unchanged in the entries that it lacks.
+// findRequiredIndex returns the index that the replica must apply before it answers a read of key with bound. The
+// replica has applied appliedIndex. isExcluded, if set, reports whether key is unchanged in the entries that it lacks.
 func (s *readStatus) findRequiredIndex(
 	key keylog.Hash, appliedIndex, bound uint64, isExcluded func(key keylog.Hash, after, through uint64) bool,
 ) uint64 {

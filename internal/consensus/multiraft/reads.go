@@ -303,9 +303,7 @@ func (t *readTracker) findRequiredIndex(read *pendingRead) uint64 {
 	if bound == 0 || read.index != 0 && read.index <= bound {
 		return read.index
 	}
-	// A read skips no entry that this replica is about to apply. Its loop would only wait for the lock of the Machine.
-	committedIndex := max(t.appliedIndex, t.status.commitIndex.Load())
-	return t.status.findRequiredIndex(read.key, committedIndex, bound, t.isExcluded)
+	return t.status.findRequiredIndex(read.key, t.appliedIndex, bound, t.isExcluded)
 }
 
 // isExcluded reports whether a reply shows that no entry in (after, through] changes key.
