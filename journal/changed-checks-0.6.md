@@ -50,3 +50,23 @@ Each of these needs a running node or client of 0.4 or earlier, or a level that 
 | `balancer`, `server` | `TestReturningNodeGivesNoReportToRelease03`, `TestRunningFeatureLevelIsLowestOfOtherMembers` |
 | Simulation | `TestNearbyCellsWriteLeasedKeysAtDistinctRevisionsDuringUpgrade`, `TestEtcdTransactionOfOldestPeerIsRefused`, `TestNodeWithEarlierLevelUsesMigratedCells`, `TestContendedLocksSurviveRollingUpgrade`, `TestConfirmedCopiesWaitForUpgradeOfLastNode`, and `TestFrozenCellAwaitsAbortBeforeUpgradeIsComplete` with its mutation |
 | `tests` | `TestEarlierReleaseSharesLocksWithUpgradedNode`, `TestEarlierReleaseConfirmsNoIgnoredRuleSetting`, `TestEarlierReleaseWithoutLockQueueServesWaiters`, `TestEarlierReleaseServesGetsAtASnapshot`, `TestEarlierReleaseRefusesRangeQueriesUntilUpgraded` |
+
+## Quorum reads and deferred history
+
+Separate independent reviews read the checks that 62407d8e and 2bd7654c have changed.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `TestSlowNodeCampaignsLast` | The leader is killed once both followers have its whole log. Without that, 2 of 400 seeds fail on 4a555cb9, and 5 on 62407d8e, including the default one. | As strict. |
+| `TestTTLRunsFromSlowCommitBelowRevisionOfCell` | The followers finish the previous put before their disks become slow. Without that, the setup fails in 3 of 1,500 seeds on 4a555cb9. | As strict. |
+| `testdata/reads/claims.txt` | A leader that would have to wait makes no claim. | New contract. No case covers a change of the status during `ClaimLeadership`. |
+| The traces of the order of apply | Followers return results too. | As strict. |
+| `TestCopyOfLongHistoryConverges` | It runs below `FeatureLevelDeferredHistory`, because it needs a long copy. | **Looser:** it has no counterpart at the current level. |
+
+Three unchanged tests pass or fail with any change of timing, so a pass says little.
+
+| Test | Observation |
+| --- | --- |
+| `TestTwoPhaseWritesOfManyComparedKeysStarveNoTxn` | 7 of 60 seeds fail, on 4a555cb9 and on 4e3d6796. Its default seed 2 failed on e056c31b. |
+| `TestFlowControlUnderOverload/262144B_at_2x` | With the first form of quorum reads, 2 of 6 seeds failed, and none on 4a555cb9. The goodput under overload was equal, at 67/s, but the initial capacity with which it is compared was 3% higher. |
+| `TestStarvedFollowerOfBusyRegionCanReplaceSilentVoter` | An experiment that was reverted had an outage of 1.07 s, against the limit of 1 s. |

@@ -16,9 +16,9 @@ The comment in `multiraft/reads.go` has the steps, and [the model](quorum-model.
 | --- | --- | --- |
 | May the samples be of different terms? | The first design ordered positions by term and index, and let a later term release a read. | **One term only.** All samples are then indexes in one leader's log. Four of the first model's counterexamples concerned the order of terms, and a forced recovery can give two histories equal indexes. The cost is that reads wait during an election, as before. |
 | What happens at a change of membership? | Sample again after applying it. | **A voter with an unapplied change gives no sample.** Sampling again needs a check after the applied index is loaded, in every read. Reads during a change use the leader, as before. |
-| Is a sample the last entry in memory, or on disk? | Both are safe. | **On disk.** The second lowest of three such samples is on a majority, so a read never waits for a slow disk. With an fsync of 80 ms on both followers, the simulated read p99 is 9 ms. |
+| Is a sample the last entry in memory, or on disk? | Both are safe. | **On disk.** The second lowest of three such samples is on a majority, so a read never waits for a slow disk. With an fsync of 80 ms on both followers, the simulated read p99 was 9 ms. |
 | Does the leader's read index stay? | Samples alone would do for three voters. | **It stays as a second source of the bound.** Learners, joint memberships, groups across regions and clusters that are not finalized need it. It is also lower for cells whose entries only the leader commits, such as those of etcd. |
-| Whom does a follower ask? | The design asked all voters. | **The leader, and the other follower only in a message that leaves anyway, or once a read is overdue.** Asking all would double the packets of an idle read. That variant was not measured. |
+| Whom does a follower ask? | The design asked all voters. | **The leader, and the other follower once a read or the leader is overdue.** Asking all would double the packets of an idle read, and was not measured. 62407d8e also asked the other follower in each message that left anyway. That cost CPU time, and its simulated p99 during stalls was 9-11 ms instead of 5-8 ms. The tables below are from that commit. |
 | How does a get skip entries? | A table of the last index for each hash; a Bloom filter for each entry; a ring of hashes. | **A ring of 16-bit hashes** (`keylog`). A query reads one or two cache lines that the reads of a cell share, and the same records give the filter of a reply. A table costs a miss for each read and write. A filter of 64 bits would match 8-55% of the keys with 5-50 writes in flight. These are estimates. |
 | Does a reply need a filter? | Wait until the entry arrives; pass the read on. | **Yes.** Frames to different peers leave up to 8 ms apart, so a stalled leader usually leaves one follower behind the other. |
 | What does a leader do if a claimed read would wait? | Wait for the commit. | **It makes no claim,** and runs a quorum round, which takes as long and waits for no disk. That deleted the queue of pending claims. A list or an etcd read through a node without a replica pays a second round trip if its cell has an unapplied entry that concerns it. |
@@ -49,4 +49,4 @@ A read that waits for an uncommitted entry must not mark its replica as lagging,
 **The target of 2% is missed, and this change alone cannot meet it.** The clients of the stalled node are 33% of three nodes and 8% of twelve, and they wait until they fail over after about 850 ms.
 At 400,000 requests/s, clients use no routes, so 77% of the operations are forwarded. A forwarded get goes to the leader, and moves to another replica only after 50 ms. Both need hedging.
 
-In the simulation, where requests reach only the two followers, the read p99 during stalls of 150 ms is 9-11 ms (`TestHistoryOfReadsDuringStallsOfTheLeader`).
+In the simulation, where requests reach only the two followers, the read p99 during stalls of 150 ms is 5-8 ms (`TestHistoryOfReadsDuringStallsOfTheLeader`).

@@ -114,3 +114,6 @@ In two runs, H acknowledged no entry of some cells for **18.5 and 19.5 s**, unti
 That change only tests the cause. With it, the write p99 was still 2.2 s.
 The reproduction is incomplete: its cells went on committing through S, so the longest write outage was 3 s, and no leader moved for a slow link. It needed the added delay, for which the queues of the real network would have to account.
 With `slow-disk` alone, the longest outage was 1.5 s.
+
+A later attempt did not count a follower as current while it was demoted as slow. With `-nodes 3 -round-trip 12ms -rate 300000 -duration 16s` and `disk-and-peers=35`, three alternating runs failed 0, 86,807 and 767,169 requests,
+against 334,467, 290,211 and 0 without it. That is no gain, so the stall remains. A demotion takes 3 s, which may be too late.
