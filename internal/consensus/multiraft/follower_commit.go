@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -33,6 +35,8 @@ type followerCommit struct {
 	grant commitGrant
 	// peerEntry is the highest entry that another voter has announced, and announcedEntry the highest that this one has.
 	peerEntry, announcedEntry entryID
+	// notified holds the recipients of the last notice.
+	notified []directory.ReplicaID
 	// limitEntry is at most the commit limit, in the log of the leader of its term.
 	limitEntry entryID
 	// exchangedEntry is the last entry of a logExchange. A follower announces its syncs until it has reached that entry.
@@ -127,15 +131,19 @@ func (g *Group) grantFollowerCommit() bool {
 	return true
 }
 
-// announceSync sends a sync notice to each other follower.
+// announceSync sends a sync notice to each other follower, unless that lacks withheld entries. Such a follower is usually
+// short of CPU time or bandwidth, and could not use the notice.
 func (g *Group) announceSync() {
 	notice := syncNotice{commitGrant: g.getCurrentGrant(), index: g.getAnnounceableIndex()}
+	state := &g.followerCommit
+	state.notified = state.notified[:0]
 	for _, voter := range g.membership.Load().Voters {
-		if voter != g.replicaID && voter != g.leader && g.isLive(voter) {
+		if voter != g.replicaID && voter != g.leader && g.isLive(voter) && g.replication.findBacklog(voter) == nil {
+			state.notified = append(state.notified, voter)
 			g.loop.sendSyncNotice(address{group: g.id, sender: g.replicaID, recipient: voter}, notice)
 		}
 	}
-	g.followerCommit.announcedEntry = entryID{term: notice.term, index: notice.index}
+	state.announcedEntry = entryID{term: notice.term, index: notice.index}
 }
 
 func (g *Group) handleSyncNotice(sender directory.ReplicaID, notice syncNotice) {
@@ -170,7 +178,7 @@ func (g *Group) commitSyncedEntries() {
 // does so only for a follower that syncs the entry too, so the next tick informs one whose disk is late.
 func (g *Group) withholdCommitNotice(m *raftpb.Message) bool {
 	isAnnounced := g.followerCommit.announcedEntry.isAtLeast(entryID{term: m.Term, index: m.Commit})
-	if !isAnnounced || !g.membership.Load().IsVoter(directory.ReplicaID(m.To)) {
+	if !isAnnounced || !slices.Contains(g.followerCommit.notified, directory.ReplicaID(m.To)) {
 		return false
 	}
 	// A sleeping group has no next tick, and replicates only advance entries, which no get waits for.
