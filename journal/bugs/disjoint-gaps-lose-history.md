@@ -23,3 +23,11 @@ The first sequence lost a pin on three processes, with `--memory-budget 48MiB`, 
 
 C could fill its gap from B, whose gap ends before that of C starts, and `planGapCopy` already plans such a copy. The source would have to accept it, and the
 leader would have to delay `AbandonGap` while it runs or waits for space.
+
+## Input and output errors
+
+A replica with the last whole history fell behind, and two transient errors made its copy fail to link the local files. The retry then ignored those files, and replaced them by the checkpoint of a peer with a gap.
+A failed link is now retried with the local files, for up to 30 failed copies (`TestFailedLinkKeepsLastCopyOfHistory`). Two cases remain open.
+
+- After 30 failures the replica copies without its files, because a file system may have no hard links. The older history is then lost.
+- If its files stay unreadable, the replica refuses every peer with a gap. In a simulation it still served nothing after 10 minutes, and recovered once the errors ended.

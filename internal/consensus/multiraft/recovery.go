@@ -62,6 +62,9 @@ type recovery struct {
 	lacksHistorySpace bool
 }
 
+// maxLinkAttempts bounds the copies that build on local files which cannot be linked.
+const maxLinkAttempts = 30
+
 func newRecovery(g *Group) recovery {
 	lastStoreNumber := max(g.storeNumber, getFirstStoreNumber(g.replicaID))
 	return recovery{group: g, lastStoreNumber: lastStoreNumber}
@@ -445,7 +448,9 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
-	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles)
+	// A failed link does not show that the files are damaged. They may be the last with the older history, so they are tried again.
+	mayKeepFiles := errors.Is(err, transfer.ErrLinkFailed) && r.store != nil && r.failureCount < maxLinkAttempts
+	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles) && !mayKeepFiles
 	r.lacksHistorySpace = r.lacksHistorySpace || errors.Is(err, errHistorySpace)
 	g.lacksSpace.Store(errors.Is(err, checkpoint.ErrInsufficientSpace))
 	if g.LacksSpace() {

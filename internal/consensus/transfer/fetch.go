@@ -43,6 +43,9 @@ var ErrInterrupted = errors.New("the copy was interrupted")
 // ErrLocalFiles is part of the result of a copy that could not use the files of Request.Local.
 var ErrLocalFiles = errors.New("the local files are unusable")
 
+// ErrLinkFailed is the ErrLocalFiles of an I/O error, which may be transient.
+var ErrLinkFailed = fmt.Errorf("%w, because they could not be linked", ErrLocalFiles)
+
 // Request selects a checkpoint of Group on Source, and where to copy it.
 type Request struct {
 	Source  directory.NodeID
@@ -447,7 +450,7 @@ func (f *fetch) requestChunks() error {
 func (f *fetch) finishImport() error {
 	if len(f.keptFiles) > 0 {
 		if err := f.imported.LinkFiles(f.Local, f.keptFiles); err != nil {
-			return fmt.Errorf("%w: %w", ErrLocalFiles, err)
+			return fmt.Errorf("%w: %w", ErrLinkFailed, err)
 		}
 	}
 	store, err := f.imported.Finish()

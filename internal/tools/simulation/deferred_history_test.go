@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 const (
@@ -278,6 +279,26 @@ func TestUnreadableReplicaKeepsLastCopyOfHistory(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The last whole history is on a replica that falls behind, and fails to link its files into the copy that catches up.
+func TestFailedLinkKeepsLastCopyOfHistory(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		s.followers[0].Destroy()
+		first := s.addIncompleteVoter(s.followers[0])
+		s.followers[1].Destroy()
+		second := s.addIncompleteVoter(s.followers[1])
+		s.leader.Kill()
+		s.writeNumberedValues(deferredPutCount, s.waitForLeader(failoverTimeout, s.cell.ID, first, second))
+		s.leader.Start()
+		s.leader.InjectDiskFault(environment.Fault{
+			Operations: environment.OperationMetadata, PathSubstring: formatGroupPath(s.cell.ID), SkipCount: 150, FailureCount: 2,
+		})
+		s.Scheduler.RunFor(RecoveryTimeout)
+		s.require(s.countLogLines("the local files are unusable") > 0, "no link has failed")
+		s.waitForHistory(s.leader, first, second)
+		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), first))
+	})
 }
 
 // The followers miss different intervals, so together they have the whole history when the disk of the leader is lost.
