@@ -38,8 +38,9 @@ func TestBenchmarkMeasuresRealCluster(t *testing.T) {
 		t.Fatalf("the benchmark has failed: %v: %s", err, output)
 	}
 	row := parseRow(t, string(output), "slow-link=100 A")
-	// A read needs two round trips of at least 0.8 times the median, and a third of the clients use the slow node.
-	for heading, minimums := range map[string][]float64{"read_rt": {1.6, 20}, "write_ms": {16, 200}, "slow%": {10}, "pkts": {0.1}, "bytes": {100}, "k/s": {0.05}} {
+	// A request needs two round trips of at least 0.8 times the median. The slow node leads a third of the cells, so it
+	// delays their writes. Reads can avoid it.
+	for heading, minimums := range map[string][]float64{"read_rt": {1.6}, "write_rt": {1.6, 20}, "write_ms": {16, 200}, "pkts": {0.1}, "bytes": {100}, "k/s": {0.05}} {
 		figures := strings.Split(row[heading], "/")
 		for index, minimum := range minimums {
 			if actual, err := strconv.ParseFloat(figures[index], 64); err != nil || actual < minimum {
