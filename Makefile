@@ -85,7 +85,7 @@ test-race-clusters:
 test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
 
-# Requires each known issue of the README to show; see docs/testing.md.
+# Requires each known issue to show; see docs/testing.md.
 test-known-bugs: test-known-bug-scripts
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug

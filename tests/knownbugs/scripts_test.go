@@ -1,4 +1,4 @@
-// Package knownbugs runs the real-process scripts of the README's known issues.
+// Package knownbugs runs the real-process scripts of the known issues (README.md and docs/known-issues.md).
 //
 // testdata/NAME/run starts in the root of the repository. It exits 0 for correct behaviour, 1 if the bug shows, and
 // otherwise has a harness error. With --control it leaves the trigger out. testdata/harness has the shared files.

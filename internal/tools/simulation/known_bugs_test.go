@@ -9,7 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// Each test of this file passes while its entry in the README's known issues is true.
+// Each test of this file passes while its entry in the known issues (README.md and docs/known-issues.md) is true.
 
 // requireNoPut requires that no put of key is acknowledged within duration.
 // Some put must fail with expectedError, so that another outage does not pass for the known one.

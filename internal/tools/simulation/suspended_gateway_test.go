@@ -55,7 +55,7 @@ func TestReadAsOfFutureTimeMovesNoCellAhead(t *testing.T) {
 }
 
 // The elapsed time of these machines omits the suspend, as when a hypervisor stops all their clocks. This test passes while
-// its entry in the README's known issues is true.
+// its entry in the known issues (README.md and docs/known-issues.md) is true.
 func TestKnownBugOnlyRegionStaysBehindAfterUnmeasuredSuspend(t *testing.T) {
 	runSeeds(t, scenarioOptions{}, func(s *scenario) {
 		const suspendDuration = 20 * time.Second
