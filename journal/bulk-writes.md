@@ -186,3 +186,47 @@ headroom (f58e2ba). The client also no longer unquotes a JSON string that has no
 - Half of the remaining network bytes are the client's uncompressed batches.
 - Sorting the whole file would make every insertion ascending, but needs temporary space of its size.
 - The children of a split start with their parent's leader, and five cells divide unevenly over two event loops.
+
+## The exact input rules of import
+
+| Input | Accepted |
+| --- | --- |
+| Fields | `key` and `value`, or their `_base64` forms, in any order and case. Others are ignored. Values are stored as written, spaces included. |
+| JSON Lines | One object per line. A `value` that is a number, a boolean, an array or an object is stored as its JSON text. |
+| CSV | A header is required, and decides the delimiter: comma, semicolon, tab or bar. Title lines above it, empty rows and repetitions of the header are skipped. A line break inside quotation marks is stored as written, or as LF if every line of its row ends with CRLF. |
+| Text | UTF-8, or UTF-16 with a byte order mark; otherwise give `--encoding`, such as `windows-1252`. Bytes that are invalid in the encoding are errors, and so is U+FFFD outside UTF-8. Lines end with LF, CRLF, CR or CR CR LF. |
+
+A line that has two possible meanings is a bad row:
+
+| Line | What to do |
+| --- | --- |
+| A row with the `type` `delete` and no value, as `history`, `changes` and `watch` print | An import deletes nothing. Import the output of `scan` or `list`. |
+| A row with the `expires_at` or the `lease` of an export. In a row without `revision`, those are your own fields, unless they hold Unix microseconds or a lease ID. | An import stores only permanent keys. Use `backup` and `restore --prefix`, or give `--drop-expiry` to make the keys permanent. |
+| A line above the header that could be a row, as after `sort`, or a title that holds any of the delimiters | Move the header to line 1, or give `--header-line N` to skip the lines above it. |
+| A second header with other columns | Import each file separately. |
+| A second `key,value` in a file of two columns | Remove it. JSON Lines can store a row with that key and value. |
+| A key or a value with spaces around it, below a header with such spaces, as in `key, value` | Give `--padding keep` to store the spaces, or `--padding trim` to remove those outside quotation marks. |
+| A row without a value, in an export whose column `value` or `value_base64` was removed. `key_base64`, `create_revision` or `source_revision` identifies an export. | Add that column. |
+| A key such as `Total` or `Sum`, in any case, unless the row has the `revision` and `version` of an export | Remove the totals. JSON Lines can store such a key. |
+| A row that starts with a byte order mark, or has a CR outside quotation marks | Remove it, or quote the field to store it. |
+
+A sorted UTF-8 file is written from up to eight offsets at once. A file in another encoding, or with CR line endings, is written from its start.
+An unsorted file with keys under a [key group](../docs/transactions.md) rule is sorted first, in `$TMPDIR`, which needs up to twice the size of the file.
+
+## How loads and large scans reach their replicas
+
+List all nodes of the region in `--endpoints`, by their advertised addresses. Each batch then goes directly to the leader of its cell; otherwise the
+first endpoint forwards it, which costs one more transfer of each row. At most 12 MiB are in flight to one node, so a round trip of 100 ms allows
+120 MiB/s for each endpoint. The client sends less to a node that delays or refuses batches. Without TLS, a leader compresses its batches for its followers and the WAL.
+
+Before their first write, both [split](../docs/splits.md) each cell that has fewer than 1,000 keys and would receive 128 MiB or more, into parts of about 64 MiB.
+Declare key groups before such a load. Without the grant for splits, the load runs more slowly, and the cells split by themselves.
+
+### Where large scans read
+
+Any node serves any scan, and relays the pages of the cells that it lacks. Once such a scan has returned 512 KiB, or a digest 16,384 rows, the Go client calls
+`Bulk.LocateCells` and reads each remaining cell from the advertised address of a node that has a replica. Backups, `verify` and reads with
+`ExpectManyRows` do so from the first row. If the answering node reaches no voter of a cell, the client still tries one.
+
+If that node fails, belongs to another cluster or sends nothing for 2.5 s, the read continues through the configured endpoints, and the client avoids the node for up to a minute.
+After two unreachable nodes it tries no new one for a minute, so scans also work behind a proxy or a firewall.
