@@ -57,3 +57,13 @@ one can replace the corrupt file of another. Copies and recoveries of the root c
 A rate then bounds the disk space of a tenant. Its burst of 16 MiB exceeds the records of all grants that its quota permits. The check runs in the
 apply, after the look-up of a stored result, so a retry of an applied change is never refused. Deletions and lowered grants are exempt: each undoes
 an earlier change, so they cannot form a flood of their own. Administrators of all keys have no rate, because they can fill the disks anyway.
+
+## Which changes have no record
+
+A record describes an effect, also on another rule, such as a raised retention. A grant that the administrator of a prefix has set has `from_prefix_admin=true`. A request that fails or changes nothing has none, so a retried change has exactly one. The principal is empty without TLS, and for a change that the cluster
+makes itself. Temporary pins, the pins that a schedule creates, expiries, moves, and the splits and merges without a principal have no records. Nor has `cutline certs`, which changes only files.
+
+Until all nodes run 0.5, the log keeps 4 MiB for each administrator of all keys and at most 1 MiB for any other principal, and drops that principal's records beyond it.
+`audit` prints a `gap` line with their count. Each root replica also logs every record that it applies as `administrative change`.
+A backup does not contain the log. A [recovery of the root](../docs/recovery.md) keeps the records that its source had, names the last one, and continues with higher numbers than any that were lost.
+If a file of records is damaged on the only voter of the root, as on that source, `audit` prints a `gap` line with a count of 0 in place of that file, which holds about 1 MiB.

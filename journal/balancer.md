@@ -104,3 +104,44 @@ Each node times the outages of its own peers, so the delay survives a change of 
 and it does not answer the balancer either. Five minutes exceed a reboot; a shorter delay copies data for nothing, and costs no safety.
 
 Rebuilding 49 replicas took 86 s, about 1.8 s for each, with two copies at a time into the one new node. Copies for a repair are not limited by `--move-bandwidth`.
+
+## The exact rules of a round
+
+A region's balancer is its live node with the lowest ID, among those without a root replica if there is one. It collects a report from the region's nodes
+every second, through another node if a link is broken, and requests moves of the cells that they lead, in this order:
+
+A healthy region with less than one request/s for each cell skips one round for each 2,000 cells, until the directory changes or a node is down.
+
+A repair waits for no move: repairs, mirrors and other moves each copy two checkpoints into a node at once. A move that delays the repair of its own
+group is cancelled, and starts again afterwards.
+
+Repairs are requested before the rest of a round is planned. For all but repairs and space, a round compares at most 200,000 pairs of a cell and a node,
+so a region of 165 nodes takes its cells in turns of 1,200.
+
+After a move has failed, as behind a broken link, the next one takes another node if there is one. A node without [cluster time](../docs/fault-model.md#clocks),
+such as the only one of its region, can get a mirror but no voter.
+
+A replica is removed only once its successor has caught up. A cell that changes its region keeps one former voter as a mirror if it needs one.
+Mirrors that a rule no longer lists stay until the cell has replicas in as many other regions as the rule names.
+
+Balance covers load, memory, disk, and the numbers of replicas and leaders. Only usage that lasts counts:
+
+- **Load** is predicted from the reads and writes that a cell has sustained for 80 s. A burst, or a hot spot that moves
+  every minute, causes no move. A cell that has just split is judged by its time since the split, so the parts of a hot
+  cell spread sooner. The same holds for all cells in the first 80 s of a new balancer.
+- **Memory and disk** count in bytes. While a region's data grows by more than 1.5% a minute, as in a bulk load, cells
+  count with their earlier sizes. Moves for space always use the current sizes.
+- **A target** of a move for balance or space needs room for the most unflushed history and retry results that each of its cells has had in 80 s.
+
+Each balancer also spreads the mirrors of its cells over the nodes of each mirror region, to within 20%.
+All nodes of a region get equal shares, whatever their processors and budgets, so give them equal sizes.
+
+Once the difference is below 20%, balancing continues towards 4% plus one cell for at most 40 s, not counting the time
+that it waits for copies. A moved cell stays for 30 s, and a target that already shares cells with the other replicas
+is preferred, which keeps the number of peers small. Each move is logged as `moving a cell`, with its reason.
+`cutline_balancer_moves_total` counts the moves, and `cutline_move_copied_bytes_total` the bytes that they have copied
+to a node, with [older history](../docs/placement.md#older-history) and without repairs.
+
+**Slow nodes.** A node that its peers have demoted hands over its leaderships and clients by itself. The balancer copies
+nothing to compensate, and sends it no leaders, clients or replicas until it recovers. The exception is a lost replica
+that no healthy node can take. A rule or a decommissioning that needs the slow node waits for it.

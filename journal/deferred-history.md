@@ -50,3 +50,21 @@ was 172-188 ms in the run of this change and 59-119 ms in that of the preceding 
 - `recover` prefers a complete survivor only among equal logs, and does not name the history that it will lose. The source could copy it from a fenced replica, whose files precede the fork.
 - A page that first reaches an incomplete replica pays one or two retry delays, of 4 and 8 ms.
 - A copy has one batch of 1 MiB in flight, and a node runs two repairs at once.
+
+## What a replica without its older history does
+
+A new replica votes once it has the current rows and the log, so the retention does not prolong a repair. It then copies the older history as
+[background work](../docs/flow-control.md#background-work), two cells at a time, from any replica that has it. So does a replica that has missed more history than its cell has rows, unless it has all earlier history and its source does not.
+That copy waits for the repairs and moves into its node, unless a move needs it. It also waits while it would take the disk reserve, or exceed the [share of a prefix](../docs/placement.md#a-quota-for-a-prefix).
+A new mirror, and a replica that moves to another region, copy everything first if it fits. So do all replicas until an upgrade from 0.5 is [finalized](../docs/runbooks.md#upgrading).
+
+| Meanwhile | Result |
+| --- | --- |
+| A read or a feed needs that history | Another replica answers. It fails as `UNAVAILABLE` if none is reachable, or if it names the new replica, as `verify` does. |
+| `status` and metrics | A [warning](../docs/monitoring.md#warnings) names the node and its cells, and `cutline_incomplete_history_replicas` counts them. |
+| A move, a decommissioning or a rule removes a replica | It waits until two of the remaining replicas have the history. A replica that has been silent for 10 s is replaced without that wait. |
+| The balancer | It does not move the cell for balance. |
+| The cell splits | Both halves copy the history. |
+| The new replica leads | It transfers the leadership for a write of `revert`. The cell cannot be merged into its neighbor. |
+| The retention passes the missing history, and no pin needs it | Nothing is copied. |
+| Every replica that had the history has been replaced or has lost its disk | After 10 s the cell gives it up, and logs an error. Reads of it then fail as `EXPIRED`, and `history` omits its versions. Until no window or pin needs it, `status` warns, and the cell cannot be merged into its neighbor. |

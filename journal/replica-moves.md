@@ -41,3 +41,17 @@ election before a vote had returned.
 **Wrong guess:** that the existing copy would do. It requested one chunk of one file per round trip. In the first 40 random seeds with region moves, 6 never
 finished: each copy of some dozens of small files took 2.5 s, by when the leader's log had moved on ([bug](bugs/remote-copy-never-converged.md)).
 A round trip now carries up to 64 chunks, and 4 MiB between regions.
+
+## The exact steps of a move
+
+| Step | Membership | Ends when |
+| --- | --- | --- |
+| 1 | The new replicas are learners. Each copies the current state, then follows the log. | All have caught up, and two of the remaining replicas have the [older history](../docs/placement.md#older-history). The move is cancelled if one is silent for 10 s, reaches no majority of the voters for that long, or has not caught up in 30 minutes. A first copy that makes progress may take longer. |
+| 2 | Joint consensus: each decision needs a majority of the old voters and one of the new. | A new voter leads, and has committed one more entry. An old one first transfers the leadership. |
+| 3 | The new voters alone. One that has this step in its log needs no old voter to be elected. | One more entry is committed, which tells a majority that step 3 is. Until then `status` lists the old voters as `replicas`, and no node of the group is safe to stop. |
+
+Within a region, the group survives the loss of any one node or zone at every step. A dead replica counts as that loss until step 3 ends. A cell does not split while it moves.
+
+A removed replica frees its memory, files and log once it learns that step 3 is committed. It leaves a *tombstone* of about 50 bytes in the WAL,
+so that no delayed message can create it again. A node with an outdated route is sent on by the tombstone, or asks the other nodes of the region;
+neither needs the root.
