@@ -67,7 +67,7 @@ Three unchanged tests pass or fail with any change of timing, so a pass says lit
 
 | Test | Observation |
 | --- | --- |
-| `TestTwoPhaseWritesOfManyComparedKeysStarveNoTxn` | 7 of 60 seeds fail, on 4a555cb9 and on 4e3d6796. Its default seed 2 failed on e056c31b. |
+| `TestTwoPhaseWritesOfManyComparedKeysStarveNoTxn` | 7 of 60 seeds fail, on 4a555cb9 and on 4e3d6796. Its default seed 2 failed on e056c31b. The cause [is fixed](bugs/chain-of-reservations-starves-transactions.md), and all 60 pass. |
 | `TestFlowControlUnderOverload/262144B_at_2x` | With the first form of quorum reads, 2 of 6 seeds failed, and none on 4a555cb9. The goodput under overload was equal, at 67/s, but the initial capacity with which it is compared was 3% higher. |
 | `TestStarvedFollowerOfBusyRegionCanReplaceSilentVoter` | Its default seed had an outage of 1.07 s, against the limit of 1 s, while leaders sent sync notices to followers with a backlog. The mean of 30 seeds was 754 ms then, 697 ms without those notices, and 750 ms on 4a555cb9. |
 

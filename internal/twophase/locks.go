@@ -157,12 +157,6 @@ func (s *State) FindOlderConflict(priority Priority, accesses []cutlinev1.TxnAcc
 	return s.findConflict(accesses, func(holder *Intent) bool { return !priority.IsOlderThan(holder.Priority) })
 }
 
-// HasOlderHolder reports whether keys have a lock, of either kind, for which a transaction with priority must not wait.
-func (s *State) HasOlderHolder(priority Priority, keys keyspace.Range) bool {
-	_, isFound := s.FindLock(keys, func(lock Lock) bool { return !priority.IsOlderThan(lock.Holder.Priority) })
-	return isFound
-}
-
 func (s *State) findConflict(accesses []cutlinev1.TxnAccess, matches func(*Intent) bool) (found Lock, isFound bool) {
 	if !s.HasIntents() {
 		return Lock{}, false

@@ -195,27 +195,59 @@ func (r *replica) isWaiterBlocked(waiter *lockWaiter) bool {
 	if waiter.accesses == nil {
 		waiter.accesses = listAccesses(waiter.Operation)
 	}
-	return q.findReservedKey(waiter.accesses) != nil && (!waiter.mayHoldLocks ||
-		!r.conflictsWithOlderTxn(waiter.Operation, waiter.accesses) && !r.isReservedBehindOlderTxn(waiter.Operation, waiter.accesses))
+	return q.findReservedKey(waiter.accesses) != nil &&
+		(!waiter.mayHoldLocks || r.selectReservedKeyAction(waiter.Operation, waiter.accesses) == waitForReservation)
 }
 
-// conflictsWithOlderTxn reports whether wait-die aborts step, a Prepare with accesses, because of a lock or of the
-// reservation of another step.
-func (r *replica) conflictsWithOlderTxn(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
+// reservedKeyAction is what a leader does with a Prepare that would lock a reserved key.
+type reservedKeyAction uint8
+
+const (
+	waitForReservation reservedKeyAction = iota
+	passReservation
+	abortForConflict
+	abortForReservation
+)
+
+// selectReservedKeyAction takes step, a Prepare with accesses, whose transaction may hold locks in other groups.
+//
+// The reserving write may itself wait for the holder of a lock. If step waits for that write, it keeps its other locks
+// meanwhile, and further writes and transactions wait for those. With an older holder, that chain can be a cycle. With a
+// younger one, it grows by a commit for each transaction in it, until the steps time out. So step passes such a
+// reservation if its transaction has started first.
+func (r *replica) selectReservedKeyAction(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) reservedKeyAction {
 	priority := getStepPriority(step)
+	isOlder := func(lock twophase.Lock) bool { return !priority.IsOlderThan(lock.Holder.Priority) }
+	switch {
+	case r.conflictsWithOlderTxn(priority, accesses):
+		return abortForConflict
+	case !r.isReservedBehindLock(accesses, func(twophase.Lock) bool { return true }):
+		return waitForReservation
+	case r.txns.locks.precedesReservations(step, accesses):
+		return passReservation
+	case r.isReservedBehindLock(accesses, isOlder):
+		return abortForReservation
+	default:
+		return waitForReservation
+	}
+}
+
+// conflictsWithOlderTxn reports whether wait-die aborts a Prepare with priority and accesses, because of a lock or of the
+// reservation of another step.
+func (r *replica) conflictsWithOlderTxn(priority twophase.Priority, accesses []cutlinev1.TxnAccess) bool {
 	_, hasOlderHolder := r.cell.GetCommitState().FindOlderConflict(priority, accesses)
 	return hasOlderHolder || slices.ContainsFunc(r.txns.locks.reservations, func(existing reservation) bool {
 		return existing.admitsWriters && !priority.IsOlderThan(existing.priority) && existing.findBlockedKey(accesses) != nil
 	})
 }
 
-// isReservedBehindOlderTxn reports whether step, a Prepare with accesses, would wait for a write that itself waits for an
-// older transaction. That one may wait for the locks of step in another group.
-func (r *replica) isReservedBehindOlderTxn(step *cutlinev1.Operation, accesses []cutlinev1.TxnAccess) bool {
-	priority := getStepPriority(step)
+// isReservedBehindLock reports whether a Prepare with accesses would wait for a write that itself waits for a lock that
+// matches.
+func (r *replica) isReservedBehindLock(accesses []cutlinev1.TxnAccess, matches func(twophase.Lock) bool) bool {
 	return slices.ContainsFunc(r.txns.locks.reservations, func(existing reservation) bool {
 		return existing.findBlockedKey(accesses) != nil && slices.ContainsFunc(existing.keys, func(keys keyspace.Range) bool {
-			return r.cell.GetCommitState().HasOlderHolder(priority, keys)
+			_, isLocked := r.cell.GetCommitState().FindLock(keys, matches)
+			return isLocked
 		})
 	})
 }
@@ -229,8 +261,7 @@ func (q *lockQueue) precedesReservations(step *cutlinev1.Operation, accesses []c
 }
 
 // yieldToReservation reports whether it has taken over attempt, a Prepare, because it would lock a reserved key. It lets
-// a repeated Prepare pass. One whose transaction may hold other locks never waits for an older one: it passes
-// the reservations that are newer than its transaction, and otherwise aborts.
+// a repeated Prepare pass.
 func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	step := attempt.Operation
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted || len(r.txns.locks.reservations) == 0 {
@@ -243,19 +274,21 @@ func (r *replica) yieldToReservation(attempt *Attempt) bool {
 	if key == nil || r.cell.GetCommitState().FindIntent(id, step.Key) != nil {
 		return false
 	}
-	prepare, _ := twophase.DecodePrepare(step.Value)
+	action := waitForReservation
+	if prepare, _ := twophase.DecodePrepare(step.Value); !prepare.IsOnlyPrepare {
+		action = r.selectReservedKeyAction(step, accesses)
+	}
 	abort := &cutlinev1.Result{Counter: int64(twophase.Aborted), NextKey: bytes.Clone(key)}
-	switch {
-	case !prepare.IsOnlyPrepare && r.conflictsWithOlderTxn(step, accesses):
+	switch action {
+	case passReservation:
+		return false
+	case waitForReservation:
+		r.addLockWaiter(*attempt, twophase.Lock{Key: abort.NextKey})
+	case abortForConflict:
 		attempt.finishWithResult(abort)
-	case !prepare.IsOnlyPrepare && r.isReservedBehindOlderTxn(step, accesses):
-		if r.txns.locks.precedesReservations(step, accesses) {
-			return false
-		}
+	case abortForReservation:
 		abort.Row = &cutlinev1.Row{Key: abort.NextKey}
 		attempt.finishWithResult(abort)
-	default:
-		r.addLockWaiter(*attempt, twophase.Lock{Key: abort.NextKey})
 	}
 	return true
 }
