@@ -96,3 +96,38 @@ contended during the first two pairs.
 | --- | --- | --- | --- |
 | Parent | 59.4, 20.8, 15.3 | 40.6, 12.7, 9.3 | 93.3, 91.4, 90.3 |
 | With leases | 37.7, 19.8, 14.9 | 23.2, 11.4, 9.1 | 85.1, 92.5, 90.9 |
+
+## Rare cases of deadlines and locks
+
+| Case | Behaviour |
+| --- | --- |
+| A slow commit | The TTL runs from the commit, also if its leader then fails. `expires_at` is computed before the commit, so the key outlives that time. |
+| A leader has not seen the commit, because its replica was restarted or copied since | It adds a grace period: 0.2 s, or the longest commit of a TTL in that cell until all slow deadlines have passed. Further elections do not add to it. |
+| A cell cannot commit, but its leader goes on proposing | The leader measures the time between two commits. Above 2 s, or if its majority has restarted meanwhile, it moves the deadlines by that time. |
+| Cluster time [steps forward](../docs/fault-model.md#clocks) | Deadlines move by as much. |
+| A cell moves to another region, or elects a leader there | Deadlines move by the time that this region is ahead, and up to a round trip. |
+| A deadline has moved | Current reads and backups have the moved deadline. Snapshots, history and feeds show that of the write. A backup from a mirror that is more than 2 s behind counts that lag as an outage. A voter does so only with `--allow-incomplete`, and otherwise refuses. |
+| A disk is below its [reserve](../docs/runbooks.md#a-full-disk) | Renewals go on. If they are many and half of the remaining space is gone, the leader refuses them until that space is free again. That time counts as an outage of the cell, until each refused holder has sent no renewal for its TTL. |
+| A revocation of many keys | Its timeout counts only the time without progress. A gRPC call that reaches its deadline while it makes progress has `Error.lease_end_revision`; repeat it with that in the header `cutline-lease-end-revision`. |
+| More is due than a node may expire | In each cell, leases come first, but those that become due later take at most half of the batches. Batches of up to 256 do not wait for the larger ones that complete a key group, so together they can briefly reach twice the limit. |
+| The cell of a lease is unavailable during a backup | The backup succeeds, and names the omission. Mirror `~cutline/leases/` to avoid that. |
+| A restore is repeated | It also renews the leases that an earlier one has granted. |
+| Leases are granted in a region that would be their mirror region | Their mirror is in the region that they would have inherited. |
+
+| Case | Behaviour |
+| --- | --- |
+| A put takes the key of a lock whose token has been used | It first fences the former holder, which needs the cell of that lease and those of its writes. It is `INVALID` under that token itself. The former holder keeps its lease and its other keys. |
+| That put fails or times out | The holder keeps its token, and its fenced writes are retried for up to 2 s. |
+| Any lock of the lease was taken over, or the node has verified about 100,000 other tokens | The next write with a token commits in the cell of the lock again. |
+| A waiter or its node is paused | A paused waiter delays those behind it by up to 1.5 s, and a paused node its waiters by up to 3 s. |
+| A client waits for more than 256 different locks | It does not use the queues of its node. |
+| A lease has many keys | A lease records the keys that are attached to it or written with its tokens, and its release needs their cells. Above 16 keys in one cell or 4 KiB in all, it records the closest ones as a range, usually their common prefix. Above 16 KiB, a range may span cells. The release then needs every cell in that range. |
+
+Each checkpoint of a cell includes the locks whose token has been used, and the existing keys that a put has given another lease. It also
+includes up to about 256 deleted locks of each lease, or more if they were all held at once. [The package comment](../internal/leasing/doc.go) has the protocol.
+
+## How the Go client checks a lock and renews a session
+
+`lock.GetContext()` ends when the lock may be lost: with its session, or when a read of its key, three times in each TTL, finds another holder or has failed for a TTL. An acquisition that has taken over half of the TTL reads the key before it returns, and fails with `ErrOutcomeUnknown` unless it still holds it. Such a read is a get with the request header `cutline-lock-check`, which returns no value and takes nothing from other calls under a rate limit. To protect another system, pass it `lock.Token.Revision`, which increases with each holder, also [across a recovery](../docs/recovery.md#lost-intervals), with one [known issue](../README.md#known-issues). To break a lock, revoke its lease.
+
+Go sessions with a TTL of 1.5 s or more renew at multiples of 100 ms on the wall clock, so that their renewals share entries. Do the same in other clients.

@@ -84,3 +84,15 @@ Each admission with a silent voter would then load the cell and ask the root, an
 ## What did not move
 
 Encryption at rest is a missing feature, and the manual describes volume encryption. All other known issues are bugs.
+
+## The bounds of each limit
+
+| Limit | Why | Bound |
+| --- | --- | --- |
+| **A forced recovery loses an interval.** Acknowledged writes that no survivor has are lost, and so are the last cuts and changes of a recovered root. | A majority acknowledges writes that no other machine has received. | It needs `--accept-data-loss`. [`recover` reports the interval](../docs/recovery.md#lost-intervals), reads within it fail, and no revision or cut number gets a second meaning. An unseen clock step breaks that, which is a [known issue](../README.md#known-issues). |
+| **A cut-off majority keeps writing after its recovery,** and those writes are lost. So does the majority of a cell without mirrors that restarts and reaches no survivor. Such a root seals cuts, and [refuses changes of settings](../docs/recovery.md#changes-that-the-root-refuses). | It receives the same messages as in a partition without a recovery. | You name the nodes that are stopped for good with `--stopped`. The earlier epoch is [fenced](../docs/recovery.md#nodes-that-return) at its first contact with a survivor, and `inspect` prints its writes. |
+| **A recovery can apply a write whose retry failed its condition.** | The source has the same log whether the lost majority failed the retry or acknowledged it. It keeps the write. | Each node remembers the last 1,024 writes that it has repeated itself and that have failed, and the recovery omits those of running survivors. That excludes etcd requests, and transactions whose `else` has operations. Any other such write and its failure both lie in the lost interval, in which every outcome is unknown. |
+| **A block-level rollback that no witness saw is undetected,** and acknowledged writes can then be missing. That is a snapshot or a restore in place that keeps the inode of the marker file, on the same volume or on one without a serial number. | The disks equal those of a run without the writes. | Any reachable [witness](../docs/fault-model.md#lost-and-old-disks) that has saved a newer sequence detects it. No peer has seen the last writes that a node acknowledged while its messages were lost. A restore into new files is always detected as a copy, and so is one to a new NVMe, SCSI or virtio volume, except under btrfs or ZFS. |
+| **A node that is cut off from the root honours a revoked grant.** | It receives the same messages as if the grant were still valid. | The revocation [exits 6 and names that node](../docs/security.md#when-a-change-takes-effect), which enforces it from its first fetch of the directory. To end the access sooner, stop the node. |
+
+If a majority of a group starts on older copies that you [confirm](../docs/fault-model.md#moving-or-restoring-a-cluster), or on block-level rollbacks, and no witness that saw more is reachable, the group serves the older state. After a start of the whole cluster, stop all nodes before you start any on its intact directory; the writes made meanwhile are lost. An intact disk that meets a witness of the other history counts as rolled back, and its data is kept in `fenced/`. A replica that finds other committed entries at its leader is [fenced](../docs/recovery.md#nodes-that-return). Stop its node, run `recover` if the group has no majority then, and start the node again: its data moves to `fenced/` once the replica is replaced. |

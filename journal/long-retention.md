@@ -83,3 +83,20 @@ carries it. The next pin always exists as a pin of a future time, and no floor p
 Every node fetches floors and pins once a second. A pin that the windows still cover is left out, which is safe because floors and
 pins come from one root state. The temporary pins of most scans are therefore never sent. The encoding is cached per region, and
 omitted if the node has it.
+
+## The exact rules of floors and pins
+
+The oldest cut that a window keeps is its *floor*. The root decides floors and pins in its log, and nodes learn both together, so a pin either succeeds or fails as expired. A floor
+rises in steps of a thousandth of its window, at most a minute, and is per range: a lagging cell holds back only its own history.
+A region that is cut off from the root collects nothing, because it cannot know of new pins and rules; `cutline_disk_seconds_until_full` tells how long it can keep writing.
+
+- **A cut** is kept in [both views](../docs/horizon.md#the-two-views-of-a-cut), by a pin as by a window.
+- **A future time** can be pinned. Reading it is an error until then. The pin needs nothing at that time, not even the root.
+- **`--prefix`** limits a pin to those keys. It then succeeds as long as they are retained, and keeps no others. A read through the
+  pin must lie within them (exit code 2); `verify --pin` checks only them.
+- **A schedule** pins the start of each hour, day or month in its IANA time zone, as `NAME@2030-02-01T00:00:00+01:00`. Its next pin
+  always exists already, and cannot be deleted by itself (exit code 4). Periods that start while the root is down are pinned afterwards, before any history is collected. Deleting a
+  schedule leaves its pins of past times.
+- **`disk_bytes`** is the size, on all replicas, of the files that a pin needs and the windows do not. It is 0 while the windows
+  cover the pin. A file that several pins need counts for each.
+- Creating, deleting and reading through a pin by name need the root. Reading a pinned time with `--as-of` does not.

@@ -62,3 +62,31 @@ of the idle region now sets up.
 **A copy of a removed replica needs only a majority.** Reinstating copies at first left a group without its third voter: the copy's old
 replica waited for every voter, including the retired successor, and a node cannot get a new replica until the old one is deleted.
 The entry that removed the replica is on a majority, and follows everything that the replica has promised.
+
+## The exact rules of disk verification
+
+An old copy of a directory passes every checksum, so peers act as **witnesses**. Each message carries the sender's start ID and
+its last fsynced WAL sequence, and the receiver saves the highest every 500 ms. After a restart, a peer accepts a node's messages
+only once the node has shown that its disk covers what the peer saw. A restarted node also asks its former peers, the root
+replicas and a node of another region what they saw, and all other nodes if one of those is silent for 1 s. It neither admits a replica nor vouches for another disk until all have answered, or 2 s
+have passed; a witness that appears down gets that time too. A replica does not vote, acknowledge, confirm reads or serve until its group has **admitted** it:
+
+| State of the directory | Result |
+| --- | --- |
+| Intact | Admitted once a majority, itself included, has seen nothing newer. Two intact replicas of three always resume, [at once or after a wait](../docs/fault-model.md#when-a-majority-waits). |
+| Copied or restored (another inode, or a volume with another serial number) | Needs two successive answers of every voter, and [a confirmation](../docs/fault-model.md#moving-or-restoring-a-cluster) if most voters are copies. It then takes their highest term without a vote in it, and votes only for logs as recent as the best of theirs. That also holds after later starts, for the child of a split whose parent the directory lacks. |
+| Behind what a witness saw; corrupt or missing WAL or identity | The node takes a new disk ID and joins as a new node, without an operator. The old `data-*` subdirectory keeps each replica until that is replaced. After 10 s without enough disk space, it keeps only those of cells that lag in cuts. The node needs 64 MiB for a new WAL. If the witness saw a start that the disk lacks, the histories may have diverged, so the replaced data moves to `fenced/` and stays until you delete it. |
+| A corrupt history file or manifest | Only that replica stops serving. It keeps its log and votes, and copies the files from a peer. |
+
+A copy needs the answer of every voter, so **one lost disk plus one copied directory in a group of three leaves the group
+unavailable** for good, even if the copy is current: it cannot be told from a second lost disk. Copy or move a node's directory
+only while the other replicas of its groups are healthy.
+
+The second round of answers covers a write that a leader commits during the first, with an acknowledgement that the copy has lost. While a replica moves, the copy also needs the
+answers of the joining and the outgoing voters. If one of those is lost, the copy waits until the other voters have cancelled or finished the move.
+It does not wait if they are too few for that even when all run, as in a group of two, or if it has `CONFIRM_CURRENT_COPY`.
+
+After that recovery, every revision and cut since the copies is in a [lost interval](../docs/recovery.md#lost-intervals), which `cutline recover --root` and `cutline recover --prefix ''` print.
+The first cut after it also grows with the time, so a later restore of the same copies repeats no number.
+A copy starts an epoch only for a recovery that was planned while its process ran, because the original may have started any other. After a restart before that start, it needs `CONFIRM_COPY` or another `recover`.
+The other replicas are copied again from the source, and the old ones stay in `fenced/` until you delete them, so each disk needs room for its data twice.

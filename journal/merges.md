@@ -1,7 +1,7 @@
 # Merges
 
 Ascending keys with a TTL split by size, and each parent is empty one TTL later. Without merges the number of cells grew forever, and a
-boundary inside a key group prevented its declaration for good. [The manual](../docs/merges.md) describes the result.
+boundary inside a key group prevented its declaration for good. [The manual](../docs/splits.md) describes the result.
 
 ## How the data moves
 
@@ -65,3 +65,27 @@ transaction of a group that was declared across it. The limit on the parts of a 
 - Cells with different lost intervals never merge. That needs intervals by key range.
 - Tombstones in the directory, boundary changes in the root and the left cell's list of splits only grow.
 - A cell that has absorbed an unrecovered one after a [lost merge](bugs/lost-merge-lists-outdated-rows.md) cannot be recovered.
+
+## The steps of a merge, and their failures
+
+1. **Begin.** The root records the merge as open.
+2. **Freeze.** The right cell stops. It serves only its history, and takes no further revision.
+3. **Stage.** The left cell commits one log entry with the state and the retained versions of the right one.
+4. **Save.** Every replica of both cells writes a checkpoint.
+5. **Commit.** The left cell takes the keys. Its older files hide them, because those may hold rows from before a split.
+6. **Record.** The root removes the right cell from the directory, and each node deletes its replica.
+
+Steps 2 to 5 need no root. The log of the left cell decides, and carries all data, so the cells need no common node.
+
+| Case | What happens |
+| --- | --- |
+| A replica or a leader fails before step 5 | The left cell aborts the merge after about 2 s, and the right cell resumes. |
+| The left cell loses its majority before step 5 | The right cell resumes after about 2 s. If it has lost its leader too, it stays frozen until the left one has a majority again. |
+| It does so during step 5 | The right cell stays frozen until then, because the left one may own its keys. |
+| It has lost that majority for good while the right cell is frozen, before step 6 | [`recover`](../docs/recovery.md) recovers both cells, whichever of them the prefix names. |
+| The source of a recovery has missed step 5 of a recorded merge | It repeats that step. |
+| `recover --root` has lost the merge, and the right cell was recovered while the left one was down | The left cell returns with keys of the right one. It lags in cuts, and refuses writes, lists and transactions until you `recover` it too. If it has split since, that holds for its first part, and for each part that has had keys of the right cell. If it has also absorbed a later cell, run the command twice: the first run recovers that cell from it. |
+| The only survivor is an old disk from before step 3 | It lacks the absorbed keys, and is no source. |
+| A replica copies a checkpoint from after the merge | It copies all files, instead of keeping its own. |
+
+Each merge leaves a few hundred bytes for good: in the directory, the root and the left cell. An open feed keeps a cursor for each former cell until it is resumed.

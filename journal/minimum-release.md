@@ -54,3 +54,14 @@ The apply rules of all earlier entries remain, and so do the decoders of stored 
 ## Tests
 
 `make test-upgrade` checks that 7bd288b, 14cca3b and a6f3282a are refused as peers and can go back, that their stopped clusters are upgraded without a dead node, and which backups are refused.
+
+## Nodes and data of earlier releases
+
+| Case | Behaviour |
+| --- | --- |
+| The root was recovered before the end of the upgrade from 0.3 | The request IDs of earlier principals are scoped by their ID instead of their name. A new principal is therefore refused each write until every node has reached the upgraded root or is decommissioned, and each whose deadline is at most 65 s after that moment. One that 0.3 created in a recovered root is refused likewise after each recovery of the root. |
+| The name of a decommissioned node was in use again before that upgrade | It needs no [incarnation](../docs/security.md#revocation) until its next decommission. |
+| A lease is restored from a backup of 0.3 or earlier | It gets its whole TTL. |
+| Grants are restored from a backup before 0.3 that names no author of a grant | Each `admin` grant of a prefix counts as set by the administrator of a prefix, and so permits no split. Set those again that an administrator of all keys had set. |
+| A backup of 0.1 | It can be restored, but cannot start a chain of incremental backups. |
+| 0.1 stored a row under a key with the [form of a lease](../docs/leases.md#storage-backups-and-limits) | It can be overwritten and restored, but not imported. |

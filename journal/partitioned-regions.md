@@ -25,3 +25,15 @@ Two alternatives were not built.
 - **Holding them in the gateway without attempts** costs no processor time. But 58,000 waiting operations per server would exceed what its streams admit, and be counted as overload.
 
 The cost is that a request may wait for up to 2 s after the partition has healed.
+
+## Elections and relays in a partial partition
+
+A link that works in one direction counts as down. A group elects a leader if one of its replicas reaches a majority, itself
+included; with three replicas, one working link is enough. With five, a replica that reaches two others which do not reach each other
+first fetches the entries that it lacks from them. A restarted replica counts once the answers of a majority have
+[admitted it](../docs/fault-model.md#lost-and-old-disks). A voter relays its queries to those that it cannot reach, unless its directory is a copy. If no replica qualifies, the group
+refuses requests until a link returns.
+
+A node that cannot reach a leader sends its requests through another replica. If a firewall lets only one of two nodes open connections, that one opens
+them all, each after a delay of 2 s. A node that answers pings while its other connections stall, as behind a wrong MTU, is
+[demoted](../docs/flow-control.md#slow-nodes) after 4 to 9 s.

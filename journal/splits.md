@@ -96,3 +96,41 @@ the history was inconclusive; a run now continues until each kind has. In one, a
 
 Two deliberate faults first went unnoticed. A report that covers the keys of a child too only makes readers wait, so an invariant now compares each cut with the children's revisions. A parent that
 checkpoints before its child is masked by the rule for copies, so an invariant now checks the checkpoint's index.
+
+## The steps of a split, and their failures
+
+1. **Announcement.** The leader proposes an entry with the split key. Every replica then copies the child's rows and the retry results
+   into a second table, in steps of about 0.5 ms between other work, and applies new writes to both tables.
+2. **Split.** Once the leader's copy has caught up, it proposes the split, with a random child ID below 2^53. Applying it narrows the
+   parent and starts the child, without I/O. The parent's leader leads the child's first term without an election.
+3. **Saving.** The child reads the parent's history files where they are. Its first checkpoint links them into its own directory. Each cell
+   omits the other's keys from the files that it writes later, and rewrites an inherited file that outlasts the shortest window if
+   a quarter of it belongs to other cells. The parent deletes the child's rows from memory in short steps.
+4. **Recording.** The parent's leader sends the split to the root until that commits it. It counts as a report of the whole former range.
+   After 1 s the other replicas send it too, as they do with a change of membership. One change carries up to 64 splits of a cell and its descendants.
+
+| Case | What happens |
+| --- | --- |
+| A crash before the child is saved | The parent writes no checkpoint until then, so it replays the split. The child's term, vote and log are in the WAL, and a replay only supplies its rows. |
+| A replica that has not finished its copy | It stores the child's log and votes, and serves once the copy is done. |
+| A replica that gets a checkpoint from after the split | It copies the child first, and only then replaces the parent. |
+| A node that never applies the split | Messages from the child's other replicas create its replica. A replica that was removed is never created again. |
+| A restored disk | A child that the disk may have held is [admitted](../docs/fault-model.md#lost-and-old-disks) like any other replica of it. |
+
+**Routes.** A node adds the splits of its own replicas to its routes at once, and serves a forwarded request by its own routes. After a failed
+attempt it asks the cell's nodes, and other nodes of that region, for the owner of the key. It keeps such routes on disk until the directory has them.
+
+**The directory.** Each node [receives](../docs/cuts.md#from-the-root-to-every-node) only the nodes and cells that have changed since its version.
+
+## The exact triggers of an automatic split
+
+- The share is 1/8 on a node with up to three cores, and otherwise a quarter of one event loop's: 1/12 with four cores. Smaller cells
+  already spread evenly, and each further cell costs CPU.
+- A key is chosen from one window of samples, and must leave at least a fifth of the load on each side in each of the next three. A burst, one
+  hot key, a moving hot spot and a single sequence of ascending keys therefore cause no split by load. Neither do expiries, deletes or reads that
+  follow it at a distance. A sequence splits by size.
+- A split key moves to the edge of its key group. A group never splits, whatever its size or load.
+- A node leads at most two automatic splits at once, and none while it is over its memory or disk budget. Until a split ends, the
+  rows of the child take twice their memory.
+
+Each node logs `starting a split`, with the size and the rates, and `split a cell`.

@@ -56,3 +56,25 @@ and revision, needed no change. Flushes and positions fall between log entries, 
 The checker records each write of a transaction as an operation on its key, so the existing searches cover acknowledged transactions.
 For an unknown outcome they accept any subset of the writes, which is exactly the anomaly of interest; the `atomic` promise relates
 the parts through the unique value of a put.
+
+## Rare cases, and the bounds on large transactions
+
+| Case | Behaviour |
+| --- | --- |
+| A split races with a declaration of key groups | A declaration is a command in the log of each cell, so transactions and splits check it without the root. If the split comes first in some log, `rule set` fails and the root restores the previous depth. Other settings of the same command stay, so with those its outcome is unknown. |
+| A put with a TTL outside the home | `expires_at` is the revision of the transaction plus the TTL. The key outlives it by the time that the decision takes to reach its cell. Above 2 s, that time moves the deadline. |
+| A cell has a full disk | A transaction across groups with a put or an increment there is refused. One that was already decided completes. |
+| A cell has over 64 MiB of locks and decisions, or 16 MiB of locks of one principal | It refuses new transactions across groups as `OVERLOADED`. |
+
+### Large transactions under load
+
+| Resource | Bound on each node |
+| --- | --- |
+| Responses that are kept for retries | A leader refuses transactions once these take a quarter of `--memory-budget`, or 16 MiB if that is more. A principal may hold three quarters of what the others leave, or half with a large transaction. Without TLS, all callers share the whole, or half. |
+| Large transactions in progress | 16 MiB of responses, deleted keys and values that `keep_value` copies, plus 32 bytes for each row in a range. One transaction alone may exceed it. |
+| Results that other groups send to the home | 16 MiB for each client loop. Transactions with up to 2 KiB of them are exempt. |
+| Read-only transactions | They yield to other requests after about 32,000 rows or 1 MiB, and wait for each other for at most 1 s. |
+
+Beyond a bound, a transaction is refused as `OVERLOADED` and has no effect. A response is freed
+at its request's deadline, so shorter timeouts admit more. A transaction counts as large above about 256 KiB on an idle node, and above
+2 KiB plus the size of its request on a busy one. It then takes two or more rounds of the log instead of one.

@@ -100,3 +100,22 @@ Two further changes were tried on top of the claims, with 256 callers on nine no
 Neither was kept. A queue in a cell adds a third commit while locks are held, and its head is often younger than another holder, so it still aborts.
 The longer delay gains at most a quarter on nine nodes and 40% on three. It ends no abort, and one lost conflict could idle a busy key for 256 ms.
 One coordinator for each contended key would end the aborts, but nodes would have to forward whole transactions, which needs a feature level.
+
+## The exact rules of locks, failures and recoveries
+
+Locks cover the keys of the conditions and of both branches. Writes, expiry and the end of a lease wait for the locks on their keys, and go ahead of later transactions on any of those keys. Gets and lists wait only for keys that a branch may write, and a page may end before such a key.
+
+On a conflict, a transaction waits, or the node aborts and repeats it until the timeout. There is no deadlock. A key outside the home passes a few hundred transactions/s in one region, and one per round trip between regions.
+Transactions that share keys in three or more groups queue on the node that received them. Those of different nodes can abort each other, so hundreds of callers on three nodes pass 130 to 600/s together.
+
+| Failure | Effect |
+| --- | --- |
+| The node that received the call | Its keys stay locked for about a second, or for 3 s if a cell was that slow. Their leaders then ask the home, and commit or abort. |
+| A group other than the home | Transactions with its keys are refused. Those that were decided complete when it returns. |
+| The home | Keys in other groups that had voted are *in doubt* until the home returns or is recovered. Their reads and writes fail as `UNAVAILABLE` with the reason `KEY_LOCKED`, the key and the cell of the home. In the first 3 s, a read with a timeout below 1 s times out instead. Scans and feeds stop at them. Nodes lock no further keys for a home that has been silent for 0.5 s. |
+
+A [forced recovery](../docs/recovery.md) decides them from what has survived, and aborts those whose decision is lost.
+**A transaction across cells may be kept only in part if its revision is in the lost interval of one of its cells.** The plan lists each part that is in doubt,
+and each part that a surviving cell has committed, with its first key, its home key and its revision. `history` and `changes` show the writes at that revision.
+A node remembers the last 16 MiB of committed parts, shared equally among the other cells. Each checkpoint of a cell stores 2 MiB of them, which outlast restarts and moves. The plan says so if its list may be incomplete, also beyond 1 MiB.
+The outcome of a retry is unknown if the home has lost the transaction and another group has not. Snapshots up to the lowest `LOST AFTER` of the plan are whole.
