@@ -1,5 +1,5 @@
 // Command comparison runs the generator of "cutline bench" on etcd, Oxia and
-// Dragonboat. docs/comparison.md describes the method and the settings.
+// Dragonboat. comparison/README.md describes the method and the settings.
 //
 // It is a separate module, so that the product does not depend on these stores. The
 // drivers support gets and unconditional puts, and report each store's own per-key

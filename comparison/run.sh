@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs one workload on a temporary three-node cluster of another store, on loopback.
-# The last line of output is the generator's result as JSON. docs/comparison.md
+# The last line of output is the generator's result as JSON. comparison/README.md
 # describes the variables. Requires Linux and Bash 5.1.
 set -euo pipefail
 

@@ -89,7 +89,7 @@ The first complete version (tag `baseline`, c95da0b) was measured earlier, with 
 
 ## Against other stores
 
-The stores alternated on one machine. [Comparison](../docs/comparison.md) has their commands, settings and guarantees.
+The stores alternated on one machine. [Comparison](../comparison/README.md) has their commands, settings and guarantees.
 
 ```sh
 make bench $C KEYS=1000000 RATE=920000 WARMUP=2 DURATION=6 WORKLOAD=workloads/read-mostly.json BENCH_FLAGS='--in-flight 60000 --clients 240'

@@ -1,7 +1,7 @@
 # Limited machines in the simulation
 
 Overload, scans and slow nodes caused write outages on real machines, while every simulation passed. A simulated task took no time, and a
-link had no rate and no queue, so no queue could fill. [Testing](../docs/testing.md#limited-machines) describes the model that was added.
+link had no rate and no queue, so no queue could fill. [Testing](../internal/tools/simulation/README.md#limited-machines) describes the model that was added.
 
 ## Choices
 

@@ -1,5 +1,5 @@
 // Package tests runs the cutline binary as clusters of processes on loopback, and
-// observes it only through its public interfaces. docs/testing.md lists the tests.
+// observes it only through its public interfaces. README.md lists the tests.
 package tests
 
 import (

@@ -1,5 +1,5 @@
 // Command benchmarks runs one scenario on a temporary cluster of three nodes, and prints
-// one summary line last. docs/benchmarking.md describes the scenarios. It runs from the
+// one summary line last. README.md describes the scenarios. It runs from the
 // root of the repository, and reads the resource usage of the nodes from /proc.
 package main
 

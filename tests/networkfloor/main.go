@@ -2,7 +2,7 @@
 
 // Command networkfloor measures what the machines of one region allow. It moves the messages
 // of control-plane.json along the path of a request, and syncs each write on three servers,
-// but has no keys, consensus, encryption or history. docs/benchmarking.md describes its use.
+// but has no keys, consensus, encryption or history. tests/benchmarks/README.md describes its use.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Command promisecheck starts a Cutline cluster, records what clients observe while it injects
-// faults, and checks that history against the documented promises. See docs/testing.md.
+// faults, and checks that history against the documented promises. See README.md.
 package main
 
 import (

@@ -18,7 +18,7 @@ import (
 )
 
 // permissions holds what each method requires under TLS. A method without a row is denied to
-// everyone, and fails TestEveryMethodIsGuarded. docs/security.md has the same table.
+// everyone, and fails TestEveryMethodIsGuarded. docs/security.md summarizes the table.
 var permissions = map[string]permission{
 	cutlinev1.Store_Get_FullMethodName:       requireKey(access.Read, (*cutlinev1.GetRequest).GetKey),
 	cutlinev1.Store_Put_FullMethodName:       perOperation,

@@ -2,7 +2,7 @@
 
 // Command region runs the main job on one region of emulated machines, injects faults from outside the nodes, and prints
 // a table last. It starts only commands of the binaries under test, so it can measure an earlier release.
-// It needs root. docs/benchmarking.md describes the scenarios and the columns.
+// It needs root. README.md describes the scenarios and the columns.
 package main
 
 import (
