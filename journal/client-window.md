@@ -111,3 +111,23 @@ A fast path for one-byte protobuf fields gained nothing (76-95 ns per get agains
 The worst second of a graceful restart had a p99 of 440-650 ms. We suspected the drain, but the larger cause was the return. A node accepts requests before its replicas have loaded and applied what they missed, and its clients came back
 at once. It now sets `slow` in its responses until its cells are current (982fa7c). At 300,000 requests/s on a shared machine, the worst second fell from 1,311 to 35 ms, in one run each. A new gateway landed between those two runs, so the gain
 is not that of this change alone.
+
+## The exact rules of the Go client under overload
+
+A node pays for receiving a request even if it refuses it. After a `node_wide` refusal, or if the node has not read for 250 ms, the client therefore limits its bytes
+in flight. Operations wait for that window until their timeout, so a finite burst or a closed loop only slows down. A burst that keeps growing for 2 s cannot be told from an overload, and is treated as one below. Those below about 2 KiB have a window of their own, which a
+refusal shrinks only if neither the standby node nor one of the [direct routes](../docs/protocol.md#direct-routes) can take the operation.
+
+While no node is ready, calls wait too. The windows then restart at 64 KiB, and grow by each served call until the first refusal. Retries go first, and otherwise the oldest call.
+Once that has under 1 s left, or half of a timeout below 2 s, the newest goes first, so that a long outage does not make every later call time out.
+
+Refusals of one cell or of a rate limit leave that window unchanged. Once they have exhausted the retry budget, their calls wait until their timeout, and each served call
+releases as many bytes of them as it had, the oldest first.
+
+These calls and those that wait for an unreachable region may take half of `Config.MaxOutstanding`. Further ones fail at their next refusal.
+
+A backlog is sent in order of arrival, except that calls which are about to time out go last.
+Once the backlog of a client has grown for 2 s, would take 2 s to serve, and a node is still overloaded, the client fails it with `ErrRefused`. Until the overload ends, calls without
+space in the window then fail at once. Time in which nothing is served does not count, and postpones the failure by three times as long, up to 10 s. A goroutine whose calls wait or fail yields its processor after every 64, so that responses are read first.
+
+After a failover, the client repeats its lost attempts at 128 MiB/s, and within its retry budget. It does not start to fail its backlog in the next 3.5 s.

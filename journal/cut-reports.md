@@ -72,3 +72,78 @@ The root replicas were saturated in every run under load, and until the last sea
 **Why cuts stopped** is inferred from counters. The checks ask for all 2,400 ranges of each cut, about 220 KB, and create pins. The root leader went from 21 to 1,380
 calls/s, and its entries from 0.5 to 5 KB per cut: once a replica is silent for 250 ms, its callers turn to the next, and retries keep all of them
 overloaded. The rehearsal on 54 servers did not show it. It was [reproduced and fixed](bugs/cut-readers-stopped-cuts.md) later.
+
+## The exact rules of the report path
+
+| Property | Rule |
+| --- | --- |
+| Shape | A group has at most 16 nodes, or 16 groups of the level below. A region of up to 16 nodes has one level, and one of up to 256 has two. |
+| Aggregators | Each node computes them from the directory. Nodes with a root replica come last, and the standby is in another zone. |
+| Failover | A sender takes the next of four candidates once its aggregator is down. Until then, and if an aggregator has lost only its links to other regions, the standby tree carries the positions. |
+| Timing | Each level sends 1 ms after the one below, in cluster time. Without synchronized clocks, a level adds up to 5 ms. |
+| Loss | Positions merge by maximum. A change is in three consecutive messages, and all positions are sent every 100 ms. After 200 ms without a change of a position or of the destination, they are sent every 500 ms. |
+| Idle nodes | No timer runs for a position that does not change. Idle cells advance together, at each whole second. |
+
+The root leader receives at most about 260 messages/s from each region, and an aggregator 200 from each sender.
+
+### Small machines in large clusters
+
+Those message rates saturate one core. From 96 nodes, a node with one core therefore multiplies the intervals of reports and cuts by the number of nodes divided by 48, up to 4.
+A node with two cores doubles them from 192 nodes. On 1,000 one-core machines, the root would thus seal a cut every 20 ms, and a node would ask its
+[source](../docs/cuts.md#from-the-root-to-every-node) every 40 ms and its second candidate every 120 ms. That adds up to about 100 ms of lag.
+
+### The leader's interval
+
+The root leader does its work once per cut, because a wake-up costs more than a message.
+
+| What | When |
+| --- | --- |
+| Summaries | They are decoded for a cut, and only on the leader. Of each sender it keeps the last four, or two large ones; a dropped one counts as lost. |
+| A new commit index | It travels with the next entry. |
+| The leader's own fsync | It waits for half the round trip to the nearest voter, at most 40 ms, and so is done before any voter replies. With a voter within 20 ms it does not wait. |
+| Acknowledgements of learners | Every 50 ms. |
+
+A leader that cannot keep up seals fewer cuts.
+
+### Rounded positions
+
+In a cluster of at least 400 cells, a cell whose position rose in two consecutive intervals reports it rounded down to 5 ms. A lower
+position is still true. It reports the exact value once it goes quiet, or if rounding would hold a write back for a third interval.
+Rounding therefore delays a write by at most 10 ms.
+
+Messages, root entries and the cut log store absolute positions as runs of recently seen values. A rounded position takes under
+2 bits, and an exact one about 2 bytes. A root entry names ranges by their order, and a message names its list of cell IDs by a hash, so
+neither depends on the size of the IDs.
+
+A region gets its cuts from its own replica, and the leader's region from the learner. While the round trip from a replica to the leader exceeds 1 s,
+the nodes that call it prefer another replica, and try it again every 10 s.
+
+The first region by name leads a new cluster. The replicas measure their round trips, and after 10 to 20 s the root moves its leader
+and voters if that lowers the worst region's lag by more than 15 ms. While a region is unreachable, it moves for this reason only if
+the round trip from the leader to a majority exceeds 500 ms. After a
+failure, leadership returns to the preferred replica once that has been ready for 3 s.
+
+Every 10 s, the leader may move one replica to a healthy node of the same region, from a [slow node](../docs/flow-control.md#slow-nodes) that sheds all its work.
+A node that is only saturated keeps its replica, and the leadership, until it also answers 50 ms later than its region.
+The wait after a move doubles from 10 s up to an hour, and starts again at 10 s if 10 further minutes pass without a move. It grows by 10 s for each 100 MiB of the cut log.
+
+In a region of more than 64 nodes, a request tries one remote replica in each round of attempts. Such a region fetches the directory from
+a remote replica only after 30 to 60 s without its own.
+
+Cuts, directory updates and retention travel down the primary tree. A node leaves one call with its *source*, the aggregator above it, which answers
+as soon as it has news. A node with a root replica uses that. If a source is dead, the node takes the next candidate. If it is silent or behind for
+about a second, the node asks a root replica, and avoids that source for 5 s. Every 50 ms it also asks its second candidate for cuts, or a root replica at the top of the tree,
+so a slow source delays the nodes below it by 50 to 100 ms. A directory update carries the time since the root gave it, so
+the [delay of a revocation](../docs/security.md#when-a-change-takes-effect) does not grow with the levels.
+
+| Request | Answered from |
+| --- | --- |
+| A recent or future cut, by number, write or time; a stream of cuts | The node's window: the last 2,048 cuts, or fewer above 512 cells (436 at 2,400), and at most 32 MiB of cross-cell prefixes, which each cut repeats. A node receives cuts until 10 s after the last use. |
+| An older cut by number | One call to a root replica for each node, cut and second. |
+| The latest cut, confirmed or not | One call up the tree for all waiting requests, which starts after they arrive. |
+| An older cut by write or time, a stream that is behind the window, and any of these while the window is empty | A root replica. |
+
+The calls of one kind are 60 µs apart for each node of the region, and at most 10 ms. A directory update waits 50 ms after the last one, plus 0.2 ms for each cell.
+
+A node stops using its cached cuts when it learns of a recovery of the root, and 2 s after the last one arrived. It can therefore still return a
+cut for about 2 s after that has expired or was lost. The content is then still exact.

@@ -101,3 +101,10 @@ An unlink can delay one sync by several milliseconds. Truncating in steps was no
 - With sstables, a checksum mismatch made Pebble search for the flipped bit by recomputing the checksum up to 320,000 times.
 - The new files are about 700 bytes smaller, so the crash test no longer reached its size limit for bases. It now also runs with
   a lower limit.
+
+## Verification of files
+
+A restart verifies the files that it loads and the newest 64 MiB of others for each cell, and the rest afterwards at 1 MiB/s.
+That pass repeats daily, and every read verifies its blocks. The cut log and the files of the audit log are verified at 4 MiB/s, after a start and 10 minutes after each pass.
+A root replica with a corrupt file keeps serving all other cuts until it has copied a checkpoint from a peer. It rebuilds a file that is corrupt on that peer from its own cuts, or from its own copy of an audit file.
+A sole voter has no such peer. It loads without a truncated or missing audit file, and keeps the bytes of a corrupt one under a new checksum, so that new replicas can copy its checkpoint, and reports its records as a gap.

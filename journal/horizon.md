@@ -66,3 +66,23 @@ retained log, each copy was obsolete before its last round trip, and three learn
 
 Its new schedules also caused a false alarm. The checker took two unknown puts with the same condition for interchangeable, although only the expiry of the second
 explained an absent key.
+
+## The exact rules of the horizon
+
+| Event | Effect |
+| --- | --- |
+| A declared cell is idle | It raises its position every 100 ms instead of every second, so a write to another one takes up to that long to appear. That costs about 0.03% of a core for each replica. On a node that is busy with other writes, the interval is 50 ms. |
+| A declared cell is in another region | Writes appear after the delay of its reports. |
+| A declared cell falls silent | Cuts continue. The horizon pauses for up to 2 s, and then passes that cell. One that stays 1.9 s behind keeps all declared prefixes 1.9 s behind. |
+| The horizon is above the position of a cell | The cut includes the writes of that cell through the horizon, although they were not reported. The root never waits for them; their readers do. |
+| A prefix is declared | The horizon rises to the highest position that the prefix had. Its transactions get revisions above every earlier horizon. |
+| A cell is [recovered](../docs/recovery.md#lost-intervals) | A read of its declared keys at a cut whose horizon is in the lost interval fails as expired. `--as-reported` reads them if their reported position was kept. |
+| The root is recovered | The horizon continues from the last kept cut. A declaration survives if any reachable node knows it. Otherwise declare the prefix again; the cuts until then can divide its transactions. |
+
+A declaration cannot be withdrawn, and its rule can be deleted only if a shorter prefix is declared too. A declared prefix has at most 128 bytes.
+A [key group](../docs/transactions.md#key-groups) is declared whole or not at all: a rule that would leave a part of one declared is invalid.
+A cell that is cut off may still use a dissolved group. In a cluster that has ever had key groups, a new declaration therefore waits until the cells of its prefix
+have the current groups and a cut holds their earlier transactions. It is refused, without effect, while one of them is unreachable.
+
+The outcome writes a *late version*, whose revision is below that of its cell. A flush never waits for it. Each history file records its resolved revision, and a read
+continues into later files until one is resolved through its position. A window or a pin keeps those files too, so a long doubt delays the collection of its cell.

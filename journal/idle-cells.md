@@ -54,3 +54,11 @@ and 6 s from 7 to 12 s after the start. Each row adds to the one above.
 
 **The target is still missed.** A profile of 0.22 cores has ticks at 0.05, received messages and the output of groups at 0.04 each, reports at 0.025, and no other part above 0.015.
 Nearly all of that is the advance entry of each second. Without it, a position would not be committed in the log of its cell (I4).
+
+## The exact rules of idle cells
+
+Periodic tasks run at multiples of their interval in cluster time, so the nodes of a region wake together. A cell without a write for 2 s
+skips its ticks until a message, a request or a deadline wakes it. It keeps its advance entries and its heartbeats, which bypass the Raft library and wake no replica, and writes only every fifth checkpoint.
+
+On a consensus loop with 256 replicas or more, an idle cell sends one heartbeat a second instead of four, and also sleeps through its advance entries. If such a loop stalls
+while its node answers pings, its idle cells get a new leader after up to 2.25 s instead of 1.5 s.

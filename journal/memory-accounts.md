@@ -68,3 +68,53 @@ That excess was not profiled.
 The cgroup cases ran with files in a chroot, not under a real limit. With `memory.high` or a lowered `memory.max` of 256 MiB, puts were refused at 262 and 267 MiB resident, where 0.5 grew to 1,009 and 771 MiB.
 
 The main job is no slower. In eight alternating pairs of `make bench RATE=150000 WARMUP=2 DURATION=10` on four CPUs, the servers used a mean of 27.1 s of CPU time before (23.7 to 28.6), and 27.2 s after (25.0 to 29.0).
+
+## The exact bounds of each account
+
+Retained entries, unsent responses, waiting rows, etcd ranges, unary requests and large frames each get at most half of what the other uses leave, and at least 32 MiB.
+The limits of 256 MiB below fall by that rule, except for the two kinds of input whose refusal ends a connection.
+
+While all accounts together exceed their limit, `cutline_memory_free_bytes` is negative, and a node reclaims memory:
+
+| Role | Until its next flush |
+| --- | --- |
+| Leader | It refuses writes as `OVERLOADED` once its cell has 4 MiB of unflushed history. |
+| Follower or mirror | It stops applying at 8 MiB, and then drops further entries, which its leader sends again. It still votes, and accepts the first entry of a new leader. If its flushes fail, it accepts entries whenever its cell needs it. |
+
+`cutline_memory_account_bytes` has these values of `use`:
+
+| Use | Content | Bound |
+| --- | --- | --- |
+| `data` | Tables, unflushed history and retry results | The budget |
+| `log` | Entries that no checkpoint covers yet, and unsynced WAL records | The limit of all accounts, and 256 MiB per cell on a follower |
+| `retained_log` | Entries that are kept for lagging replicas | 1 GiB, and as much again during copies. A replica that needs more copies the history files that it has missed. |
+| `input` | Received requests and open gRPC streams | See the next table. |
+| `requests` | Admitted operations, estimated from samples | 128 MiB of reads and 128 MiB of writes; a quarter of that for one cell |
+| `responses` | Results that streams have not yet sent, in whole MiB per stream, and unsent responses of unary calls | 32 MiB per stream; beyond 256 MiB in all, about 1 MiB per stream. Unary calls: another 256 MiB, then about 1 MiB and one response per connection. Scans: the same again, and once more for feeds and watches |
+| `scan_pages` | Rows that scans have read and not yet sent | 4 pages of about 1 MiB per scan |
+| `peer_queues` | Messages that wait to be sent to peers | 32 MiB, or one message, for each [lane of each connection](../docs/event-loops.md#peer-connections) to a peer; beyond 512 MiB in all, about 1 MiB or one message per lane |
+
+Socket buffers, the frame that a connection is writing and the pages that are still being read are not counted. Of `scan_pages`, only those that wait for a rate limit count for the node.
+A scan, feed or watch ends as `UNAVAILABLE` if it has a response of 4 KiB or more while the unsent responses of such streams on its connection exceed the free part of their 256 MiB.
+The watches and the change feeds of a connection are compared with that part separately.
+The Go client retries a refused scan for as long as another of its scans makes progress. It also cancels the scans that its caller has not read for 1 s, and resumes them later. It treats change feeds likewise.
+This limit, and that of the [rows that wait for a rate limit](../docs/security.md#rate-limits), also bound `scan_pages`. The Go client and etcd watchers resume a feed.
+
+Received requests have four accounts of 256 MiB on each node. A principal, or without TLS a connection, may hold half of what the others leave of each.
+
+| Input | Counted | Beyond the share |
+| --- | --- | --- |
+| Unary gRPC calls | The announced length, the metadata and 4 KiB, until the response is sent | The call is `OVERLOADED`. |
+| Streaming gRPC calls | The metadata, and each message until its handler has it | The connection is closed. |
+| Plain frames | The announced length, once 64 KiB of the frame have arrived | The connection is not read until there is room, and gets heartbeats. Meanwhile, connections that have stalled within such a frame for 2 s are closed. |
+| Other input of frame connections | About one read of each connection that waits, in whole 64 KiB | The connection ends with `OUTCOME_UNKNOWN`. |
+
+The metadata of a call has at most 64 KiB. A node has at most 65,536 open gRPC streams, with the same shares. A further one is `UNAVAILABLE`.
+
+A connection whose unsent unary responses exceed the free part of their 256 MiB gets `OVERLOADED` for gets, lists and etcd ranges. An error then also replaces
+any other response of 4 KiB or more: `OVERLOADED` for a read, such as that of a lease or the status, and `OUTCOME_UNKNOWN` for a call that can have an effect.
+
+Cells flush early when the unflushed history of their node exceeds its free budget or its free memory. A follower waits for its flush before it applies further entries, once that history exceeds half of the budget.
+A new leader may exceed that half by the size of its log. Beyond that, its cell serves nothing during each flush that the entries of earlier terms need.
+Once a flush has failed or taken 10 s, a leader, a removed replica and the source of a recovery may use the whole budget instead of half. A leader that needs more, or that then refuses writes for its backlog, transfers its role.
+A node that refuses writes postpones each scheduled flush once, by at most one period.

@@ -38,3 +38,26 @@ The test now permits twice and three times the missed writes. [Performance](../d
 ## Voting before the history has arrived
 
 [Deferred history](deferred-history.md) has that design.
+
+## The exact rules of a replica copy
+
+A replica that has fallen behind its leader's log keeps its files, and copies only the history that it has missed, with at most a third more in bases.
+The child of a split that its node has missed builds on the files of the parent, unless either was recovered; both then fetch what was missed before the split.
+A replica that is new or has damaged files copies only the newest base and the later deltas, if the other files are over an eighth of those. So does one that has missed that much more.
+A replica that may have the last whole history keeps it: it omits nothing if its source has a gap, and after an I/O error it copies everything, from a peer without a gap.
+If the log has moved on meanwhile, a further copy fetches the rest, as a repair. A replica catches up only if its link is faster than the writes of its cell.
+
+A copy resumes after a restart of either node, if it has the same source: the receiver waits for
+that node as long as the copy has taken, and at most a minute. The limit is 3 s if the cell has no majority without these two nodes, as with three voters.
+A repair that receives under 512 KiB/s for 10 s during its first fifth starts again from another voter. Later, or once it has tried all, it measures the other voters.
+It starts again from one whose whole copy would take under half as long as the rest, and no longer than the source has been slow. A move that is [cancelled](../docs/placement.md#how-a-replica-moves) starts again.
+
+A manifest records the history that a copy has omitted as a *gap*, which flushes, splits and further copies pass on. A read whose files are missing then fails as
+unavailable instead of expired, and the gateway tries another replica. The replica fills its gap while it runs:
+
+1. It copies the checkpoint of a peer without a gap into `groups/GROUP-N-from-NODE`, and links the files that it already has. That resumes like any copy.
+2. It applies the log through that checkpoint, and flushes.
+3. One update of its manifest replaces its files through the head of the copy with links to those of the copy.
+
+Heartbeat replies tell the leader which replicas have a gap, and it [keeps two without one](../docs/placement.md#older-history). If all have one, the voter with the most history
+gives up its gap, and the others copy from it.

@@ -141,3 +141,32 @@ The first run with the variants had only 24-48% of their later capacity, which i
 - The client waits for 2 s before it refuses locally, because until then overload looks like a finite burst. Its callers do not see refusals within 50 ms.
 - A light client is admitted, but waits in the same queues. Protecting its latency needs priorities in the event loops.
 - On a node with fewer than 8 cores, a steady write latency above 300 ms shrinks the window to its floor.
+
+## The exact rules of admission
+
+The first node that an operation reaches in the region of its cell decides. It measures the bytes in progress and the bytes served, for each cell
+and for the whole node, and separately for reads and writes. It refuses an operation if the queue holds more than was served in the last 300 ms.
+
+| Operations | Never refused for their delay below |
+| --- | --- |
+| From frame connections, which the Go client uses, on a node with fewer than 8 cores | 256 KiB or 8 operations in progress |
+| The same on a larger node | 12 MiB |
+| Unary calls, `Batch`, gRPC streams, the etcd API, and operations from other regions | 12 MiB |
+
+An operation counts as its keys and value plus 256 bytes. Gets from frame connections are instead bounded by [their number](../docs/protocol.md#admission), and `WriteRows` is
+throttled as background work.
+
+- **Fairness.** A principal that holds less than half of an equal share is still admitted, and displaces the others. Without TLS, each stream counts as a principal.
+  Its operations wait in the same queues as all others, so only a [rate limit](../docs/security.md) on the greedy principal protects their latency.
+- **Deferred writes.** Once the node and a cell both hold more than 300 ms of writes, further unary, `Batch` and etcd writes to that cell wait before their admission. Cells and principals take turns,
+  and none starts while its cell has about 12,000 writes in progress.
+  They are refused above 12 MiB of such writes on the node, and when less than 1 s and half of their timeout remain.
+- **Renewals of leases** pass the deferred writes, but wait behind the admitted ones while their TTLs run. A slow node can take seconds for 12 MiB from streams or other regions, so [leases can expire](../README.md#known-issues). So can they on nodes that share one core.
+- **A stalled cell** holds only its own window. While it serves nothing, each node retries one write of 4 KiB or more per 16 ms.
+- **A hot cell** that has been overloaded for 2 s gets a quota while it delays other cells. The quota stays above an eighth of what the cell can serve, and ends when
+  its load falls below that capacity. One connection cannot cause a quota on a cell that serves more than 16 MiB in 300 ms.
+- **A slow link.** Once a peer has answered nothing that was sent in the last 500 ms (1 s between regions), and about 250 operations wait for it, it gets only one per
+  100 ms. Another replica of the cell relays the rest. A timeout does not reopen the link; only an answer does. Within a region, writes already take that
+  relay once the peer has answered nothing for 100 ms and eight typical commits, unless the relay is late too.
+- **An unreachable region.** About 250 operations from frame connections wait for it on each client loop. The others are refused at once as `UNAVAILABLE`, with a
+  `retry_after_ms` of 1,000, or 250 in the first second of the silence. They wait in their client, and leave the node's retries to its own region.

@@ -54,3 +54,36 @@ with them, at 1,378 answers/s and 59 cuts/s. Nothing ran on real machines.
 At first a source passed on its state for 2.25 s after its own last answer, so each level behind a source without the root delayed an unconfirmed revocation
 by that much. An answer now carries the time since the root gave it, and every node asks the root at the same age. The root holds a call for 650 ms instead of
 1 s to stay within it, which costs an idle node 1.4 calls a second instead of 1.
+
+## Gets at a cut, and the budgets of a root replica
+
+The Go client sends them on its stream, as operations of type `SNAPSHOT_GET`. The client loop finds the position in the node's cache. It answers from the
+live table if the row is not newer than that, and otherwise from the versions that are not yet flushed. A node without a replica forwards the get with its other
+operations. A row that is only in a file, a replica that has not applied the position, a key in doubt, a pin and a named replica take the path of a scan.
+
+At most 4,096 gets wait on each client loop. A cell, or another region, may have only as many of them as remain free, so an unavailable one leaves room for the others.
+Further gets are `OVERLOADED`, or `UNAVAILABLE` with a retry delay of 1 s if their region is unreachable.
+
+The first such get of a changed or absent key starts an index of the cell's unflushed versions, 32 to 100 bytes each. It counts against the memory budget until the next flush.
+
+### Budgets of a root replica
+
+A root replica gives readers of cuts a bounded share of its CPU, so that they do not delay new cuts. It has four budgets. Each is 10% of a core on a
+one-core node, plus 20% for each further core, and at most two cores. Unused budget is saved for 250 ms.
+
+| Budget | Covers | Cost | Upper bound on one core |
+| --- | --- | --- | --- |
+| Calls | Admission of all requests below | 100 µs each; 10 µs from the same node | 1,000 calls/s |
+| Small | Answers with at most 64 ranges per cut | Time on a worker, and 10 ns per byte | 10 MB/s |
+| Large | Answers with more ranges, encoded at low priority | The same | 10 MB/s |
+| Pins | New pins of a numbered cut, which enter the root's log | Time on a worker, and 250 ns per byte | 400 KB/s |
+
+The time to read an older cut from the cut log counts against the large budget. Small requests do not wait for that budget, so only their rate
+and the low priority of those reads bound that time. Directory fetches, other changes and the few subscriptions at the top of the tree have no budget.
+Every node also has a large budget of its own, for the answers from its cache.
+
+A replica refuses a request at once if the call budget is exhausted or the queue of its class is full, and otherwise after 500 ms in that queue. The calling node then
+suspends that class for 125-375 ms, halves its rate, and asks the same replica again. Each answer raises the rate. Equal small requests that wait on a node share one call.
+A client gets `OVERLOADED`, with a retry delay of 250 ms, at its deadline or if 4,096 requests of that class already wait on its node.
+
+Up to 16,384 lookups of a cut wait for lagging ranges on each node. They do not count against the limits of other reads, and do not call the root.
