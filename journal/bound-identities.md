@@ -77,3 +77,32 @@ The root cannot tell an unused certificate from a clock ahead from one that was 
 | Accept exactly one incarnation, which the decommission chooses | Chosen. It replaces the issue time in the same field, so 14cca3b accepts the certificate and no message changes. |
 
 The cost is one flag when a name is used again.
+
+## The exact rules for naming a cluster and revoking a certificate
+
+| `cutline`, the Go client or a joining node | Its cluster is |
+| --- | --- |
+| With `--cluster-id` or `Config.ClusterID` | That one. It must equal the one in the certificate, if any. |
+| With a certificate from `cutline certs ... --cluster-id ID` | That one. Other clusters refuse the certificate as `UNAVAILABLE`, with any client. |
+| Otherwise, with all endpoints on loopback | That of the first node that answers. A joining node exits 2 if its `--join` endpoints name different clusters. |
+| Otherwise | Unknown: it exits 2. `init`, its nodes and `status` need no ID. |
+
+Renewals keep the cluster of a certificate, which is stored in `--dir` as `client-NAME.cluster` or `node-NAME.cluster`; `--cluster-id ''` removes it. Another tool adds the URI `cutline:cluster:ID`.
+
+Nodes refuse a client certificate that names no cluster, as `UNAVAILABLE`, in these cases:
+
+| Cluster | Refuses |
+| --- | --- |
+| [Restored](../docs/bulk.md#restoring-a-cluster) | Every request, also on loopback. No certificate of its source is valid in it, and none of its own in the source. |
+| Any other | gRPC and etcd calls from outside loopback that lack the header `cutline-cluster-id` |
+
+The revocation is a line `cutline-generation ROLE NAME N` before the certificates in `ca.crt`, which survives a rotation. It refuses each certificate of that name without the
+URI `cutline:generation:M`, with M ≥ N, as a subject alternative name. With another tool, add both yourself.
+
+The end of a [decommission](../docs/placement.md#removing-a-node) revokes every certificate of that node's name, whatever its times. Each node
+refuses them on all its ports, and closes their connections, once it has [fetched the directory](../docs/security.md#when-a-change-takes-effect). A node that has only lost its disk
+keeps its certificate.
+
+A node that tries to join under that name exits with code 2, and prints the name's next *incarnation*, a number that the decommission chose. To use the name again,
+run `cutline certs node NAME --host ... --incarnation N`. Renewals keep the number, which is stored in `--dir` as `incarnation-NAME`. With another tool, add the URI
+`cutline:issued-at:N` as a subject alternative name.

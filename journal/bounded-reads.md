@@ -68,3 +68,23 @@ The servers are nearly saturated there, so these runs would not show a differenc
   now name no keys. A recovered replica compares its range with the directory instead, under the lock of the evaluation.
 - **A revoked lease counts as a write to all keys.** Each released lock would then have made all reads remote for a second, and refused them in a partition.
 - A mutation that dated a proof by its result survived under load, because the suspended mirror lacked the revision of that probe anyway. It needs an idle cell.
+
+## The exact rules of revisions and caches
+
+- **The revision.** A get, and each page of a list, is the exact state at one revision. That is `complete_revision` in
+  JSON, `client.ReportPageRevision` in Go, and `revision` in gRPC. A page ends with its cell, so it can be empty.
+  The minimum for the next read is the highest revision of the pages, which `client.ReportRevision` stores.
+- **Own writes.** A Go client adds the revisions of its acknowledged writes to the keys that it reads. Its writes to
+  other prefixes do not make its reads remote, except those before its first bounded read. `RevokeLease` counts as a
+  write to the keys that the same client has attached to that lease. With the command or gRPC, pass the revision of the
+  write as the minimum.
+  A read right after such a write can take a round trip to the voters.
+- **A minimum from another cell** makes an idle cell commit an empty entry. One that is over 5 s ahead is invalid.
+- **Transactions.** A read waits for a [transaction across cells](../docs/transactions.md#across-groups-and-cells) that has
+  locked its key. Two reads, or two pages, can hold a part of one. Use a snapshot or a cache for whole ones.
+- `MaxStaleness` is 5 s by default and at least 3 s, because the age of a healthy cache can reach about 2.5 s. An
+  [offset](../docs/fault-model.md#clocks) between the clocks of its regions adds to the age. Below 5 s, a cache therefore has its idle cells
+  advanced up to four times a second, which leaves room for an offset of 1 s.
+  Transactions across regions that contend for its keys can raise the age above 3 s.
+- It probes each of its cells 16 times in `MaxStaleness`, and at least once a second. Each probe costs a unit of a [rate limit](../docs/security.md#rate-limits), separately from other calls.
+  A lower limit [raises the age](../docs/known-issues.md).

@@ -30,3 +30,9 @@ A starting node proposes nothing until a regional peer answers a ping within 1 s
 
 Cuts, history and pins age only by [time that the root has measured](../docs/retention.md#downtime-and-clock-steps). A root leader that is
 more than 2 s from the median time of the regions seals cuts with that median; of two regions, the lower one counts.
+
+## Requests that are ahead
+
+A write waits while its `after_revision` is more than 1 s ahead of the cluster time of the node that received it or of the cell's leader.
+It is invalid if it is more than 5 s ahead of both the cluster time and the wall clock of the receiving node. After a suspend, only the first is behind, so the write is refused. A region whose time is wrong therefore cannot move the cells of another.
+A read or a watch as of a future time waits for that time.

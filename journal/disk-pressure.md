@@ -40,3 +40,9 @@ Removal also followed a successful save of the directory, which fails without a 
 
 With a filler file that left 140 to 168 MiB free, three of four runs still stopped before the last copies, which did not fit: each copy of about 53 MiB
 exceeds its abandoned checkpoint by the writes that only the old WAL holds, and that WAL stays until the last replica is replaced.
+
+## The ballast
+
+Collection needs no free space, because each node preallocates a *ballast* for it: 8 MiB plus the live size of its largest replica.
+The ballast and the WAL need `fallocate` and overwrites in place, as on ext4, xfs and btrfs. On ZFS, or after a snapshot or a reflink copy of
+the data directory, a disk without a free block can end the node.

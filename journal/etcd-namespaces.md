@@ -41,3 +41,21 @@ those was optimized. A first comparison was discarded, because the machine's hos
 - After the deletion of 260 values of 1 MiB, the next put was refused: the deletion had copied them into the history, above the limit of unflushed data. etcd clients do not retry a write, so the node now does, for up to 5 s.
 - A search for purgeable events in every write took 28% of the apply. Writes now purge once per 32 KiB of history.
 - etcd accepts a put beside a deletion without an end, and so changes a key twice in one revision. The history of a cell holds one version for each revision, so such a transaction records only the last.
+
+## The exact effects of the commands
+
+| Command | Effect |
+| --- | --- |
+| `namespace create NAME [--region R] [--quota SIZE]` | Returns once the namespace is usable. The defaults are the region of the node that answers, and 2 GiB. Exits 4 if the name exists. A name has 1 to 63 lowercase letters, digits and inner hyphens. |
+| `namespace create NAME --from-prefix P` | [Converts native keys](../docs/etcd.md#converting-a-prefix). |
+| `namespace create NAME --from-etcd ENDPOINTS` | [Imports a running etcd](../docs/etcd.md#importing-from-etcd). |
+| `namespace list` | Shows the region, state, revision, size, quota and native prefix of each namespace that the caller may read. A cell that does not answer within 3 s has no revision and size. |
+| `namespace delete NAME` | Closes the namespace, destroys its keys, and removes it and its grants. Repeat it after an interruption. A later namespace of that name starts [above its revisions](../docs/etcd.md#revisions). The rows stay readable in snapshots for their retention. |
+| `namespace default set PRINCIPAL NAME`, `delete PRINCIPAL`, `list` | Manage the default namespace of a principal. It outlasts a deletion of that namespace, so that its clients reach no other store. |
+
+These commands need a majority of the root, and changes `admin` on all keys. A cluster holds at most 16,384 namespaces.
+
+On an isolated node, `Lock`, `Campaign` and `Observe` keep waiting, as in etcd. With `WithRequireLeader` they fail within about 6 s.
+
+After a [recovery](../docs/recovery.md) of its cell, a restore, a conversion or an import, the revision jumps to the time in Unix microseconds, and all earlier
+revisions are compacted. A new namespace starts in the same way if a deleted one may have had its name: the cluster remembers the names of 255 deletions, and none of release 0.4. Keys keep their own revisions. A watch therefore ends with `ErrCompacted`, Kubernetes lists again, and no revision gets a second meaning.

@@ -28,3 +28,11 @@ Root state of a later release must not count as corrupt, because a corrupt check
 `WRITE_ROWS` is strict if it has the flag `hasFingerprint`, which every command has from `FeatureLevelStrictApply` on.
 
 Every peer has `directory.MinPeerFeatureLevel`, so step 2 is needed only above it. [The oldest release in a cluster](minimum-release.md) says how that is enforced.
+
+## What a node does with newer data or peers
+
+| It meets | Result |
+| --- | --- |
+| A file or a log entry of a newer format | It exits 1 with `unsupported format version`, and names the file or the entry. Install the newer release again. |
+| A peer of a release before 0.5, or of 0.5 once the upgrade is finalized | Both log the reason and the remedy, and treat each other as down. A node that was upgraded too early can go back. |
+| A peer with another protocol version | Both log `dialer has protocol version ..., but the acceptor supports ...`, and treat each other as down. |

@@ -99,3 +99,21 @@ Each of these is within the noise of its few runs, and was not measured on three
 | The defaults | 6.11, 5.56 | 161 |
 | Three consensus loops instead of two | 6.05, 6.58 | Not measured |
 | A peer window of 2 frames held for up to 40 ms, a response window of 1, and 256 KiB instead of 64 before either is bypassed | 6.20, 6.16 | 132 |
+
+## How a node divides its file descriptors
+
+A node divides its limit of open files (`ulimit -Hn`), so that connections cannot take the descriptors that its storage and its peers need.
+`prlimit --pid PID --nofile=N:N` raises the limit of a running node.
+
+| Use | Descriptors | With a limit of 1,024, four cores and three nodes |
+| --- | --- | --- |
+| Storage | 192, and 40 for each core; at most half of the limit | 352 |
+| Handshakes on the peer port | A sixteenth, at most 8,192 | 64 |
+| The HTTP port | A thirty-second, at most 1,024 | 32 |
+| Peers | 12 for each node of the cluster, and for three more; at most seven eighths of the remainder | 72 |
+| Clients | The rest | 504 |
+
+When a port is at its limit, a new connection replaces the oldest one that has not completed its handshake, or on the HTTP port the oldest idle one.
+Without TLS, a client's first byte counts as its handshake. If there is no such connection, the node closes the new one. The Go client and the commands
+then try their other endpoints, and are refused (exit code 5) if none accepts them. Established clients keep their connections.
+With TLS, the node also closes a new connection whose principal already has seven eighths of those that the others leave.

@@ -131,3 +131,14 @@ includes up to about 256 deleted locks of each lease, or more if they were all h
 `lock.GetContext()` ends when the lock may be lost: with its session, or when a read of its key, three times in each TTL, finds another holder or has failed for a TTL. An acquisition that has taken over half of the TTL reads the key before it returns, and fails with `ErrOutcomeUnknown` unless it still holds it. Such a read is a get with the request header `cutline-lock-check`, which returns no value and takes nothing from other calls under a rate limit. To protect another system, pass it `lock.Token.Revision`, which increases with each holder, also [across a recovery](../docs/recovery.md#lost-intervals), with one [known issue](../README.md#known-issues). To break a lock, revoke its lease.
 
 Go sessions with a TTL of 1.5 s or more renew at multiples of 100 ms on the wall clock, so that their renewals share entries. Do the same in other clients.
+
+## The records of leases
+
+A lease is a record with the key `~cutline/leases/ID`, where the ID has 16 lowercase hexadecimal digits. Reads, feeds and deletes omit these records, and a put that would create one is invalid.
+Each renewal is a write, and stays in the history for the retention window. A cell splits once it holds 150,000 leases.
+
+The first four digits of an ID name the region that granted the lease. The first grant in a region adds a [rule](../docs/placement.md) that brings those records there, if they were placed in one other region.
+From then on, the region's leases work without the other regions.
+
+For that reason a retry of a grant must name the region of its first attempt, or it could create a second lease. The Go client does so, and its retry needs that region. Other clients of a cluster with several regions send the same
+header `cutline-lease-region-bin` with every attempt, such as the `BatchResponse.region` of the first node. Without it, a grant with a request ID and without a lease ID is invalid.

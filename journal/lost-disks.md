@@ -90,3 +90,22 @@ After that recovery, every revision and cut since the copies is in a [lost inter
 The first cut after it also grows with the time, so a later restore of the same copies repeats no number.
 A copy starts an epoch only for a recovery that was planned while its process ran, because the original may have started any other. After a restart before that start, it needs `CONFIRM_COPY` or another `recover`.
 The other replicas are copied again from the source, and the old ones stay in `fenced/` until you delete them, so each disk needs room for its data twice.
+
+## The exact reactions to disk errors, and to a retired disk
+
+| Fault | How many | What happens |
+| --- | --- | --- |
+| Other I/O errors | Any | Flushes and merges are retried; a snapshot read moves to another replica, and so does the root's leadership. A read error never counts as corruption. A replica whose history stays unreadable keeps it until it has copied that of a peer; any other such block needs [an operator](../docs/runbooks.md#a-dead-node). |
+| A stalled disk | Any | After a WAL write has taken 2 s, the node gives up its leaderships and appears down. A local read of history moves to another replica after 4 s, and later reads avoid a peer that has taken 1.5 s. |
+| A full disk, or the memory budget | Any | The cells that the node leads, or that have no majority without it, refuse puts and increments. Reads, deletes and collection go on, and if only memory is full, so do [writes that add no data](../docs/placement.md#a-quota-for-a-prefix). Every etcd put adds data to the history in memory. Writes resume when there is space. This has [known issues](../README.md#known-issues). |
+
+`--disk-reserve` (a tenth of the disk, at most 2 GiB) and `--memory-budget` (60% of the memory) set the budgets. The data of a follower keeps
+growing beyond them while its cell has a majority with space. At a quarter of the reserve it pauses, and lags until it has space or has moved. A prefix with a quota has only a [share of each disk](../docs/placement.md#a-quota-for-a-prefix). Its memory has [no such limit](../README.md#known-issues). So give
+the nodes of a region equal sizes.
+
+[demoted](../docs/flow-control.md#slow-nodes) after 4 to 9 s.
+
+| The retired disk returns | Result |
+| --- | --- |
+| At the address of its successor | It takes its name back and retires the successor. Its replicas resume, and those that had moved to the successor move back. |
+| While its successor has another address, or was decommissioned | It runs until no group lists it, so that its replicas can move, and then stops. |

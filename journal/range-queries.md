@@ -85,3 +85,14 @@ The purge after a split uses the same code. The versions alternated, except in t
 | All three | 10M rows, whose import takes 5.4 to 6.5 s | | 7.1, 6.5, 7.1 |
 
 The unpaced step waits behind the paced ones, so an otherwise idle node had throttled a deletion to 33 MB/s. That no longer occurs, although its gain is within the noise of these runs.
+
+## The exact rules of a revert
+
+- A restored row gets a new revision, the caller as its writer, and its original deadline if it had a TTL. The cell rejects that write after the deadline.
+- A revert is not atomic, not even for a key group. A conflict can leave a transaction half undone, so run `--dry-run` first.
+- It checks all keys before its first write, so a snapshot that has expired for any of them changes nothing.
+- It skips the rows of [etcd namespaces](../docs/etcd.md), whose history it does not need, and refuses a prefix within them.
+- It needs a `write` grant on the whole range, and `--dry-run` a `read` grant. Each write counts towards the caller's rate limit.
+
+A deleted key is restored only if its history shows no write since the start of the revert, or since `--from-*`. One that was created and deleted again is thus a conflict. If that history is no longer retained,
+the key is `conflict:unverified`; a new revert without `--from-*` restores it. Each batch of such keys delays the other writes of its cell by up to one commit.
