@@ -97,7 +97,9 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 		if options.Partition != (Partition{}) {
 			request.Partition = &cutlinev1.FeedPartition{Index: options.Partition.Index, Count: options.Partition.Count}
 		}
-		read := changeRead{client: c, request: request, yield: yield}
+		read := changeRead{client: c, request: request, visit: func(response *cutlinev1.ChangesResponse) bool {
+			return yield(c.convertChangeBatch(response), nil)
+		}}
 		if err := read.readChanges(ctx, keys); err != nil {
 			yield(ChangeBatch{}, err)
 		}
@@ -108,7 +110,7 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 type changeRead struct {
 	client  *Client
 	request *cutlinev1.ChangesRequest
-	yield   func(ChangeBatch, error) bool
+	visit   func(*cutlinev1.ChangesResponse) bool
 
 	completedCut uint64
 	// changeCount estimates the changes that nodes have read, which include those of the other partitions.
@@ -173,9 +175,10 @@ func (r *changeRead) handleResponse(response *cutlinev1.ChangesResponse) (isProg
 	r.hasYielded = true
 	r.completedCut = response.CompletedCut
 	r.request.ResumeToken = response.ResumeToken
-	batch := r.client.convertChangeBatch(response)
-	r.changeCount += uint64(len(batch.Changes)) * uint64(max(r.request.Partition.GetCount(), 1))
-	return true, !r.yield(batch, nil) || r.request.ToCut != nil && response.CompletedCut == *r.request.ToCut
+	for _, part := range response.Cuts {
+		r.changeCount += uint64(len(part.Changes)) * uint64(max(r.request.Partition.GetCount(), 1))
+	}
+	return true, !r.visit(response) || r.request.ToCut != nil && response.CompletedCut == *r.request.ToCut
 }
 
 func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeBatch {
@@ -204,23 +207,33 @@ func (c *Client) History(ctx context.Context, key string, options ...ReadOption)
 			err = newRangeOptionError()
 		}
 		if err == nil {
-			err = readStream(ctx, c, streamHandler[cutlinev1.HistoryResponse]{
-				open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.HistoryResponse], error) {
-					return cutlinev1.NewFeedClient(channel).History(ctx, request)
-				},
-				handleResponse: func(response *cutlinev1.HistoryResponse) (isProgress, isLast bool) {
-					for _, change := range c.appendChanges(nil, response.Changes, 0) {
-						request.AfterRevision, request.KeyExisted = change.Revision, new(!change.Deleted)
-						if !yield(change, nil) {
-							return true, true
-						}
+			err = c.readHistory(ctx, request, func(response *cutlinev1.HistoryResponse) bool {
+				for _, change := range c.appendChanges(nil, response.Changes, 0) {
+					if !yield(change, nil) {
+						return false
 					}
-					return true, response.Complete
-				},
+				}
+				return true
 			})
 		}
 		if err != nil {
 			yield(Change{}, err)
 		}
 	}
+}
+
+// readHistory passes the responses of request, which it modifies, to visit until that returns false.
+func (c *Client) readHistory(ctx context.Context, request *cutlinev1.HistoryRequest, visit func(*cutlinev1.HistoryResponse) bool) error {
+	return readStream(ctx, c, streamHandler[cutlinev1.HistoryResponse]{
+		open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.HistoryResponse], error) {
+			return cutlinev1.NewFeedClient(channel).History(ctx, request)
+		},
+		handleResponse: func(response *cutlinev1.HistoryResponse) (isProgress, isLast bool) {
+			if changeCount := len(response.Changes); changeCount > 0 {
+				last := response.Changes[changeCount-1]
+				request.AfterRevision, request.KeyExisted = last.Revision, new(!last.Deleted)
+			}
+			return true, !visit(response) || response.Complete
+		},
+	})
 }

@@ -63,6 +63,17 @@ func (c *Client) countSnapshotRows(ctx context.Context, keys Range, settings rea
 		return err
 	}
 	request.Snapshot = snapshot
+	return c.readCounts(ctx, request, settings, func(response *cutlinev1.CountResponse) bool {
+		addRows(response.RowCount)
+		return true
+	})
+}
+
+// readCounts passes the responses of request, which it modifies, to visit until that returns false.
+func (c *Client) readCounts(
+	ctx context.Context, request *cutlinev1.ScanRequest, settings readSettings, visit func(*cutlinev1.CountResponse) bool,
+) error {
+	keys := Between(string(request.Range.Start), string(request.Range.End))
 	pins := c.newScanPins(settings)
 	defer pins.releasePins()
 	return readStream(ctx, c, streamHandler[cutlinev1.CountResponse]{
@@ -73,11 +84,10 @@ func (c *Client) countSnapshotRows(ctx context.Context, keys Range, settings rea
 			return cutlinev1.NewRangesClient(channel).CountRange(ctx, request)
 		},
 		handleResponse: func(response *cutlinev1.CountResponse) (isProgress, isLast bool) {
-			addRows(response.RowCount)
 			request.Snapshot = response.Snapshot
 			request.Range.Start = response.NextKey
 			pins.keepSnapshots(keys, response.Snapshot)
-			return true, len(response.NextKey) == 0
+			return true, !visit(response) || len(response.NextKey) == 0
 		},
 	})
 }

@@ -96,13 +96,21 @@ func (c *Client) fetchCut(ctx context.Context, request *cutlinev1.GetCutRequest,
 	if err := applyCutOptions(request, options); err != nil {
 		return Cut{}, err
 	}
-	message, err := callUnary[cutlinev1.Cut](ctx, c, cutlinev1.Store_GetCut_FullMethodName, request)
+	message, err := c.fetchCutMessage(ctx, request)
 	if err != nil {
 		return Cut{}, err
 	}
+	return convertCut(message), nil
+}
+
+func (c *Client) fetchCutMessage(ctx context.Context, request *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error) {
+	message, err := callUnary[cutlinev1.Cut](ctx, c, cutlinev1.Store_GetCut_FullMethodName, request)
+	if err != nil {
+		return nil, err
+	}
 	c.observeCut(message)
 	c.observeRevision(request.GetContaining().GetRevision())
-	return convertCut(message), nil
+	return message, nil
 }
 
 // observeCut makes later writes of c follow every position in message.
@@ -158,18 +166,22 @@ func (c *Client) WatchCuts(ctx context.Context, from uint64, options ...CutOptio
 			return
 		}
 		request := &cutlinev1.WatchCutsRequest{From: from, Ranges: settings.Ranges}
-		err := readStream(ctx, c, streamHandler[cutlinev1.Cut]{
-			open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.Cut], error) {
-				return cutlinev1.NewStoreClient(channel).WatchCuts(ctx, request)
-			},
-			handleResponse: func(message *cutlinev1.Cut) (isProgress, isLast bool) {
-				c.observeCut(message)
-				request.From = message.Number + 1
-				return true, !yield(convertCut(message), nil)
-			},
-		})
-		if err != nil {
+		if err := c.readCuts(ctx, request, func(message *cutlinev1.Cut) bool { return yield(convertCut(message), nil) }); err != nil {
 			yield(Cut{}, err)
 		}
 	}
+}
+
+// readCuts passes the cuts of request, which it modifies, to visit until that returns false.
+func (c *Client) readCuts(ctx context.Context, request *cutlinev1.WatchCutsRequest, visit func(*cutlinev1.Cut) bool) error {
+	return readStream(ctx, c, streamHandler[cutlinev1.Cut]{
+		open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.Cut], error) {
+			return cutlinev1.NewStoreClient(channel).WatchCuts(ctx, request)
+		},
+		handleResponse: func(message *cutlinev1.Cut) (isProgress, isLast bool) {
+			c.observeCut(message)
+			request.From = message.Number + 1
+			return true, !visit(message)
+		},
+	})
 }

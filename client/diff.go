@@ -55,6 +55,22 @@ func (c *Client) readDifferences(
 	request := &cutlinev1.DiffRequest{
 		Range: scan.Range, From: from.buildMessage(), To: scan.Snapshot, Replica: scan.Replica,
 	}
+	return c.readDiff(ctx, request, settings, func(response *cutlinev1.DiffResponse) bool {
+		for _, difference := range response.Differences {
+			if !yield(convertDifference(difference), nil) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// readDiff passes the responses of request, which it modifies, to visit until that returns false. Only the last one
+// has no NextKey.
+func (c *Client) readDiff(
+	ctx context.Context, request *cutlinev1.DiffRequest, settings readSettings, visit func(*cutlinev1.DiffResponse) bool,
+) error {
+	keys := Between(string(request.Range.Start), string(request.Range.End))
 	pins := c.newScanPins(settings)
 	defer pins.releasePins()
 	byteCount, isStopped := 0, false
@@ -71,10 +87,12 @@ func (c *Client) readDifferences(
 			request.Range.Start = response.NextKey
 			pins.keepSnapshots(keys, response.From, response.To)
 			byteCount += response.SizeVT()
-			for index := 0; index < len(response.Differences) && !isStopped; index++ {
-				isStopped = !yield(convertDifference(response.Differences[index]), nil)
+			isPartEnd := len(response.NextKey) == 0
+			if isPartEnd && string(request.Range.End) != keys.End {
+				response.NextKey = request.Range.End
 			}
-			return true, isStopped || len(response.NextKey) == 0
+			isStopped = !visit(response)
+			return true, isStopped || isPartEnd
 		},
 	}
 	hasRemainder, err := readUntilLarge(ctx, c, handler, func() bool { return byteCount >= minLargeScanBytes })

@@ -32,8 +32,14 @@ func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, opti
 	if err != nil {
 		return Digest{}, err
 	}
+	return c.fetchDigest(ctx, request, collectReadOptions(options))
+}
+
+// fetchDigest modifies request.
+func (c *Client) fetchDigest(ctx context.Context, request *cutlinev1.ScanRequest, settings readSettings) (Digest, error) {
+	keys := Between(string(request.Range.Start), string(request.Range.End))
 	first := digestReader{request: request}
-	if collectReadOptions(options).startsOnGateway(snapshot) {
+	if settings.startsOnGateway(convertSnapshot(request.Snapshot)) {
 		isLarge := func() bool { return first.last.RowCount >= minLargeDigestRowCount }
 		hasRemainder, err := readUntilLarge(ctx, c, first.newHandler(), isLarge)
 		if err != nil {

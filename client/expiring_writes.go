@@ -126,14 +126,21 @@ func (s *writeSettings) buildTxn() (*cutlinev1.TxnRequest, error) {
 // ExecuteTxn is Txn for a request with any of the fields of the API. Of its options it uses only
 // after_revision. A condition that does not hold is no error.
 func (c *Client) ExecuteTxn(ctx context.Context, request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, error) {
+	return c.executeTxnWithOptions(ctx, request, &cutlinev1.WriteOptions{AfterRevision: request.Options.GetAfterRevision()})
+}
+
+// executeTxnWithOptions is ExecuteTxn with options, which it modifies, instead of those of request.
+func (c *Client) executeTxnWithOptions(
+	ctx context.Context, request *cutlinev1.TxnRequest, options *cutlinev1.WriteOptions,
+) (*cutlinev1.TxnResponse, error) {
 	operation, failure := request.BuildOperation()
 	if failure != nil {
 		return nil, ConvertError(failure)
 	}
-	operation.AfterRevision = request.Options.GetAfterRevision()
+	operation.AfterRevision, operation.RequestId, operation.Deadline = options.AfterRevision, options.RequestId, options.Deadline
 	if request.UsesLeases() {
 		sent := request.CloneVT()
-		sent.Options = &cutlinev1.WriteOptions{AfterRevision: operation.AfterRevision}
+		sent.Options = options
 		c.ownWrites.recordAttachments(sent)
 		response, err := callWrite[cutlinev1.TxnResponse](ctx, c, cutlinev1.Store_Txn_FullMethodName, sent)
 		c.observeRevision(response.GetRevision())

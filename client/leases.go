@@ -74,10 +74,13 @@ func (c *Client) GrantLeaseWithID(ctx context.Context, id LeaseID, ttl time.Dura
 // RevokeLease ends a lease. It returns once all its keys are deleted, with a revision that covers that.
 // Config.Timeout limits only the time without progress.
 func (c *Client) RevokeLease(ctx context.Context, id LeaseID) (revision int64, err error) {
-	request := &cutlinev1.RevokeLeaseRequest{Id: int64(id), Options: new(cutlinev1.WriteOptions)}
+	return c.sendRevocation(ctx, &cutlinev1.RevokeLeaseRequest{Id: int64(id), Options: new(cutlinev1.WriteOptions)})
+}
+
+func (c *Client) sendRevocation(ctx context.Context, request *cutlinev1.RevokeLeaseRequest) (revision int64, err error) {
 	response, err := callWrite[cutlinev1.WriteResponse](ctx, c, cutlinev1.Leases_RevokeLease_FullMethodName, request)
 	c.observeRevision(response.GetRevision())
-	c.ownWrites.recordRevocation(id, response.GetRevision())
+	c.ownWrites.recordRevocation(LeaseID(request.Id), response.GetRevision())
 	return response.GetRevision(), err
 }
 

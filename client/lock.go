@@ -38,7 +38,7 @@ type Lock struct {
 
 	// ctx and checkKeyAge are nil in a Lock that a program has built itself.
 	ctx         context.Context
-	checkKeyAge func()
+	checkKeyAge func() (remaining time.Duration)
 }
 
 // GetContext returns a context that ends with that of the Session, and once the key of the lock may have been deleted
@@ -48,6 +48,14 @@ func (l *Lock) GetContext() context.Context {
 		l.checkKeyAge()
 	}
 	return cmp.Or(l.ctx, l.Session.GetContext())
+}
+
+// GetRemainingTime returns the time until the context of l ends, if neither a renewal nor a read of its key succeeds.
+func (l *Lock) GetRemainingTime() time.Duration {
+	if l.checkKeyAge == nil {
+		return l.Session.GetRemainingTime()
+	}
+	return min(l.Session.GetRemainingTime(), max(l.checkKeyAge(), 0))
 }
 
 // newLock returns the lock of token. confirmedAt is the start of the last call that has shown its key to be held.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
@@ -88,7 +89,7 @@ func (c *Client) callListRange(
 	if list.HasReadBounds() {
 		request.MaxStalenessMs = list.MaxStalenessMs
 		request.MinRevision = max(list.MinRevision, c.findOwnRevision(list))
-		request.AfterRevision = list.MinRevision
+		request.AfterRevision = cmp.Or(request.AfterRevision, list.MinRevision)
 	}
 	page, err := callUnary[cutlinev1.ListRangeResponse](ctx, c, cutlinev1.Ranges_ListRange_FullMethodName, request)
 	c.observeRevision(page.GetRevision())

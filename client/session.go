@@ -37,7 +37,7 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// checkAge is the result of startConfirming, or nil.
-	checkAge func()
+	checkAge func() (remaining time.Duration)
 }
 
 // OpenSession grants a lease and renews it until Close. ctx limits only this call. It fails with ErrRefused if each call
@@ -84,10 +84,10 @@ func (c *Client) refreshConfirmation(ttl time.Duration, confirmedAt freshness.In
 }
 
 // startConfirming passes the result of confirmUntilEnd to cancel, which ends ctx. checkAge does so at once if the
-// last confirmation is older than ttl, and depends on no timer.
+// last confirmation is older than ttl, and depends on no timer. It returns the time until then.
 func (c *Client) startConfirming(
 	ctx context.Context, cancel context.CancelCauseFunc, ttl time.Duration, confirmedAt freshness.Instant, confirm func(context.Context) error,
-) (checkAge func()) {
+) (checkAge func() (remaining time.Duration)) {
 	var lastSuccessAt atomic.Pointer[freshness.Instant]
 	lastSuccessAt.Store(&confirmedAt)
 	go func() {
@@ -100,10 +100,12 @@ func (c *Client) startConfirming(
 			return err
 		}))
 	}()
-	return func() {
-		if c.measureAge(*lastSuccessAt.Load()) >= ttl {
+	return func() time.Duration {
+		remaining := ttl - c.measureAge(*lastSuccessAt.Load())
+		if remaining <= 0 {
 			cancel(newUnconfirmedError(ttl))
 		}
+		return remaining
 	}
 }
 
@@ -134,6 +136,17 @@ func (s *Session) GetContext() context.Context {
 	}
 	return s.ctx
 }
+
+// GetRemainingTime returns how long the lease lasts at least without another renewal, unless it is revoked.
+func (s *Session) GetRemainingTime() time.Duration {
+	if s.checkAge == nil {
+		return 0
+	}
+	return max(s.checkAge(), 0)
+}
+
+// StopRenewing ends the context of s, and leaves its lease to expire.
+func (s *Session) StopRenewing() { s.cancel(ErrSessionEnded) }
 
 func newUnconfirmedError(ttl time.Duration) error {
 	return fmt.Errorf("%w: nothing was confirmed within the TTL of %v", ErrSessionEnded, ttl)

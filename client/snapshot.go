@@ -163,6 +163,22 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 	if settings.limit < 0 {
 		return newInvalidError("limit is %d; it must not be negative", settings.limit)
 	}
+	return c.readScan(ctx, request, settings, func(response *cutlinev1.ScanResponse) bool {
+		for _, row := range response.Rows {
+			if !visit(row) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// readScan passes the responses of request, which it modifies, to visit until that returns false. A response is valid
+// only during the call. Its NextKey concerns the whole range, from however many nodes that is read.
+func (c *Client) readScan(
+	ctx context.Context, request *cutlinev1.ScanRequest, settings readSettings, visit func(*cutlinev1.ScanResponse) bool,
+) error {
+	keys := Between(string(request.Range.Start), string(request.Range.End))
 	buffer := scanBufferPool.Get().(*cutlinev1.ScanBuffer)
 	defer scanBufferPool.Put(buffer)
 	reader := scanReader{
@@ -181,7 +197,7 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 			return true, reader.isStopped || len(response.NextKey) == 0
 		},
 	}
-	if settings.startsOnGateway(snapshot) {
+	if settings.startsOnGateway(convertSnapshot(request.Snapshot)) {
 		routed := handler
 		routed.routingKey = settings.order.GetFirstKey(keyspace.Range{Start: request.Range.Start, End: request.Range.End})
 		hasRemainder, err := readUntilLarge(ctx, c, routed, func() bool { return reader.byteCount >= minLargeScanBytes })
@@ -219,7 +235,7 @@ type scanReader struct {
 	isLastPart bool
 	// unread includes the keys of all later parts.
 	unread Range
-	visit  func(*cutlinev1.Row) bool
+	visit  func(*cutlinev1.ScanResponse) bool
 	// isStopped is set once visit has returned false, or the limit is reached.
 	isStopped bool
 	byteCount int
@@ -235,17 +251,25 @@ func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResp
 		r.request.Range = part.Intersect(r.unread).buildMessage()
 		r.pins.keepSnapshots(r.unread, response.Snapshot)
 	}
+	page := &cutlinev1.ScanResponse{Rows: response.Rows, NextKey: response.NextKey, Snapshot: response.Snapshot}
+	if len(page.NextKey) == 0 && !r.isLastPart {
+		page.NextKey = r.request.Range.End
+		if r.options.order == keyspace.Descending {
+			page.NextKey = r.request.Range.Start
+		}
+	}
+	reachesLimit := r.options.limit > 0 && len(page.Rows) >= r.options.limit
+	if reachesLimit {
+		page.Rows = page.Rows[:r.options.limit]
+	}
+	r.options.limit = max(r.options.limit-len(page.Rows), 0)
 	previousByteCount := r.byteCount
-	for _, row := range response.Rows {
+	for _, row := range page.Rows {
 		r.client.observeRevision(row.Revision)
 		r.byteCount += len(row.Key) + len(row.Value)
-		if !r.visit(row) || r.options.limit == 1 {
-			r.isStopped = true
-			return
-		}
-		r.options.limit = max(r.options.limit-1, 0)
 	}
-	if len(response.NextKey) > 0 || !r.isLastPart {
+	r.isStopped = !r.visit(page) || reachesLimit
+	if !r.isStopped && len(page.NextKey) > 0 {
 		waitForScanRate(ctx, r.byteCount-previousByteCount)
 	}
 }

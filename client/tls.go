@@ -16,6 +16,9 @@ import (
 // TLSFiles names the PEM files of mutual TLS: CAFile, CertFile and KeyFile.
 type TLSFiles = certificates.Files
 
+// GetCertificates returns the store of the TLS files of the Client, or nil without TLS.
+func (r Relay) GetCertificates() *certificates.Store { return r.client.certificates }
+
 // dialFrames connects to address, with TLS unless store is nil.
 func dialFrames(ctx context.Context, address string, store *certificates.Store) (net.Conn, error) {
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)

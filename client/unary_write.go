@@ -17,7 +17,8 @@ type writeRequest interface {
 	GetOptions() *cutlinev1.WriteOptions
 }
 
-// callWrite is callUnary for a write. All attempts have the same request ID and deadline.
+// callWrite is callUnary for a write. All attempts have the same request ID and deadline, which
+// are those of request if it has either.
 func callWrite[Response any](ctx context.Context, c *Client, method string, request writeRequest) (*Response, error) {
 	state := rpc{client: c, timeout: min(c.getTimeout(ctx), cutlinev1.MaxTimeout-2*unaryDeadlineMargin)}
 	clusterTime, err := state.awaitClusterTime(ctx)
@@ -27,9 +28,14 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	state.timeout = state.getRemainingTime() // runAttempts restarts it.
 	options := request.GetOptions()
 	options.AfterRevision = max(options.AfterRevision, c.GetHighestRevision())
-	options.Deadline = clusterTime + (state.timeout + unaryDeadlineMargin).Microseconds()
-	options.RequestId = make([]byte, cutlinev1.RequestIDBytes)
-	_, _ = rand.Read(options.RequestId) // It never fails.
+	hasCallerID := len(options.RequestId) > 0 || options.Deadline != 0
+	if !hasCallerID {
+		options.Deadline = clusterTime + (state.timeout + unaryDeadlineMargin).Microseconds()
+		options.RequestId = make([]byte, cutlinev1.RequestIDBytes)
+		_, _ = rand.Read(options.RequestId) // It never fails.
+	}
+	// Only the owner of a request ID knows the region of its earlier attempts.
+	selectsRegion := method == cutlinev1.Leases_GrantLease_FullMethodName && !hasCallerID
 
 	var response *Response
 	isUncertain := false
@@ -39,7 +45,7 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	sendAttempt := func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
-		if method == cutlinev1.Leases_GrantLease_FullMethodName {
+		if selectsRegion {
 			if !isUncertain {
 				grantRegion = state.carrier.region
 			}

@@ -67,26 +67,38 @@ func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) it
 
 func (c *Client) watchRange(ctx context.Context, keys Range, options WatchOptions, hasFrequentProgress bool) iter.Seq2[WatchUpdate, error] {
 	return func(yield func(WatchUpdate, error) bool) {
-		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, yield: yield, request: &cutlinev1.StartWatch{
+		request := &cutlinev1.StartWatch{
 			Range: keys.buildMessage(), FromRevision: options.FromRevision, ResumeToken: options.ResumeToken,
 			Ordered: options.Ordered, WithPrevious: options.WithPrevious, Replica: options.Replica,
 			FrequentProgress: hasFrequentProgress,
-		}}
-		err := ConvertError(cutlinev1.ValidateBounds(w.request.Range.Start, w.request.Range.End))
-		if err == nil {
-			err = w.runAttempts(ctx, func(channel *grpc.ClientConn) error { return w.runAttempt(ctx, channel) })
 		}
+		err := c.readWatch(ctx, request, func(update *cutlinev1.WatchUpdate) bool {
+			return yield(WatchUpdate{
+				Changes:  c.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
+				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(update.Lagging),
+				Incomplete: update.Incomplete,
+			}, nil)
+		})
 		if err != nil {
 			yield(WatchUpdate{}, err)
 		}
 	}
 }
 
+// readWatch passes the updates of request, which it modifies, to visit until that returns false.
+func (c *Client) readWatch(ctx context.Context, request *cutlinev1.StartWatch, visit func(*cutlinev1.WatchUpdate) bool) error {
+	if failure := cutlinev1.ValidateBounds(request.Range.Start, request.Range.End); failure != nil {
+		return ConvertError(failure)
+	}
+	w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, visit: visit, request: request}
+	return w.runAttempts(ctx, func(channel *grpc.ClientConn) error { return w.runAttempt(ctx, channel) })
+}
+
 // watcher is one call of Watch.
 type watcher struct {
 	rpc
 	request *cutlinev1.StartWatch
-	yield   func(WatchUpdate, error) bool
+	visit   func(*cutlinev1.WatchUpdate) bool
 	// lagging is that of the last update.
 	lagging []*cutlinev1.RangePosition
 	// stallCount is the number of attempts that have stalled since the last progress.
@@ -203,12 +215,11 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			if len(update.Changes) > 0 {
 				w.recordChanges(receivedAt)
 			}
-			converted := WatchUpdate{
-				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
-				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(w.lagging),
-				Incomplete: update.Incomplete,
+			delivered := &cutlinev1.WatchUpdate{
+				Changes: update.Changes, Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: w.lagging,
+				Incomplete: update.Incomplete, Queued: update.Queued,
 			}
-			if !w.yield(converted, nil) {
+			if !w.visit(delivered) {
 				return nil
 			}
 		}

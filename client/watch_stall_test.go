@@ -33,7 +33,7 @@ func TestStallThatNodeReportsShortensNextAttempt(t *testing.T) {
 		c := connectClient(t, startNode(t, &fakeNode{feed: failingFeed{lagging: lagging}}))
 		w := &watcher{
 			rpc: rpc{client: c, timeout: longTimeout}, request: new(cutlinev1.StartWatch),
-			yield: func(WatchUpdate, error) bool { return true },
+			visit: func(*cutlinev1.WatchUpdate) bool { return true },
 		}
 		checkError(t, w.runAttempts(t.Context(), func(channel *grpc.ClientConn) error {
 			if err := w.readUpdates(t.Context(), channel); err == nil || w.stallCount != expectedCount {

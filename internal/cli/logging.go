@@ -43,6 +43,26 @@ func (o *globalOptions) startLogQueue(isServer bool) {
 	redirectLibraryLogs(o.logQueue)
 }
 
+// newServerLogger returns the logger of a server, which also gets the errors of libraries. Each record in the format json
+// has jsonAttributes. It requires startLogQueue.
+func (o *globalOptions) newServerLogger(format string, level slog.Level, jsonAttributes ...any) (logger *slog.Logger, _ error) {
+	switch handlerOptions := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		logger = slog.New(slog.NewTextHandler(o.stderr, handlerOptions))
+	case "json":
+		logger = slog.New(slog.NewJSONHandler(o.stderr, handlerOptions)).With(jsonAttributes...)
+	default:
+		return nil, newUsageError("log-format is %q; it must be text or json", format)
+	}
+	if o.hasProcessLog {
+		redirectLibraryLogs(&libraryLogWriter{logger: logger})
+	}
+	o.logQueue.SetDropReporter(func(droppedCount uint64) {
+		logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
+	})
+	return logger, nil
+}
+
 // redirectLibraryLogs sends the errors of gRPC, and the lines of package log, which net/http uses, to output.
 func redirectLibraryLogs(output io.Writer) {
 	log.SetOutput(output)

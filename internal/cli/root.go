@@ -78,6 +78,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newCheckCommand,
 	newBenchCommand,
 	newServerCommand,
+	newProxyCommand,
 	newInitCommand,
 	newDevCommand,
 }

@@ -34,27 +34,17 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			return applySettings(command.Flags(), os.Environ(), func(variable string) { unknownVariables = append(unknownVariables, variable) })
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
-			switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
-			case "text":
-				settings.Logger = slog.New(slog.NewTextHandler(options.stderr, handlerOptions))
-			case "json":
-				settings.Logger = slog.New(slog.NewJSONHandler(options.stderr, handlerOptions)).With("node_name", settings.Name)
-			default:
-				return newUsageError("log-format is %q; it must be text or json", logFormat)
+			var err error
+			if settings.Logger, err = options.newServerLogger(logFormat, logLevel, "node_name", settings.Name); err != nil {
+				return err
 			}
-			if options.hasProcessLog {
-				redirectLibraryLogs(&libraryLogWriter{logger: settings.Logger})
-			}
-			options.logQueue.SetDropReporter(func(droppedCount uint64) {
-				settings.Logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
-			})
 			for _, variable := range unknownVariables {
 				settings.Logger.Warn("ignoring an environment variable that is not a setting", "variable", variable)
 			}
 			settings.TLS = options.tls
 			settings.ClusterID = options.clusterID
 			settings.Logger.Info("starting", "version", describeVersion())
-			err := server.Run(command.Context(), settings, options.logQueue.GetDroppedCount)
+			err = server.Run(command.Context(), settings, options.logQueue.GetDroppedCount)
 			if errors.Is(err, codec.ErrNewerFormat) {
 				err = fmt.Errorf("%w; this is version %s, and another release of Cutline wrote that data: it is intact, so run that release or a newer one", err, describeVersion())
 			}

@@ -35,6 +35,7 @@ var layers = []string{
 	"internal/monitor",
 	"internal/server",
 	"client",
+	"internal/proxy",
 	"workloads",
 	"internal/tools",
 	"internal/cli",

@@ -16,7 +16,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 	if failure := stream.ValidateBatch(len(request.Operations), request.SizeVT()); failure != nil {
 		return nil, failure
 	}
-	if failure := refuseTokenHeaders(ctx); failure != nil && slices.ContainsFunc(request.Operations, isWrite) {
+	if failure := RefuseTokenHeaders(ctx); failure != nil && slices.ContainsFunc(request.Operations, isWrite) {
 		return nil, failure
 	}
 	operations := request.Operations
@@ -34,10 +34,10 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 	caller := s.server.getCaller(ctx)
 	revocationCount := caller.GetRevocationCount()
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.BatchResponse, error)) {
-		collected := newBatchResults(len(callerIDs))
+		collected := NewBatchResults(len(callerIDs))
 		sendResponse := func() {
 			done(&cutlinev1.BatchResponse{
-				Results: collected.results, ClusterTime: backend.keys.GetClusterTime(), Draining: s.server.draining.Err() != nil}, nil)
+				Results: collected.Results, ClusterTime: backend.keys.GetClusterTime(), Draining: s.server.draining.Err() != nil}, nil)
 		}
 		if len(operations) == 0 {
 			sendResponse()
@@ -51,7 +51,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 			result.Id = callerIDs[index]
 			mutex.Lock()
 			defer mutex.Unlock()
-			collected.setResult(index, result, isWrite(operations[index]))
+			collected.SetResult(index, result, isWrite(operations[index]))
 			if remainingCount--; remainingCount == 0 {
 				sendResponse()
 			}
@@ -61,9 +61,9 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 
 func isWrite(operation *cutlinev1.Operation) bool { return operation.GetType().IsWrite() }
 
-// batchResults keeps the results of a Batch within MaxBatchBytes.
-type batchResults struct {
-	results []*cutlinev1.Result
+// BatchResults keeps the results of a Batch within MaxBatchBytes.
+type BatchResults struct {
+	Results []*cutlinev1.Result
 	// spareBytes is the space beyond stream.SmallResultBytes for each result.
 	spareBytes int
 	// shrinkableIndexes has the large results that are reads or failures. shrinkableBytes is their part of the space.
@@ -71,9 +71,10 @@ type batchResults struct {
 	shrinkableBytes   int
 }
 
-func newBatchResults(operationCount int) *batchResults {
-	return &batchResults{
-		results:    make([]*cutlinev1.Result, operationCount),
+// NewBatchResults returns space for operationCount results.
+func NewBatchResults(operationCount int) *BatchResults {
+	return &BatchResults{
+		Results:    make([]*cutlinev1.Result, operationCount),
 		spareBytes: cutlinev1.MaxBatchBytes - responseHeaderBytes - operationCount*stream.SmallResultBytes,
 	}
 }
@@ -82,23 +83,23 @@ func getExtraBytes(result *cutlinev1.Result) int {
 	return max(stream.GetResultSize(result)-stream.SmallResultBytes, 0)
 }
 
-// setResult copies result. The success of a write that is no transaction displaces reads, which are safe to retry.
-func (b *batchResults) setResult(index uint64, result *cutlinev1.Result, isWrite bool) {
+// SetResult copies result. The success of a write that is no transaction displaces reads, which are safe to retry.
+func (b *BatchResults) SetResult(index uint64, result *cutlinev1.Result, isWrite bool) {
 	extraBytes := getExtraBytes(result)
 	isShrinkable := !isWrite || result.Error != nil
 	for !isShrinkable && !result.IsTxn() && extraBytes > b.spareBytes && extraBytes <= b.spareBytes+b.shrinkableBytes {
 		lastIndex := len(b.shrinkableIndexes) - 1
-		displaced := &b.results[b.shrinkableIndexes[lastIndex]]
+		displaced := &b.Results[b.shrinkableIndexes[lastIndex]]
 		b.shrinkableIndexes = b.shrinkableIndexes[:lastIndex]
 		b.spareBytes += getExtraBytes(*displaced)
 		b.shrinkableBytes -= getExtraBytes(*displaced)
 		*displaced = stream.ShrinkResult(*displaced, false, cutlinev1.MaxBatchBytes)
 	}
 	if extraBytes > b.spareBytes {
-		b.results[index] = stream.ShrinkResult(result, isWrite, cutlinev1.MaxBatchBytes)
+		b.Results[index] = stream.ShrinkResult(result, isWrite, cutlinev1.MaxBatchBytes)
 		return
 	}
-	b.results[index] = result.Clone()
+	b.Results[index] = result.Clone()
 	b.spareBytes -= extraBytes
 	if isShrinkable && extraBytes > 0 {
 		b.shrinkableIndexes = append(b.shrinkableIndexes, index)

@@ -179,7 +179,7 @@ func checkTokenHeaders(ctx context.Context, operation *cutlinev1.Operation) *cut
 	if !operation.Type.IsWrite() {
 		return nil
 	}
-	failure := refuseTokenHeaders(ctx)
+	failure := RefuseTokenHeaders(ctx)
 	if failure != nil && operation.Type.IsTxn() {
 		if request, _ := operation.DecodeTxn(); request.GetFenceLease() != 0 {
 			return nil
@@ -188,8 +188,8 @@ func checkTokenHeaders(ctx context.Context, operation *cutlinev1.Operation) *cut
 	return failure
 }
 
-// refuseTokenHeaders fails if the call of ctx has a header of a fencing token.
-func refuseTokenHeaders(ctx context.Context) *cutlinev1.Error {
+// RefuseTokenHeaders fails if the call of ctx has a header of a fencing token.
+func RefuseTokenHeaders(ctx context.Context) *cutlinev1.Error {
 	for _, header := range [...]string{cutlinev1.FenceKeyHeader, cutlinev1.FenceRevisionHeader} {
 		if len(metadata.ValueFromIncomingContext(ctx, header)) > 0 {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -74,26 +73,13 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 func NewGuardedServer(cluster ClusterBackend, coreCount int, memory *flow.NodeMemory, guard *access.Guard) *Server {
 	s := &Server{guard: guard, memory: memory, health: health.NewServer(), unaryMethods: map[string]bool{}}
 	etcdOptions := []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.refuseEarlyEtcdCall), grpc.ChainStreamInterceptor(endUnreadEtcdWatch)}
-	s.grpcServer = grpc.NewServer(append(slices.Concat(etcdOptions, s.listClusterCheckOptions(), s.listGuardOptions()),
-		grpc.ForceServerCodecV2(accountingCodec{}),
-		grpc.Creds(callerCredentials{insecure.NewCredentials(), s}),
-		grpc.InTapHandle(s.openAccountedCall),
-		grpc.ReadBufferSize(0), // accountedConn has the buffer.
-		grpc.MaxHeaderListSize(maxMetadataBytes),
-		grpc.StatsHandler(&responseAccount{memory}),
-		grpc.UnaryInterceptor(accountResponse),       // It precedes the chained interceptors.
-		grpc.StreamInterceptor(s.interceptRowStream), // It precedes the chained interceptors.
+	s.grpcServer = grpc.NewServer(append(
+		slices.Concat(etcdOptions, s.listClusterCheckOptions(), s.listGuardOptions(), s.listAccountingOptions()),
 		grpc.ChainUnaryInterceptor(recordBackupCall, boundUnaryCall, s.gateUnaryCall),
 		grpc.ChainStreamInterceptor(boundStreamCall, s.gateStreamCall),
-		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
-		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
-		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
-		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.NumStreamWorkers(uint32(min(coreCount*callWorkersPerCore, maxCallWorkers))),
-		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)...)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.stopping, s.startStopping = context.WithCancel(context.Background())

@@ -14,7 +14,7 @@ import (
 
 // Stream serves a session over gRPC.
 func (s *storeService) Stream(call cutlinev1.Store_StreamServer) error {
-	if failure := refuseTokenHeaders(call.Context()); failure != nil {
+	if failure := RefuseTokenHeaders(call.Context()); failure != nil {
 		return failure
 	}
 	backend, err := s.server.getBackend()
