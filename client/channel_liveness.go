@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // The channel has a TCP connection of its own, which the pings of the operation stream do not test, and the keepalive
@@ -62,7 +64,7 @@ func (c *Client) newChannelDialer(owner *connection) grpc.DialOption {
 		}
 	}
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		dialed, err := socket.Dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ func (r Relay) GetCertificates() *certificates.Store { return r.client.certifica
 
 // dialFrames connects to address, with TLS unless store is nil.
 func dialFrames(ctx context.Context, address string, store *certificates.Store) (net.Conn, error) {
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	plain, err := socket.Dial(ctx, address)
 	if err != nil || store == nil {
 		return plain, err
 	}

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // Limiter counts the connections of its listeners. It is safe for concurrent use.
@@ -33,7 +34,7 @@ type Limiter struct {
 
 // Listen returns a TCP listener whose connections count against l until they are closed.
 func (l *Limiter) Listen(address string) (net.Listener, error) {
-	unlimited, err := net.Listen("tcp", address)
+	unlimited, err := socket.Listen(address)
 	if err != nil {
 		return nil, err
 	}

@@ -37,12 +37,17 @@ type connection struct {
 	// stallTimer is set while the stream has unsent bytes, of which it had stalledBytes when it was set.
 	stallTimer   executor.Timer
 	stalledBytes int
+	// packetCounter is stream, or nil. It has returned sampledCounts at sampledAt.
+	packetCounter socket.PacketCounter
+	sampledCounts socket.PacketCounts
+	sampledAt     time.Time
 
 	isDialed, isRegistered, isReplaced, isClosed bool
 }
 
 func newConnection(owner *link, stream socket.Stream, isDialed bool) *connection {
 	c := &connection{link: owner, stream: stream, isDialed: isDialed}
+	c.packetCounter, _ = stream.(socket.PacketCounter)
 	c.stallTimer = owner.owner.loop.NewTimer(c.checkProgress)
 	c.intervalTimer = owner.owner.loop.NewTimer(owner.scheduleFlush)
 	c.holdTimer = owner.owner.loop.NewTimer(func() {
@@ -78,6 +83,7 @@ func (c *connection) writeFrame(frame *[]byte) {
 		header.isCompressed = compressFrame(frame)
 	}
 	c.link.owner.traffic.countFrame(len(*frame))
+	c.samplePackets()
 	if err := c.stream.Write(header.finishFrame(*frame)); err != nil {
 		c.HandleEnd(err)
 	} else if !c.isWritable() {

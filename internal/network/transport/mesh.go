@@ -50,6 +50,7 @@ type peer struct {
 	// description is nil while SetNodes does not list the node.
 	description atomic.Pointer[description]
 	links       [channelCount]atomic.Pointer[link]
+	loss        lossMeter
 }
 
 // description is what SetNodes has stated about a peer. It is immutable.

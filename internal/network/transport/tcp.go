@@ -108,8 +108,9 @@ func (t *TCP) Dial(destination *directory.Node, offer Hello, reportFailure func(
 // dialPeer calls addStream unless it fails.
 func (t *TCP) dialPeer(ctx context.Context, destination *directory.Node, offer Hello) error {
 	reloaded := t.getReloadSignal()
-	dialer := net.Dialer{Timeout: DialTimeout}
-	plain, err := dialer.DialContext(ctx, "tcp", destination.PeerAddress)
+	dialContext, cancelDial := context.WithTimeout(ctx, DialTimeout)
+	plain, err := socket.Dial(dialContext, destination.PeerAddress)
+	cancelDial()
 	if err != nil {
 		return err
 	}
