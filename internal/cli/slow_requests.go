@@ -16,7 +16,7 @@ import (
 func newSlowRequestsCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "slow-requests",
-		Short:   "List the slowest recorded operations above 32 ms, with their time in each stage",
+		Short:   "List the slowest recorded operations above the recent p99, with their time in each stage",
 		Example: "  cutline slow-requests --since 15m --min-duration 500ms",
 		Args:    cobra.ExactArgs(0),
 	}

@@ -113,10 +113,10 @@ func collectWarnings(metrics sink, running *Running, health *node.Health) {
 }
 
 func collectOperations(metrics sink, running *Running) {
-	const durationHelp = "Time of the operations on keys that clients sent to this node; sampled up to 32 ms."
+	const durationHelp = "Time of the operations on keys that clients sent to this node."
 	statistics := running.Gateway.GetStatistics()
-	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Reads, "kind", "read")
-	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Writes, "kind", "write")
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Reads.Histogram, "kind", "read")
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Writes.Histogram, "kind", "write")
 	for _, code := range []cutlinev1.ErrorCode{
 		cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 		cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,

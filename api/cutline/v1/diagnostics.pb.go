@@ -821,7 +821,7 @@ func (x *StageDuration) GetDurationUs() int64 {
 	return 0
 }
 
-// SlowRequest is an operation that has spent more than 32 ms in one node. One that was
+// SlowRequest is an operation that has spent more than the recent p99 or 32 ms in one node. One that was
 // forwarded can have a record from each of its nodes.
 type SlowRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`

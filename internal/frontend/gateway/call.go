@@ -206,10 +206,8 @@ func (c *call) recordOutcome(revision int64, code cutlinev1.ErrorCode) {
 		c.front.openTracerTurn()
 	}
 	isSample := c.isThrottleSample || t.recorder.Samples.IsSelected(c.random) && c.origin == nil
-	if isSample || c.stage != tracing.StageNone || t.now-c.startedAt > tracing.SlowThreshold {
+	if isSlow := c.countLatency(code); isSlow || isSample || c.stage != tracing.StageNone {
 		c.traceCall(revision, code)
-	} else {
-		c.countFastCall(code)
 	}
 }
 

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/tracing"
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
 const (
 	sampleBits = 8
-	// SampleInterval is the mean number of fast operations for each one that is timed.
+	// SampleInterval is the mean number of operations for each regular sample of the throttle.
 	SampleInterval = 1 << sampleBits
 	// extraSampleInterval gives the throttle enough samples for each of its decisions.
 	extraSampleInterval = 2 * time.Millisecond
@@ -19,8 +18,7 @@ const (
 
 // Statistics describes the operations on keys that this node has received from clients.
 type Statistics struct {
-	// Reads and Writes are exact above tracing.SlowThreshold, and estimated from samples below it.
-	Reads, Writes latency.Histogram
+	Reads, Writes latency.Window
 	// FailureCounts counts, by error code, all operations that no cell has evaluated.
 	FailureCounts [cutlinev1.ErrorCode_ERROR_CODE_INTERNAL + 1]atomic.Uint64
 	// ForwardedCount counts the attempts that went to a peer, including those of relayed operations.
@@ -59,21 +57,6 @@ func (c *call) reportToThrottle(duration time.Duration) {
 	// The unpaced step of a range deletion waits behind its background steps, so the deletion would throttle itself.
 	if c.isForeground() && c.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
 		c.front.config.Background.RecordRequest(duration, getSampleWeight(c.origin == nil && c.random == 0))
-	}
-}
-
-// countLatency counts each slow call once, and one in SampleInterval of the others with that weight.
-func (c *call) countLatency(duration time.Duration) {
-	weight := uint64(1)
-	if duration <= tracing.SlowThreshold {
-		weight = uint64(getSampleWeight(c.random == 0))
-	}
-	switch {
-	case weight == 0:
-	case c.operation.GetType().IsWrite():
-		c.front.tracer.writes.AddDuration(duration, weight)
-	default:
-		c.front.tracer.reads.AddDuration(duration, weight)
 	}
 }
 

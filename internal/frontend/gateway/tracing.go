@@ -15,19 +15,21 @@ type PrincipalReceiver interface {
 }
 
 // tracer is the part of a FrontEnd that measures its calls. It reads the clock twice in each turn that finishes calls.
-// A call that is neither selected as a sample nor slow costs only some comparisons and an increment.
+// A call that is neither selected as a sample nor slow costs only some comparisons and the increment of a bucket.
 type tracer struct {
 	// While isTurnOpen is set, finishTask is deferred, and now is the time at which this turn finished its first call.
 	isTurnOpen bool
 	now        time.Duration
 	finishTask func()
 	recorder   tracing.Recorder
-	// reads and writes reach the shared histograms at the end of the turn. In an overload every call is slow.
+	// reads and writes reach the shared histograms at the end of the turn.
 	reads, writes latency.Batch
-	// fastReadCount and fastWriteCount count the calls of clients that this turn has finished in time, and firstFast
-	// describes the first. A stall in the rest of the turn delays all their responses.
-	fastReadCount, fastWriteCount uint64
-	firstFast                     tracing.SlowOperation
+	// nextAdvanceAt is the elapsed time at which the windows of those histograms next move.
+	nextAdvanceAt time.Duration
+	// firstFast describes the first call of a client that this turn has finished in time, if hasFastCall is set.
+	// A stall in the rest of the turn delays its response.
+	hasFastCall bool
+	firstFast   tracing.SlowOperation
 	// timelines has an entry for each call whose stage is not tracing.StageNone. Most calls end with their first
 	// attempt and need none, and the size of a call limits the throughput of reads.
 	timelines map[*call]timeline
@@ -54,8 +56,8 @@ func (f *FrontEnd) initializeTracer() {
 	f.tracer.finishTask = func() {
 		f.tracer.isTurnOpen = false
 		f.recordStalledResponses()
-		f.tracer.reads.MoveTo(&f.gateway.statistics.Reads)
-		f.tracer.writes.MoveTo(&f.gateway.statistics.Writes)
+		f.tracer.reads.MoveTo(&f.gateway.statistics.Reads.Histogram)
+		f.tracer.writes.MoveTo(&f.gateway.statistics.Writes.Histogram)
 	}
 }
 
@@ -63,46 +65,58 @@ func (f *FrontEnd) openTracerTurn() {
 	f.tracer.isTurnOpen = true
 	f.tracer.now = f.config.Clock.GetElapsed()
 	f.tracer.recorder.Samples.AdvanceTime(f.tracer.now)
+	if f.tracer.now >= f.tracer.nextAdvanceAt {
+		f.advanceLatencyWindows(f.tracer.now)
+	}
 	// It follows all work of the turn, and precedes the writes of the responses.
 	f.port.GetLoop().DeferOutput(f.tracer.finishTask)
 }
 
-// countFastCall requires that c has ended with code within tracing.SlowThreshold.
-func (c *call) countFastCall(code cutlinev1.ErrorCode) {
+// advanceLatencyWindows also makes the slow log follow the recent p99.
+func (f *FrontEnd) advanceLatencyWindows(now time.Duration) {
+	f.tracer.nextAdvanceAt = now.Truncate(latency.AdvanceInterval) + latency.AdvanceInterval
+	statistics := &f.gateway.statistics
+	statistics.Reads.Advance(now)
+	statistics.Writes.Advance(now)
+	f.tracer.recorder.Slow.SetP99(statistics.Reads.GetP99(now), statistics.Writes.GetP99(now))
+}
+
+// countLatency counts c, which has ended with code, if it is from a client. It reports whether c is among the slowest.
+func (c *call) countLatency(code cutlinev1.ErrorCode) (isSlow bool) {
 	t := &c.front.tracer
-	if c.origin != nil || c.isInternal() {
-		return
+	duration, isWrite := max(0, t.now-c.startedAt), c.operation.GetType().IsWrite()
+	if c.origin == nil && !c.isInternal() {
+		if isWrite {
+			t.writes.AddDuration(duration, 1)
+		} else {
+			t.reads.AddDuration(duration, 1)
+		}
+		if !t.hasFastCall && duration <= tracing.MaxSlowThreshold {
+			t.hasFastCall = true
+			t.firstFast = tracing.SlowOperation{Type: c.operation.GetType(), ErrorCode: code, Duration: duration, Target: c.forwardedTo}
+			c.describeSubject(&t.firstFast.Subject)
+		}
 	}
-	if t.fastReadCount+t.fastWriteCount == 0 {
-		t.firstFast = tracing.SlowOperation{Type: c.operation.GetType(), ErrorCode: code, Target: c.forwardedTo}
-		t.firstFast.Duration = max(0, t.now-c.startedAt)
-		c.describeSubject(&t.firstFast.Subject)
-	}
-	if c.operation.GetType().IsWrite() {
-		t.fastWriteCount++
-	} else {
-		t.fastReadCount++
-	}
+	return t.recorder.Slow.IsSelected(duration, isWrite, t.now)
 }
 
 // recordStalledResponses counts the fast calls of the turn as slow if the turn has stalled after their end. They are
 // already released, so only the first gets a record.
 func (f *FrontEnd) recordStalledResponses() {
 	t, now := &f.tracer, f.config.Clock.GetElapsed()
-	if stall := now - t.now; stall > tracing.SlowThreshold && t.fastReadCount+t.fastWriteCount > 0 {
-		t.reads.AddDuration(stall, t.fastReadCount)
-		t.writes.AddDuration(stall, t.fastWriteCount)
+	if stall := now - t.now; stall > tracing.MaxSlowThreshold && t.hasFastCall {
+		t.reads.RaiseTo(stall)
+		t.writes.RaiseTo(stall)
 		slow := &t.firstFast
 		slow.Stages[tracing.StageAttempt] = slow.Duration
 		slow.Stages[tracing.StageResponse] = stall
 		slow.Duration += stall
 		slow.FinishedAt, _ = f.config.Clock.GetClusterTime()
-		if t.recorder.Slow.IsSelected(slow.Duration, now) {
+		if t.recorder.Slow.IsSelected(slow.Duration, slow.Type.IsWrite(), now) {
 			t.recorder.Slow.AddOperation(slow, now)
 		}
 	}
-	t.fastReadCount = 0
-	t.fastWriteCount = 0
+	t.hasFastCall = false
 }
 
 // getTimeline returns the timeline of c, in which its current stage ends at now.
@@ -141,15 +155,11 @@ func (c *call) traceCall(revision int64, code cutlinev1.ErrorCode) {
 	if c.isThrottleSample && revision != 0 {
 		c.reportToThrottle(duration)
 	}
-	if duration <= tracing.SlowThreshold {
-		c.countFastCall(code)
-	}
 	if !c.isInternal() {
 		if c.origin == nil {
-			c.countLatency(duration)
 			c.sampleCall(now)
 		}
-		if t.recorder.Slow.IsSelected(duration, now) {
+		if t.recorder.Slow.IsSelected(duration, c.operation.GetType().IsWrite(), now) {
 			c.recordSlowCall(revision, code, now)
 		}
 	}

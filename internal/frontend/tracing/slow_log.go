@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// An operation is slow if it takes more than SlowThreshold, which is a bound of the latency histograms.
-	SlowThreshold = 32 * time.Millisecond
+	// An operation is slow if it takes longer than the recent p99 of its kind, or than MaxSlowThreshold.
+	MaxSlowThreshold = 32 * time.Millisecond
 	// A loop keeps the slowestPerPeriod slowest operations of each slowPeriod, for the last maxSlowPeriodCount periods
-	// that had any. An overload therefore takes over 20 minutes to displace the records from before it.
+	// with an operation above MaxSlowThreshold, and for as many others. Normal traffic therefore never displaces the
+	// records of an incident, and an overload takes over 20 minutes to displace those from before it.
 	slowPeriod         = 10 * time.Second
 	slowestPerPeriod   = 8
 	maxSlowPeriodCount = 128
@@ -48,7 +49,7 @@ var stageNames = [stageCount]string{
 // StageDurations holds the time that an operation has spent in each Stage.
 type StageDurations [stageCount]time.Duration
 
-// SlowOperation describes an operation that has taken more than SlowThreshold.
+// SlowOperation describes an operation that SlowLog.IsSelected has selected.
 type SlowOperation struct {
 	Subject
 	Type cutlinev1.OperationType
@@ -67,20 +68,48 @@ type SlowOperation struct {
 // slowestOperations is sorted by descending Duration. Its unused elements are zero.
 type slowestOperations [slowestPerPeriod]SlowOperation
 
-// SlowLog holds the slowest operations of one loop.
-type SlowLog struct {
-	// The next two fields belong to the loop. minDuration is that of the last element of the current period.
-	periodEnd, minDuration time.Duration
-
-	mutex sync.Mutex
-	// Period number N is at index N % maxSlowPeriodCount.
-	periods     []slowestOperations
-	periodCount int
+// periodRing holds the last maxSlowPeriodCount periods. Period number N is at index N % maxSlowPeriodCount.
+type periodRing struct {
+	periods    []slowestOperations
+	addedCount int
 }
 
-// IsSelected reports whether an operation of duration, which ends at the elapsed time now, is among the slowest.
-func (l *SlowLog) IsSelected(duration, now time.Duration) bool {
-	return duration > SlowThreshold && (now >= l.periodEnd || duration > l.minDuration)
+func (r *periodRing) addPeriod(period *slowestOperations) {
+	if len(r.periods) < maxSlowPeriodCount {
+		r.periods = append(r.periods, slowestOperations{})
+	}
+	r.periods[r.addedCount%maxSlowPeriodCount] = *period
+	r.addedCount++
+}
+
+// SlowLog holds the slowest operations of one loop.
+type SlowLog struct {
+	// The next four fields belong to the loop. minDuration is that of the last element of current.
+	periodEnd, minDuration time.Duration
+	readP99, writeP99      time.Duration
+
+	mutex   sync.Mutex
+	current slowestOperations
+	// incidents holds the finished periods with an operation above MaxSlowThreshold, and normal holds the others.
+	incidents, normal periodRing
+}
+
+// SetP99 passes the recent p99 of reads and of writes. Each is 0 if it is unknown.
+func (l *SlowLog) SetP99(readP99, writeP99 time.Duration) {
+	l.readP99 = readP99
+	l.writeP99 = writeP99
+}
+
+// IsSelected reports whether an operation of duration, which ends at the elapsed time now, is slow and among the slowest.
+func (l *SlowLog) IsSelected(duration time.Duration, isWrite bool, now time.Duration) bool {
+	if now < l.periodEnd && duration <= l.minDuration {
+		return false
+	}
+	p99 := l.readP99
+	if isWrite {
+		p99 = l.writeP99
+	}
+	return duration > MaxSlowThreshold || p99 > 0 && duration > p99
 }
 
 // AddOperation records an operation for which IsSelected has just returned true.
@@ -89,38 +118,33 @@ func (l *SlowLog) AddOperation(operation *SlowOperation, now time.Duration) {
 	defer l.mutex.Unlock()
 	if now >= l.periodEnd {
 		l.periodEnd = now + slowPeriod
-		if len(l.periods) < maxSlowPeriodCount {
-			l.periods = append(l.periods, slowestOperations{})
+		if slowest := l.current[0].Duration; slowest > MaxSlowThreshold {
+			l.incidents.addPeriod(&l.current)
+		} else if slowest > 0 {
+			l.normal.addPeriod(&l.current)
 		}
-		l.periods[l.periodCount%maxSlowPeriodCount] = slowestOperations{}
-		l.periodCount++
+		l.current = slowestOperations{}
 	}
-	slowest := l.periods[(l.periodCount-1)%maxSlowPeriodCount][:]
-	slowest[slowestPerPeriod-1] = *operation
-	slices.SortStableFunc(slowest, func(left, right SlowOperation) int {
+	l.current[slowestPerPeriod-1] = *operation
+	slices.SortStableFunc(l.current[:], func(left, right SlowOperation) int {
 		return cmp.Compare(right.Duration, left.Duration)
 	})
-	l.minDuration = slowest[slowestPerPeriod-1].Duration
+	l.minDuration = l.current[slowestPerPeriod-1].Duration
 }
 
 // visitOperations calls visit for each record, without holding the mutex.
 func (l *SlowLog) visitOperations(visit func(*SlowOperation)) {
-	var period slowestOperations
-	for index := 0; l.copyPeriod(index, &period); index++ {
-		for offset := range period {
-			if period[offset].Duration > 0 {
-				visit(&period[offset])
+	periods := make([]slowestOperations, 0, 2*maxSlowPeriodCount+1)
+	l.mutex.Lock()
+	periods = append(periods, l.normal.periods...)
+	periods = append(periods, l.incidents.periods...)
+	periods = append(periods, l.current)
+	l.mutex.Unlock()
+	for periodIndex := range periods {
+		for index := range periods[periodIndex] {
+			if operation := &periods[periodIndex][index]; operation.Duration > 0 {
+				visit(operation)
 			}
 		}
 	}
-}
-
-func (l *SlowLog) copyPeriod(index int, destination *slowestOperations) (exists bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if index >= len(l.periods) {
-		return false
-	}
-	*destination = l.periods[index]
-	return true
 }

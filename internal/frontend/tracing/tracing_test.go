@@ -44,7 +44,7 @@ func TestSamplesEstimateLowAndHighRates(t *testing.T) {
 }
 
 func addSlowOperation(log *SlowLog, duration, now time.Duration) {
-	if log.IsSelected(duration, now) {
+	if log.IsSelected(duration, true, now) {
 		log.AddOperation(&SlowOperation{Duration: duration}, now)
 	}
 }
@@ -56,7 +56,7 @@ func listDurations(log *SlowLog) (milliseconds []int64) {
 
 func TestSlowLogKeepsSlowestOfEachPeriod(t *testing.T) {
 	var log SlowLog
-	addSlowOperation(&log, SlowThreshold, 0)
+	addSlowOperation(&log, MaxSlowThreshold, 0)
 	addSlowOperation(&log, 40*time.Millisecond, 0)
 	for _, milliseconds := range rand.New(rand.NewPCG(1, 2)).Perm(1000) {
 		addSlowOperation(&log, time.Duration(milliseconds)*time.Millisecond, time.Hour)
@@ -68,9 +68,29 @@ func TestSlowLogKeepsSlowestOfEachPeriod(t *testing.T) {
 	for now := 2 * time.Hour; now < 3*time.Hour; now += time.Second {
 		addSlowOperation(&log, 50*time.Millisecond, now)
 	}
-	expected = slices.Repeat([]int64{50}, maxSlowPeriodCount*slowestPerPeriod)
+	expected = slices.Repeat([]int64{50}, (maxSlowPeriodCount+1)*slowestPerPeriod)
 	if actual := listDurations(&log); !slices.Equal(actual, expected) {
 		t.Errorf("the full log has %d durations up to %d ms", len(actual), slices.Max(actual))
+	}
+}
+
+func TestSlowLogFollowsP99AndKeepsIncidents(t *testing.T) {
+	var log SlowLog
+	log.SetP99(time.Millisecond, 4*time.Millisecond)
+	if !log.IsSelected(2*time.Millisecond, false, 0) || log.IsSelected(2*time.Millisecond, true, 0) {
+		t.Error("2 ms must be slow only for a read, whose p99 is 1 ms")
+	}
+	addSlowOperation(&log, time.Second, 0)
+	for now := time.Hour; now < 2*time.Hour; now += time.Second {
+		addSlowOperation(&log, 5*time.Millisecond, now)
+	}
+	// The p99 of an overload does not raise the threshold above MaxSlowThreshold.
+	log.SetP99(time.Second, time.Second)
+	addSlowOperation(&log, 20*time.Millisecond, 3*time.Hour)
+	addSlowOperation(&log, 40*time.Millisecond, 3*time.Hour)
+	expected := []int64{5, 1000, 40}
+	if actual := slices.Compact(listDurations(&log)); !slices.Equal(actual, expected) {
+		t.Errorf("the log has the durations %v; expected %v", actual, expected)
 	}
 }
 
