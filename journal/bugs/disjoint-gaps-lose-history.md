@@ -27,7 +27,11 @@ leader would have to delay `AbandonGap` while it runs or waits for space.
 ## Input and output errors
 
 A replica with the last whole history fell behind, and two transient errors made its copy fail to link the local files. The retry then ignored those files, and replaced them by the checkpoint of a peer with a gap.
-A failed link is now retried with the local files, for up to 30 failed copies (`TestFailedLinkKeepsLastCopyOfHistory`). Two cases remain open.
+The first fix retried the local files for 30 failed copies, in case the file system had no hard links. A review found two faults in that limit. `LinkOrCopy` already copies such files, and the count included
+every other failure, and each tick without a source. An error that lasted 30 s still lost the history (`TestLastingLinkFailureKeepsLastCopyOfHistory`).
 
-- After 30 failures the replica copies without its files, because a file system may have no hard links. The older history is then lost.
+There is now no limit. After a failed link, the replica tries a whole copy from a source without a gap, and then its own files again, in turn. With such a source it catches up although the error lasts
+(`TestReplicaThatCannotLinkItsFilesCopiesWholeHistory`). Two cases remain open.
+
 - If its files stay unreadable, the replica refuses every peer with a gap. In a simulation it still served nothing after 10 minutes, and recovered once the errors ended.
+- By the code, the child of a split that fails to link the files of its ancestor copies from any peer. That was not reproduced.

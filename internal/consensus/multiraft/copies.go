@@ -39,7 +39,7 @@ func (r *recovery) selectLocalFiles(request *transfer.Request) {
 	g, config := r.group, &r.group.host.config
 	_, isSplitter := g.machine.(Splitter)
 	switch {
-	case config.CopyPlanner == nil || r.needsWholeCopy:
+	case config.CopyPlanner == nil || r.needsWholeCopy || r.hasLinkFailed:
 	case isSplitter && !r.isDegraded():
 		request.Local = r.store.Acquire()
 	case r.mayHaveAncestor():
@@ -59,7 +59,8 @@ func (r *recovery) selectScope(request *transfer.Request) {
 		return
 	}
 	// After an I/O error, the copy replaces files that may be intact, and may be the last with the older history.
-	if hasUnreadableFiles := r.isDegraded() || g.getStorageState() == storageUnloaded; hasUnreadableFiles && !g.getHistoryGap().IsOpen {
+	hasUnreadableFiles := r.isDegraded() || r.hasLinkFailed || g.getStorageState() == storageUnloaded
+	if hasUnreadableFiles && !g.getHistoryGap().IsOpen {
 		request.RefusesGap = true
 		return
 	}

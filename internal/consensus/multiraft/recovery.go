@@ -21,8 +21,8 @@ const (
 	recoveryRetryInterval = 200 * time.Millisecond
 	// maxRepairRetryInterval bounds the backoff of a DegradableMachine whose peers have no intact checkpoint.
 	maxRepairRetryInterval = time.Minute
-	// noSpaceRetryInterval follows a copy that did not fit on the disk.
-	noSpaceRetryInterval = 2 * time.Second
+	// diskRetryInterval follows a copy that did not fit on the disk, and precedes one with files that could not be linked.
+	diskRetryInterval = 2 * time.Second
 	// slowCopyTime exceeds the time after which a copy without progress fails.
 	slowCopyTime = time.Minute
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
@@ -58,12 +58,13 @@ type recovery struct {
 	failureCount  int
 	// needsWholeCopy is set once a copy that built on local files could not use them, as after their corruption.
 	needsWholeCopy bool
+	// hasLinkFailed is set if the last copy that was not interrupted had an I/O error while it linked the files of store.
+	// Those may be the last with the older history. The next copy does without them, but only from a source without a
+	// gap. If that copy fails too, the files are tried again.
+	hasLinkFailed bool
 	// lacksHistorySpace is set once a copy has failed with errHistorySpace.
 	lacksHistorySpace bool
 }
-
-// maxLinkAttempts bounds the copies that build on local files which cannot be linked.
-const maxLinkAttempts = 30
 
 func newRecovery(g *Group) recovery {
 	lastStoreNumber := max(g.storeNumber, getFirstStoreNumber(g.replicaID))
@@ -276,7 +277,7 @@ func (g *Group) LacksSpace() bool { return g.lacksSpace.Load() }
 // isBlockingSoleVoter reports whether a cell with one voter waits for the first copy of this replica, which does not fit.
 func (r *recovery) isBlockingSoleVoter() bool {
 	// An attempt that does not fit fails as soon as it has the manifest.
-	hasPassedCheck := r.isRunning && r.group.loop.getNow()-r.copyStartedAt > noSpaceRetryInterval
+	hasPassedCheck := r.isRunning && r.group.loop.getNow()-r.copyStartedAt > diskRetryInterval
 	if !r.group.LacksSpace() || hasPassedCheck || r.group.storeNumber != 0 {
 		return false
 	}
@@ -441,20 +442,21 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
 	}
 	isInterrupted := errors.Is(err, transfer.ErrInterrupted) && !g.isDeleted()
+	hadLinkFailed := r.hasLinkFailed
 	if isInterrupted {
 		r.partial = partialCopy{storeNumber: storeNumber, interrupted: r.runningCopy, source: r.copySource}
+	} else {
+		r.hasLinkFailed = errors.Is(err, transfer.ErrLinkFailed) && !errors.Is(err, codec.ErrCorrupt) && r.store != nil
 	}
 	r.isRunning = false
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
-	// A failed link does not show that the files are damaged. They may be the last with the older history, so they are tried again.
-	mayKeepFiles := errors.Is(err, transfer.ErrLinkFailed) && r.store != nil && r.failureCount < maxLinkAttempts
-	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles) && !mayKeepFiles
+	r.needsWholeCopy = r.needsWholeCopy || errors.Is(err, transfer.ErrLocalFiles) && !r.hasLinkFailed
 	r.lacksHistorySpace = r.lacksHistorySpace || errors.Is(err, errHistorySpace)
 	g.lacksSpace.Store(errors.Is(err, checkpoint.ErrInsufficientSpace))
-	if g.LacksSpace() {
-		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
+	if g.LacksSpace() || hadLinkFailed && !r.hasLinkFailed {
+		r.nextAttemptAt = g.loop.getNow() + diskRetryInterval
 	}
 	if r.isDegraded() && !r.isBehindOffer() {
 		r.nextAttemptAt += min(time.Duration(r.failureCount-1)*recoveryRetryInterval, maxRepairRetryInterval)

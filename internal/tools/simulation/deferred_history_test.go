@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -298,6 +299,42 @@ func TestFailedLinkKeepsLastCopyOfHistory(t *testing.T) {
 		s.require(s.countLogLines("the local files are unusable") > 0, "no link has failed")
 		s.waitForHistory(s.leader, first, second)
 		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), first))
+	})
+}
+
+// failLinksOfLaggingReplica restarts s.leader once it needs a copy, which cannot link the files of its checkpoint.
+func (s *deferredScenario) failLinksOfLaggingReplica(others ...*Node) {
+	storePath := path.Dir(listFiles(s.leader, formatGroupPath(s.cell.ID))[0].Path) + "/"
+	s.leader.Kill()
+	s.writeNumberedValues(deferredPutCount, s.waitForLeader(failoverTimeout, s.cell.ID, others...))
+	s.leader.Start()
+	s.stepUntil(failoverTimeout, "the copy has started", func() bool {
+		return s.leader.GetGroup(s.cell.ID) != nil && s.leader.GetGroup(s.cell.ID).GetCopiedBytes() > 0
+	})
+	s.leader.InjectDiskFault(environment.Fault{Operations: environment.OperationLookup, PathSubstring: storePath + "0"})
+	s.WaitUntil(backfillTimeout, "a link has failed", func() bool { return s.countLogLines("could not be linked") > 0 })
+}
+
+func TestLastingLinkFailureKeepsLastCopyOfHistory(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		s.followers[0].Destroy()
+		first := s.addIncompleteVoter(s.followers[0])
+		s.followers[1].Destroy()
+		second := s.addIncompleteVoter(s.followers[1])
+		s.failLinksOfLaggingReplica(first, second)
+		s.Scheduler.RunFor(30 * time.Second)
+		s.leader.ClearDiskFaults()
+		s.waitForHistory(s.leader, first, second)
+		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), first))
+	})
+}
+
+func TestReplicaThatCannotLinkItsFilesCopiesWholeHistory(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		s.failLinksOfLaggingReplica(s.followers...)
+		s.WaitUntil(RecoveryTimeout, "the replica has caught up", func() bool { return s.isCaughtUp(s.leader) })
+		s.waitForHistory(s.leader)
+		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), s.leader))
 	})
 }
 

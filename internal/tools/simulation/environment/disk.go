@@ -132,7 +132,7 @@ func (d *Disk) GetModificationCount() int {
 type Operation uint8
 
 const (
-	// OperationLookup covers Open, OpenDir, Stat, List and GetDiskUsage.
+	// OperationLookup covers Open, OpenDir, Stat, List, GetDiskUsage and the existing name of Link.
 	OperationLookup Operation = 1 << iota
 	// OperationRead covers Read and ReadAt.
 	OperationRead

@@ -125,6 +125,9 @@ func (f *FileSystem) OpenDirectory(name string) (filesystem.File, error) { retur
 // Link implements filesystem.FS.
 func (f *FileSystem) Link(oldName, newName string) error {
 	return f.changeEntry("link", newName, func(target entry) error {
+		if err := f.disk.applyFaults(OperationLookup, oldName); err != nil {
+			return err
+		}
 		node, err := f.disk.findInode(oldName)
 		switch {
 		case err != nil:
