@@ -92,7 +92,19 @@ control, and of 2.13 s with it. A timeline of the queues showed three causes, an
 
 Seeds 7-16 took no part in that choice. One of their 20 runs misses the target, with 2.10 s at seed 13, and none has an election.
 Of seeds 1-48 with two slow nodes, three miss it at 14cca3b and five after it, with equal means of 1.67 s. The three misses that were traced begin in the first 500 ms, in which about 2,300 puts are
-admitted at the earlier rate, and then drain at 1,440 per second. Later outages are about 1 s. A shorter initial queue was not tried.
+admitted at the earlier rate, and then drain at 1,440 per second. Later outages are about 1 s.
+
+A timeline of one such seed showed that 570 of those puts were admitted after the first late result, because the estimate halved only at the end of its period. It now also halves at once, unless the previous period had a late result too.
+
+| The estimate halves at once | Mean outage of seeds 1-48, s | Longest, s |
+| --- | --- | --- |
+| Never (before) | 1.55 | 2.10 |
+| At a result above 300 ms | 1.49 | 1.92 |
+| At the first late result of each period | 1.41 | 1.77 |
+| **At the first late result after a period without one** | 1.42 | 1.74 |
+
+The third rule was rejected by reasoning: where every period has late results, as on a congested network, it would halve the queue for good. The cost is in short stalls. With that rule, which acts on them as the
+chosen one does, eight stalls of all disks for 220 ms caused 75 refusals instead of 47, of about 48,000 puts. Stalls of 160 ms caused none.
 
 The runs with real processes above used 50,000 puts/s, about a fifth of the 232,000-243,000 that 33a7810 reached there in a closed loop. Half of that
 capacity was only rehearsed, once, on a shared machine where 117,000 puts/s were an overload before the fault. The outages were 4.5 s with two slow nodes

@@ -91,8 +91,9 @@ type Window struct {
 	// quotaBytes is the rate of a hot cell per maxQueueDelay, and otherwise 0.
 	quotaBytes    int64
 	sheddingUntil time.Duration
-	// hasLateResult is set if a request of the current period took more than half of maxQueueDelay.
-	hasLateResult bool
+	// hasLateResult is set if a request of the current period took more than half of maxQueueDelay, and hadLateResult
+	// if one of the previous period did.
+	hasLateResult, hadLateResult bool
 }
 
 // GetLastServiceTime returns when a counted request was last served, or 0.
@@ -119,8 +120,8 @@ func (w *Window) advancePeriod(now time.Duration) {
 	if w.hasLateResult {
 		// The rate has fallen. A queue of the earlier length would take seconds to serve.
 		w.previousServedBytes /= 2
-		w.hasLateResult = false
 	}
+	w.hadLateResult, w.hasLateResult = w.hasLateResult, false
 	// Otherwise the estimate falls by a quarter per period at most, so that it outlasts a short stall.
 	w.previousServedBytes = max(w.servedBytes, w.previousServedBytes*3/4)
 	for idle := now - w.periodEndAt; idle >= maxQueueDelay && w.previousServedBytes > 0; idle -= maxQueueDelay {
@@ -133,7 +134,14 @@ func (w *Window) advancePeriod(now time.Duration) {
 func (w *Window) recordService(byteCount int64, latency time.Duration, isSlow bool, now time.Duration) {
 	w.advancePeriod(now)
 	w.servedBytes += byteCount
-	w.hasLateResult = w.hasLateResult || latency > maxQueueDelay/2
+	if latency > maxQueueDelay/2 {
+		if !w.hasLateResult && !w.hadLateResult {
+			// The rate may just have fallen, and the queue must not refill to its earlier length for the rest of the period.
+			// If results are always late, as on a congested network, the previous period has measured the present rate.
+			w.previousServedBytes /= 2
+		}
+		w.hasLateResult = true
+	}
 	w.servedAt.Store(int64(now))
 	if isSlow {
 		w.slowUntil.Store(int64(now + slowDuration))

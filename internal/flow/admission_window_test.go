@@ -22,3 +22,17 @@ func TestSheddingWindowPacesBurstBelowHalfOfItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFirstLateResultShortensQueueAtOnce(t *testing.T) {
+	const periodBytes, lateLatency = 4 << 20, maxQueueDelay * 2 / 3
+	for previousLatency, expectedBytes := range map[time.Duration]int64{time.Millisecond: periodBytes / 2, lateLatency: periodBytes} {
+		var window Window
+		window.recordService(periodBytes, previousLatency, false, time.Second)
+		for range 2 {
+			window.recordService(1, lateLatency, true, time.Second+maxQueueDelay)
+		}
+		if actualBytes := window.getServedBytes(); actualBytes != expectedBytes {
+			t.Errorf("after a period with a latency of %v, the limit is %d bytes; expected %d", previousLatency, actualBytes, expectedBytes)
+		}
+	}
+}

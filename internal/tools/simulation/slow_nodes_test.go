@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -56,21 +57,11 @@ func TestFlowControlWithSlowMajority(t *testing.T) {
 	}
 }
 
-// The queue that is admitted before the first late result has the length for the earlier capacity.
-// About one seed in eight shows the bug, with at most 2.2 s. The test also fails if it becomes more frequent or longer.
-func TestKnownBugSlowMajorityExceedsOutageLimit(t *testing.T) {
-	const minSeedCount, maxSeedCount, maxExcessCount, maxKnownOutage = 16, 100, 8, 3 * time.Second
+// The queue that is admitted before the first late result has the length for the earlier capacity, so the longest outage
+// depends on the timing of that result.
+func TestSlowMajorityKeepsOutageLimitInEachSeed(t *testing.T) {
 	reserveClusterSlot(t)
-	excessCount := 0
-	for seed := uint64(1); seed <= minSeedCount || excessCount == 0; seed++ {
-		if seed > maxSeedCount {
-			t.Fatalf("none of %d seeds has a write outage above %v, so the known bug is fixed", maxSeedCount, maxSlowMajorityOutage)
-		}
-		outage := measureSlowMajority(t, seed, 2).LongestWriteOutage
-		checkAtMost(t, "the write outage", outage, maxKnownOutage)
-		if outage > maxSlowMajorityOutage {
-			excessCount++
-		}
+	for seed := uint64(2); seed <= 16; seed++ {
+		checkAtMost(t, fmt.Sprint("the write outage of seed ", seed), measureSlowMajority(t, seed, 2).LongestWriteOutage, maxSlowMajorityOutage)
 	}
-	checkAtMost(t, "the number of seeds with a longer outage", excessCount, maxExcessCount)
 }
