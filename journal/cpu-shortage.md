@@ -48,6 +48,19 @@ Avoiding nodes with a penalty in the guess of a leader gave 1.59, 1.19 and 0.74 
 We infer that the writes take `selectRelay` or `selectLeaderRelay`. For a gateway that is the third voter, the starved node is the only relay, which a partial partition needs.
 The next step is to abandon a relayed attempt once the gateway knows a new leader.
 
+At 42% of the capacity, 2 of 40 seeds still exceeded 1 s. The elections took 350 ms in the two traced ones, but the turns of the starved node then grew from under 20 KiB to 30-120 KiB, and in one of them its cells committed only after 1.09 s.
+
+| A voter that the gateways avoid | Mean outage of 40 seeds, ms | Longest, ms |
+| --- | --- | --- |
+| Relays like any other (before) | 747 | 1,080 |
+| Is no detour around a late link | 753 | 1,053 |
+| Relays nothing for a replica that has lost its leader | 747 | 1,080 |
+| Relays every third attempt for a leader that is down | 676 | 930 |
+| **Relays for such a leader only after seven failed attempts** | 661 | 908 |
+| The same, and is no detour | 644 | 908 |
+
+The cost is about 100 ms for each write in a partial partition whose only relay is demoted. The margin of the test stays small, because replication alone takes most of the CPU time of that node.
+
 **For other regions.** The delay of run 10 reached all regions. A node of another region counts as down only after 1 s, and the requests that it was forwarding waited that long.
 They now move to another paired node after 250 ms, if that one answers pings. The slowest write of `TestWritesOfOtherRegionLeaveSilentPairedNode` took 1.11-1.12 s in three seeds, and now takes under 0.8 s.
 The silent node is then avoided for 30 s. Before, remote writes took up to 0.8 s through it during its catch-up.

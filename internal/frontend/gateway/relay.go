@@ -15,6 +15,10 @@ const (
 	maxRemoteLinkDelay   = time.Second
 )
 
+// minSlowRelayFailures attempts take about 100 ms, in which the voters usually replace a leader that is down. Until then
+// a slow voter relays no call. It would delay that call, and the replication for which the new leader depends on it.
+const minSlowRelayFailures = 7
+
 var errLinkBacklogged = &cutlinev1.Error{
 	Code:         cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 	Message:      "too many operations are waiting for the node that serves the key",
@@ -104,7 +108,7 @@ func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.
 		return 0
 	}
 	return g.findFastVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
-		return node != g.self && g.hasWorkingLink(node)
+		return node != g.self && g.hasWorkingLink(node) && (c.failureCount >= minSlowRelayFailures || !g.isAvoided(node, c.route.cellID))
 	})
 }
 
