@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -12,17 +13,58 @@ import (
 type FileOrigin struct {
 	// Generation differs between two files that have had one inode number.
 	Generation string `json:"generation,omitempty"`
-	// Devices holds the serial numbers of the block devices below the file system. They differ for a snapshot that is
-	// restored to a new volume.
+	// Devices holds the identifiers of the block devices below the file system. They differ for a snapshot that is
+	// restored to a new volume. It also holds the elements with UnitSerialPrefix, because release 0.5 refuses a new field.
 	Devices []string `json:"devices,omitempty"`
 }
 
-// isCopyOf reports whether o is known to differ from original. One common device is enough for the same volume, so that
-// an array may grow or replace a disk.
+// UnitSerialPrefix marks an element of FileOrigin.Devices that is the serial number of a drive or a controller. Different
+// volumes may share it, so it counts only if the identifiers cannot be compared.
+const UnitSerialPrefix = "unit:"
+
+// divideDevices returns the elements of o.Devices without and with UnitSerialPrefix.
+func (o FileOrigin) divideDevices() (identifiers, unitSerials []string) {
+	for _, device := range o.Devices {
+		if strings.HasPrefix(device, UnitSerialPrefix) {
+			unitSerials = append(unitSerials, device)
+		} else {
+			identifiers = append(identifiers, device)
+		}
+	}
+	return identifiers, unitSerials
+}
+
+// hasSameForm reports whether Linux may have derived two quoted identifiers from the same field of their devices.
+// A wwid names that field before its first dot, as in "eui.0025380000000001", and a binary field also by its length.
+func hasSameForm(left, right string) bool {
+	leftField, _, leftIsWWID := strings.Cut(left, ".")
+	rightField, _, rightIsWWID := strings.Cut(right, ".")
+	isBinary := leftField == `"eui` || leftField == `"naa`
+	return !leftIsWWID || !rightIsWWID || leftField == rightField && (!isBinary || len(left) == len(right))
+}
+
+// hasMatchingPair reports whether an element of left and one of right match.
+func hasMatchingPair(left, right []string, matches func(left, right string) bool) bool {
+	return slices.ContainsFunc(left, func(element string) bool {
+		return slices.ContainsFunc(right, func(other string) bool { return matches(element, other) })
+	})
+}
+
+// isCopyOf reports whether o is known to differ from original.
 func (o FileOrigin) isCopyOf(original FileOrigin) bool {
-	hasCommonDevice := slices.ContainsFunc(o.Devices, func(device string) bool { return slices.Contains(original.Devices, device) })
-	return len(o.Devices) > 0 && len(original.Devices) > 0 && !hasCommonDevice ||
-		original.Generation != "" && o.Generation != original.Generation
+	return o.isOnOtherVolume(original) || original.Generation != "" && o.Generation != original.Generation
+}
+
+// isOnOtherVolume accepts one common device for the same volume, so that an array may grow or replace a disk.
+func (o FileOrigin) isOnOtherVolume(original FileOrigin) bool {
+	isEqual := func(left, right string) bool { return left == right }
+	identifiers, unitSerials := o.divideDevices()
+	originalIdentifiers, originalUnitSerials := original.divideDevices()
+	if len(identifiers) == 0 || len(originalIdentifiers) == 0 || hasMatchingPair(identifiers, originalIdentifiers, isEqual) {
+		return false
+	}
+	// A new kernel may derive the identifier of the same disk from another field.
+	return hasMatchingPair(identifiers, originalIdentifiers, hasSameForm) || !hasMatchingPair(unitSerials, originalUnitSerials, isEqual)
 }
 
 func (d *Disk) getFileOrigin(name string) (FileOrigin, error) {
@@ -43,6 +85,8 @@ func (d *Disk) getCopyIdentity(name string) (string, error) {
 func (d *Disk) checkMarkerOrigin() error {
 	origin, err := d.getFileOrigin(d.identity.MarkerName)
 	if err == nil && origin.isCopyOf(d.identity.MarkerOrigin) {
+		// A copy that release 0.5 has confirmed must keep its tag.
+		origin.Devices, _ = origin.divideDevices()
 		d.copyTag = fmt.Sprintf("/%016x", xxh3.HashString(fmt.Sprint(origin)))
 	}
 	return err

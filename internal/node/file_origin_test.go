@@ -51,6 +51,36 @@ func TestOriginOfMarkerRevealsCopy(t *testing.T) {
 	}
 }
 
+func TestUnitSerialCountsOnlyIfIdentifierHasAnotherForm(t *testing.T) {
+	for name, test := range map[string]struct {
+		original, later []string
+		isCopy          bool
+	}{
+		"other field":               {[]string{`"eui.01"`, "unit:S1"}, []string{`"nvme.144d-S1"`, "unit:S1"}, false},
+		"longer field":              {[]string{`"naa.5001"`, "unit:S1"}, []string{`"naa.60010002"`, "unit:S1"}, false},
+		"other field of other disk": {[]string{`"eui.01"`, "unit:S1"}, []string{`"nvme.144d-S2"`, "unit:S2"}, true},
+		"unknown unit serial":       {[]string{`"eui.01"`}, []string{`"nvme.144d-S1"`, "unit:S1"}, true},
+		"shared controller":         {[]string{`"eui.01"`, "unit:S1"}, []string{`"eui.02"`, "unit:S1"}, true},
+		"longer name":               {[]string{`"t10.disk-9"`, "unit:S1"}, []string{`"t10.disk-10"`, "unit:S1"}, true},
+		"other controller":          {[]string{`"eui.01"`, "unit:S1"}, []string{`"eui.01"`, "unit:S2"}, false},
+	} {
+		openDisk := newDiskOpener(t)
+		openDisk(FileOrigin{Devices: test.original})
+		if actual := openDisk(FileOrigin{Devices: test.later}).isRestored; actual != test.isCopy {
+			t.Errorf("%s: isRestored is %t", name, actual)
+		}
+	}
+}
+
+func TestUnitSerialIsNoPartOfCopyIdentity(t *testing.T) {
+	openDisk := newDiskOpener(t)
+	openDisk(FileOrigin{Devices: []string{"a"}})
+	expected := openDisk(FileOrigin{Devices: []string{"b"}}).copyTag
+	if actual := openDisk(FileOrigin{Devices: []string{"b", "unit:S1"}}).copyTag; actual != expected || actual == "" {
+		t.Errorf("the tag of the copy is %q; expected %q, as without the unit serial", actual, expected)
+	}
+}
+
 func TestConfirmationHoldsForOneOrigin(t *testing.T) {
 	openDisk := newDiskOpener(t)
 	openDisk(FileOrigin{Generation: "1"})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -52,13 +53,20 @@ func listDeviceSerials(path string) (serials []string) {
 	if _, err := os.Stat(filepath.Join(path, "partition")); err == nil {
 		path = filepath.Dir(path)
 	}
+	readAttribute := func(name string) string {
+		content, _ := os.ReadFile(filepath.Join(path, name))
+		return strings.TrimSpace(string(content))
+	}
 	// These are the attributes of NVMe, SCSI and virtio. A disk is the same while one of its values is.
 	for _, attribute := range []string{"wwid", "device/wwid", "serial"} {
-		content, _ := os.ReadFile(filepath.Join(path, attribute))
-		if serial := strings.TrimSpace(string(content)); serial != "" {
+		if serial := readAttribute(attribute); serial != "" {
 			// JSON would replace the bytes that are not UTF-8.
 			serials = append(serials, strconv.QuoteToASCII(serial))
 		}
+	}
+	// These are the serial numbers of an NVMe controller, whose disks differ by nsid, and of a SCSI unit.
+	if unit := cmp.Or(readAttribute("device/serial"), readAttribute("device/vpd_pg80")); unit != "" {
+		serials = append(serials, node.UnitSerialPrefix+strconv.QuoteToASCII(unit)+readAttribute("nsid"))
 	}
 	// Only a mapped device or an array has members.
 	members, _ := os.ReadDir(filepath.Join(path, "slaves"))
