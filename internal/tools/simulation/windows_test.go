@@ -359,10 +359,10 @@ func TestDiskPressureShrinksOnlyDefaultWindow(t *testing.T) {
 	})
 }
 
-// The leader's log reaches back for far less time than the copy of the history takes. This feature level defers no history.
-func TestCopyOfLongHistoryConverges(t *testing.T) {
-	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 256 << 10, FlushBytes: 8 << 10}}
-	config.FeatureLevel = directory.FeatureLevelDeferredHistory - 1
+// runLongCopyScenario restarts a follower with slow workers, which has missed 11 MiB of history. waitForCopy gets a
+// function that waits while the cell is written.
+func runLongCopyScenario(t *testing.T, level directory.FeatureLevel, waitForCopy func(s *scenario, follower *Node, writeUntil waitFunc)) {
+	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 256 << 10, FlushBytes: 8 << 10}, FeatureLevel: level}
 	runScenario(t, scenarioOptions{Config: config, meanDelay: time.Second}, func(s *scenario) {
 		_, followers := s.getRoles(s.cell.ID)
 		follower, others := followers[1], excludeNodes(s.Nodes, followers[1])
@@ -370,19 +370,42 @@ func TestCopyOfLongHistoryConverges(t *testing.T) {
 		targets := s.writePolicies(700, others...)
 		follower.Start()
 		follower.GetProcess().SetExecutorDelay("recovery", 2*time.Second)
-		startTime := s.Scheduler.GetTime()
-		writeUntil := func(timeout time.Duration, description string, condition func() bool) {
+		waitForCopy(s, follower, func(timeout time.Duration, description string, condition func() bool) {
 			s.WaitUntil(timeout, description, func() bool {
 				s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 2<<10, others...))
 				s.Scheduler.RunFor(500 * time.Millisecond)
 				return condition()
 			})
-		}
-		writeUntil(2*time.Minute, "the follower has installed a copy", func() bool { return s.countInstalledCheckpoints(follower, s.cell.ID) > 0 })
-		s.require(s.Scheduler.GetTime()-startTime > 20*time.Second, "the copy took only %v", s.Scheduler.GetTime()-startTime)
-		writeUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
+		})
 		copyCount := s.countInstalledCheckpoints(follower, s.cell.ID)
 		s.require(copyCount == 1, "the follower installed %d checkpoints; expected 1", copyCount)
 		s.requirePolicies(targets[0], targets[len(targets)-1])
+	})
+}
+
+type waitFunc func(timeout time.Duration, description string, condition func() bool)
+
+// The leader's log reaches back for far less time than the copy of the history takes. This feature level defers no history.
+func TestCopyOfLongHistoryConverges(t *testing.T) {
+	runLongCopyScenario(t, directory.FeatureLevelDeferredHistory-1, func(s *scenario, follower *Node, writeUntil waitFunc) {
+		startTime := s.Scheduler.GetTime()
+		writeUntil(2*time.Minute, "the follower has installed a copy", func() bool { return s.countInstalledCheckpoints(follower, s.cell.ID) > 0 })
+		s.require(s.Scheduler.GetTime()-startTime > 20*time.Second, "the copy took only %v", s.Scheduler.GetTime()-startTime)
+		writeUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
+	})
+}
+
+// The follower catches up first. The copy of its older history then outlasts many flushes and merges of both ends.
+func TestDeferredCopyOfLongHistoryConverges(t *testing.T) {
+	runLongCopyScenario(t, directory.SupportedFeatureLevel, func(s *scenario, follower *Node, writeUntil waitFunc) {
+		writeUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
+		// A background copy reads only 16 KiB for each task of such slow workers.
+		slowUntil := s.Scheduler.GetTime() + 2*time.Minute
+		writeUntil(3*time.Minute, "the workers have been slow for 2 minutes", func() bool { return s.Scheduler.GetTime() > slowUntil })
+		s.require(follower.lacksAnyHistory() && s.isCaughtUp(follower), "the follower is not current, or its copy has ended")
+		follower.GetProcess().SetExecutorDelay("recovery", 50*time.Millisecond)
+		writeUntil(RecoveryTimeout, "the follower has the older history", func() bool { return !follower.lacksAnyHistory() })
+		failureCount := s.countLogLines("could not copy the older history")
+		s.require(failureCount == 0, "the log has %d failures of the copy", failureCount)
 	})
 }
