@@ -71,6 +71,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is much slower than its region, and has lost leaderships and clients."
+      - alert: CutlinePacketLoss
+        expr: max_over_time(cutline_peer_packet_loss_ratio[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A link of {{ $labels.instance }} loses up to {{ $value | humanizePercentage }} of its packets; `cutline status` names it."
+      # Below one operation per second, single operations would decide the p99.
+      - alert: CutlineHighLatency
+        expr: >-
+          histogram_quantile(0.99, rate(cutline_operation_duration_seconds_bucket[2m])) > 0.512
+          and rate(cutline_operation_duration_seconds_count[2m]) >= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}; see `cutline status` and `cutline slow-requests`."
+      # An operation that a full node refuses before routing has no duration, so the ratio can exceed 1.
+      - alert: CutlineHighErrorRate
+        expr: >-
+          sum without (code) (rate(cutline_failed_operations_total[2m]))
+          / sum without (kind) (rate(cutline_operation_duration_seconds_count[2m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the operations on {{ $labels.instance }} fail."
       - alert: CutlineBackgroundThrottled
         expr: rate(cutline_background_throttled_milliseconds_total[5m]) > 900
         for: 30m

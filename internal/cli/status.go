@@ -11,6 +11,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/control/provision"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
@@ -61,7 +62,14 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
 			{"decommissioning", node.Decommissioning}, {"replica_count", node.ReplicaCount},
 			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
-			{"liveness_unknown", node.LivenessUnknown}, {"release", node.Release},
+			{"liveness_unknown", node.LivenessUnknown}, {"release", node.Release}, {"slow_cause", node.SlowCause},
+			{"read_p99_ms", convertToMilliseconds(int64(node.ReadP99Us))}, {"write_p99_ms", convertToMilliseconds(int64(node.WriteP99Us))},
+		}
+	}
+	convertLink := func(link *cutlinev1.SlowLink) object {
+		return object{
+			{"nodes", link.Nodes}, {"cause", link.Cause},
+			{"round_trip_ms", convertToMilliseconds(int64(link.RoundTripUs))}, {"loss_ratio", link.LossRatio},
 		}
 	}
 	convertCell := func(cell *cutlinev1.CellStatus) object {
@@ -80,6 +88,7 @@ func convertStatus(status *cutlinev1.Status) object {
 		{"upgrade", object{{"finalized", status.Upgrade.GetFinalized()}, {"pending_step", status.Upgrade.GetPendingStep()}}},
 		{"warnings", convertNames(status.Warnings)},
 		{"nodes", convertAll(status.Nodes, convertNode)},
+		{"slow_links", convertAll(status.SlowLinks, convertLink)},
 		{"cells", convertAll(status.Cells, convertCell)},
 		{"root", object{
 			{"leader", status.Root.GetLeader()},
@@ -127,13 +136,16 @@ func formatStatus(status *cutlinev1.Status) string {
 	for _, warning := range status.Warnings {
 		summary = append(summary, []string{"WARNING", warning})
 	}
-	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT", "RELEASE"}}
+	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT", "RELEASE", "READ_P99", "WRITE_P99", "SLOW"}}
 	for _, node := range status.Nodes {
 		replicas := strconv.Itoa(int(node.ReplicaCount))
 		if node.Decommissioning {
 			replicas += " (decommissioning)"
 		}
-		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint, formatNames(node.Release)})
+		nodes = append(nodes, []string{
+			node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint, formatNames(node.Release),
+			health.FormatP99(node.ReadP99Us), health.FormatP99(node.WriteP99Us), formatNames(node.SlowCause),
+		})
 	}
 	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "MIRRORS", "RANGE"}}
 	for _, cell := range status.Cells {

@@ -106,6 +106,12 @@ func collectWarnings(metrics sink, running *Running, health *node.Health) {
 	addFlag(metrics, "region_cut_off", "1 while a root replica on this node reaches too few regions for a quorum.",
 		health.IsRegionCutOff)
 	report := running.BuildHealthReport()
+	var highestLossRatio float64
+	for _, link := range report.Speed.SlowLinks {
+		highestLossRatio = max(highestLossRatio, link.LossRatio)
+	}
+	addGauge(metrics, "peer_packet_loss_ratio", "The part of its packets that the worst link to a peer in the region has recently lost, or 0 below 0.5%.",
+		highestLossRatio)
 	for _, kind := range node.ListWarningKinds() {
 		addFlag(metrics, "node_warning", "1 while this node adds a warning of this kind to the status.",
 			report.HasWarning(kind), "kind", string(kind))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/control/health"
 )
 
 const (
@@ -113,6 +114,7 @@ func newPageView(self string, observed observation, showsAll bool) *pageView {
 	isDown := func(node *nodeView) bool { return !node.Live && !node.LivenessUnknown }
 	// An observer that is cut off lists its own side first, because it knows nothing about the other.
 	isSilent := func(node *nodeView) bool { return isDown(node) || !node.Live && !observed.status.CutOff }
+	isSlow := func(node *nodeView) bool { return node.SlowCause != "" }
 	hasProblem := func(cell *cellView) bool { return cell.Problem != "" || cell.IsUnknown() && !observed.status.CutOff }
 	countCells := func(problem string) int {
 		return len(selectRows(cells, func(cell *cellView) bool { return cell.Problem == problem }))
@@ -132,7 +134,7 @@ func newPageView(self string, observed observation, showsAll bool) *pageView {
 	} else {
 		view.Problems = append(view.Problems, observed.status.Warnings...)
 	}
-	view.Nodes, view.Cells = newTable(moveToFront(nodes, isSilent), showsAll), newTable(moveToFront(cells, hasProblem), showsAll)
+	view.Nodes, view.Cells = newTable(moveToFront(moveToFront(nodes, isSlow), isSilent), showsAll), newTable(moveToFront(cells, hasProblem), showsAll)
 	view.Stragglers = newTable(stragglers, showsAll)
 	return view
 }
@@ -252,6 +254,7 @@ func moveToFront[Row any](rows []Row, isMoved func(Row) bool) []Row {
 var pageFunctions = template.FuncMap{
 	"formatCount": formatCount, "formatBytes": formatBytes, "formatDuration": formatDuration, "formatRange": formatRange, "join": strings.Join,
 	"formatRate":          func(rate float64) string { return formatCount(uint64(math.Ceil(rate))) },
+	"formatP99":           health.FormatP99,
 	"quoteKey":            func(key []byte) string { return strconv.QuoteToGraphic(string(key)) },
 	"getUnreachableState": func() string { return cutlinev1.UnreachableState },
 	"formatTime":          func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format("15:04:05.000") },

@@ -108,7 +108,9 @@ type Config struct {
 	Memory *flow.NodeMemory
 	// GetPeerQueueBytes, if set, returns the size of the messages that wait in Network.
 	GetPeerQueueBytes func() int64
-	Tuning            Tuning
+	// GetPacketLoss, if set, is transport.Mesh.GetPacketLoss.
+	GetPacketLoss func(directory.NodeID) transport.PacketLoss
+	Tuning        Tuning
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
 	UsesTLS      bool

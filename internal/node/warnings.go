@@ -24,6 +24,7 @@ var warningChecks = []struct {
 	{health.KindLowDisk, (*Node).describeLowDisk},
 	{health.KindClockOffset, (*Node).describeClockOffset},
 	{health.KindSlow, (*Node).describeSlowness},
+	{health.KindPacketLoss, (*Node).describePacketLoss},
 	{health.KindThrottling, (*Node).describeThrottling},
 	{health.KindMirrorLag, (*Node).describeMirrorLag},
 	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
@@ -52,6 +53,7 @@ func (n *Node) BuildHealthReport() (report health.Report) {
 			report.Warnings = append(report.Warnings, health.NodeWarning{Kind: check.kind, Message: message})
 		}
 	}
+	report.Speed = n.buildSpeedReport(report)
 	_, downNodes := n.Host.InspectVoters()
 	for _, id := range downNodes {
 		if down := n.GetDirectory().GetNode(id); down != nil && !down.Retired {

@@ -220,7 +220,7 @@ func (i *instance) runNode(
 		Disk: i.disk, Identity: i.identity, Executors: &i.executors, Loops: i.loops,
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
-		Memory: i.memory, GetPeerQueueBytes: i.mesh.GetQueuedBytes,
+		Memory: i.memory, GetPeerQueueBytes: i.mesh.GetQueuedBytes, GetPacketLoss: i.mesh.GetPacketLoss,
 		AcceptedTime:  i.options.AcceptedTime,
 		JoinEndpoints: i.options.Join, ExchangeAddresses: enrollment.requestAddresses,
 		UsesTLS: i.guard != nil,

@@ -91,3 +91,52 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutlineSlowNode"}', value: 1}
           - {labels: '{alertname="CutlineBackgroundThrottled"}', value: 1}
+  # 2% of the writes of n1 are slow, and 0.5% of those of n2. n3 has a slow write among ten in each minute.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n1", kind="write", le="0.512"}', values: "0+9800x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n1", kind="write", le="1.024"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n1", kind="write", le="+Inf"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n1", kind="write"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n2", kind="write", le="0.512"}', values: "0+9950x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n2", kind="write", le="1.024"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n2", kind="write", le="+Inf"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n2", kind="write"}', values: "0+10000x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n3", kind="write", le="0.512"}', values: "0+9x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n3", kind="write", le="1.024"}', values: "0+10x10"}
+      - {series: 'cutline_operation_duration_seconds_bucket{job="cutline", instance="n3", kind="write", le="+Inf"}', values: "0+10x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n3", kind="write"}', values: "0+10x10"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CutlineHighLatency", instance="n1"}', value: 1}
+  # n1 fails 0.12% of its operations with two codes, and n2 0.05%. n3 has one burst of errors, and n4 is idle.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n1", kind="read"}', values: "0+9000x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n1", kind="write"}', values: "0+1000x10"}
+      - {series: 'cutline_failed_operations_total{job="cutline", instance="n1", code="unavailable"}', values: "0+6x10"}
+      - {series: 'cutline_failed_operations_total{job="cutline", instance="n1", code="overloaded"}', values: "0+6x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n2", kind="read"}', values: "0+10000x10"}
+      - {series: 'cutline_failed_operations_total{job="cutline", instance="n2", code="unavailable"}', values: "0+5x10"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n3", kind="read"}', values: "0+10000x10"}
+      - {series: 'cutline_failed_operations_total{job="cutline", instance="n3", code="unavailable"}', values: "0+0x8 5000 5000"}
+      - {series: 'cutline_operation_duration_seconds_count{job="cutline", instance="n4", kind="read"}', values: "0+0x10"}
+      - {series: 'cutline_failed_operations_total{job="cutline", instance="n4", code="unavailable"}', values: "0+0x10"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CutlineHighErrorRate", instance="n1"}', value: 1}
+  # A link of n1 loses packets repeatedly, and one of n2 once.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_peer_packet_loss_ratio{job="cutline", instance="n1"}', values: "0 0.01 0 0.01 0 0.01 0 0.01 0"}
+      - {series: 'cutline_peer_packet_loss_ratio{job="cutline", instance="n2"}', values: "0+0x6 0.3 0"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CutlinePacketLoss", instance="n1"}', value: 1}

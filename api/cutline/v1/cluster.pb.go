@@ -244,8 +244,13 @@ type NodeStatus struct {
 	LivenessUnknown bool `protobuf:"varint,16,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
 	// The release that the node runs, such as "0.6", and the highest feature level of that release. They are absent
 	// unless the node is live.
-	Release       string `protobuf:"bytes,17,opt,name=release,proto3" json:"release,omitempty"`
-	FeatureLevel  uint32 `protobuf:"varint,18,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	Release      string `protobuf:"bytes,17,opt,name=release,proto3" json:"release,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,18,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The p99 of the last 10 s, for the operations that clients have sent to the node. Each is 0 if there was none.
+	ReadP99Us  uint64 `protobuf:"varint,19,opt,name=read_p99_us,json=readP99Us,proto3" json:"read_p99_us,omitempty"`
+	WriteP99Us uint64 `protobuf:"varint,20,opt,name=write_p99_us,json=writeP99Us,proto3" json:"write_p99_us,omitempty"`
+	// Empty unless the node is slow: "cpu", "disk", "link_delay", "packet_loss", "failed_connections" or "unknown".
+	SlowCause     string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +376,99 @@ func (x *NodeStatus) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetReadP99Us() uint64 {
+	if x != nil {
+		return x.ReadP99Us
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWriteP99Us() uint64 {
+	if x != nil {
+		return x.WriteP99Us
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
+}
+
+// SlowLink is a slow link between two nodes of a region, neither of which has a slow_cause.
+type SlowLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of both nodes, in ascending order.
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// "link_delay" or "packet_loss".
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Each is the higher of the measurements of both nodes. loss_ratio is from 0 to 1.
+	RoundTripUs   uint64  `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	LossRatio     float64 `protobuf:"fixed64,4,opt,name=loss_ratio,json=lossRatio,proto3" json:"loss_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowLink) Reset() {
+	*x = SlowLink{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowLink) ProtoMessage() {}
+
+func (x *SlowLink) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
+func (*SlowLink) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlowLink) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *SlowLink) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SlowLink) GetRoundTripUs() uint64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *SlowLink) GetLossRatio() float64 {
+	if x != nil {
+		return x.LossRatio
+	}
+	return 0
+}
+
 type CellStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -405,7 +503,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[3]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +515,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[3]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +528,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellStatus) GetId() uint64 {
@@ -558,7 +656,7 @@ type MirrorStatus struct {
 
 func (x *MirrorStatus) Reset() {
 	*x = MirrorStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +668,7 @@ func (x *MirrorStatus) String() string {
 func (*MirrorStatus) ProtoMessage() {}
 
 func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +681,7 @@ func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
 func (*MirrorStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MirrorStatus) GetNode() string {
@@ -621,7 +719,7 @@ type RootStatus struct {
 
 func (x *RootStatus) Reset() {
 	*x = RootStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +731,7 @@ func (x *RootStatus) String() string {
 func (*RootStatus) ProtoMessage() {}
 
 func (x *RootStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +744,7 @@ func (x *RootStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootStatus.ProtoReflect.Descriptor instead.
 func (*RootStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RootStatus) GetLeader() string {
@@ -695,7 +793,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +805,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +818,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetentionStatus) GetConfiguredWindowMs() uint64 {
@@ -775,13 +873,14 @@ type Status struct {
 	Restoring bool `protobuf:"varint,24,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Absent if the observer runs release 0.5.
 	Upgrade       *UpgradeStatus `protobuf:"bytes,25,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	SlowLinks     []*SlowLink    `protobuf:"bytes,26,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +892,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +905,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Status) GetClusterId() string {
@@ -879,6 +978,13 @@ func (x *Status) GetUpgrade() *UpgradeStatus {
 	return nil
 }
 
+func (x *Status) GetSlowLinks() []*SlowLink {
+	if x != nil {
+		return x.SlowLinks
+	}
+	return nil
+}
+
 type UpgradeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No live node supports more than feature_level. Otherwise every node can still go back to the previous release.
@@ -895,7 +1001,7 @@ type UpgradeStatus struct {
 
 func (x *UpgradeStatus) Reset() {
 	*x = UpgradeStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1013,7 @@ func (x *UpgradeStatus) String() string {
 func (*UpgradeStatus) ProtoMessage() {}
 
 func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1026,7 @@ func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
 func (*UpgradeStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpgradeStatus) GetFinalized() bool {
@@ -959,7 +1065,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1077,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1090,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type DescribeNodeRequest struct {
@@ -995,7 +1101,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1113,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1126,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type DescribeNodeResponse struct {
@@ -1040,7 +1146,7 @@ type DescribeNodeResponse struct {
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1158,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1171,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeNodeResponse) GetIdentity() *NodeIdentity {
@@ -1113,7 +1219,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1231,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1244,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BootstrapRequest) GetDirectory() []byte {
@@ -1156,7 +1262,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1274,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1287,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type NodeAddresses struct {
@@ -1194,7 +1300,7 @@ type NodeAddresses struct {
 
 func (x *NodeAddresses) Reset() {
 	*x = NodeAddresses{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1312,7 @@ func (x *NodeAddresses) String() string {
 func (*NodeAddresses) ProtoMessage() {}
 
 func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[14]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1325,7 @@ func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddresses.ProtoReflect.Descriptor instead.
 func (*NodeAddresses) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeAddresses) GetAddresses() []byte {
@@ -1240,7 +1346,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1358,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[15]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1371,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
@@ -1292,7 +1398,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1410,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[16]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1423,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinResponse) GetDirectory() []byte {
@@ -1342,7 +1448,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\xa5\x03\n" +
+	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\x86\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1357,7 +1463,18 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
 	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\x12\x18\n" +
 	"\arelease\x18\x11 \x01(\tR\arelease\x12#\n" +
-	"\rfeature_level\x18\x12 \x01(\rR\ffeatureLevel\"\x97\x04\n" +
+	"\rfeature_level\x18\x12 \x01(\rR\ffeatureLevel\x12\x1e\n" +
+	"\vread_p99_us\x18\x13 \x01(\x04R\treadP99Us\x12 \n" +
+	"\fwrite_p99_us\x18\x14 \x01(\x04R\n" +
+	"writeP99Us\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18\x15 \x01(\tR\tslowCause\"y\n" +
+	"\bSlowLink\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\"\n" +
+	"\rround_trip_us\x18\x03 \x01(\x04R\vroundTripUs\x12\x1d\n" +
+	"\n" +
+	"loss_ratio\x18\x04 \x01(\x01R\tlossRatio\"\x97\x04\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1397,7 +1514,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
 	"\n" +
 	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
-	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\x8e\x03\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xc3\x03\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1409,7 +1526,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\bobserver\x18\x10 \x01(\tR\bobserver\x12\x17\n" +
 	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12\x1c\n" +
 	"\trestoring\x18\x18 \x01(\bR\trestoring\x123\n" +
-	"\aupgrade\x18\x19 \x01(\v2\x19.cutline.v1.UpgradeStatusR\aupgrade\"\xa1\x01\n" +
+	"\aupgrade\x18\x19 \x01(\v2\x19.cutline.v1.UpgradeStatusR\aupgrade\x123\n" +
+	"\n" +
+	"slow_links\x18\x1a \x03(\v2\x14.cutline.v1.SlowLinkR\tslowLinks\"\xa1\x01\n" +
 	"\rUpgradeStatus\x12\x1c\n" +
 	"\tfinalized\x18\x01 \x01(\bR\tfinalized\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12!\n" +
@@ -1463,54 +1582,56 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cutline_v1_cluster_proto_goTypes = []any{
 	(CellState)(0),                 // 0: cutline.v1.CellState
 	(*NodeIdentity)(nil),           // 1: cutline.v1.NodeIdentity
 	(*GetStatusRequest)(nil),       // 2: cutline.v1.GetStatusRequest
 	(*NodeStatus)(nil),             // 3: cutline.v1.NodeStatus
-	(*CellStatus)(nil),             // 4: cutline.v1.CellStatus
-	(*MirrorStatus)(nil),           // 5: cutline.v1.MirrorStatus
-	(*RootStatus)(nil),             // 6: cutline.v1.RootStatus
-	(*RetentionStatus)(nil),        // 7: cutline.v1.RetentionStatus
-	(*Status)(nil),                 // 8: cutline.v1.Status
-	(*UpgradeStatus)(nil),          // 9: cutline.v1.UpgradeStatus
-	(*FinalizeUpgradeRequest)(nil), // 10: cutline.v1.FinalizeUpgradeRequest
-	(*DescribeNodeRequest)(nil),    // 11: cutline.v1.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil),   // 12: cutline.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),       // 13: cutline.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),      // 14: cutline.v1.BootstrapResponse
-	(*NodeAddresses)(nil),          // 15: cutline.v1.NodeAddresses
-	(*JoinRequest)(nil),            // 16: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),           // 17: cutline.v1.JoinResponse
+	(*SlowLink)(nil),               // 4: cutline.v1.SlowLink
+	(*CellStatus)(nil),             // 5: cutline.v1.CellStatus
+	(*MirrorStatus)(nil),           // 6: cutline.v1.MirrorStatus
+	(*RootStatus)(nil),             // 7: cutline.v1.RootStatus
+	(*RetentionStatus)(nil),        // 8: cutline.v1.RetentionStatus
+	(*Status)(nil),                 // 9: cutline.v1.Status
+	(*UpgradeStatus)(nil),          // 10: cutline.v1.UpgradeStatus
+	(*FinalizeUpgradeRequest)(nil), // 11: cutline.v1.FinalizeUpgradeRequest
+	(*DescribeNodeRequest)(nil),    // 12: cutline.v1.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil),   // 13: cutline.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),       // 14: cutline.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),      // 15: cutline.v1.BootstrapResponse
+	(*NodeAddresses)(nil),          // 16: cutline.v1.NodeAddresses
+	(*JoinRequest)(nil),            // 17: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),           // 18: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
-	5,  // 1: cutline.v1.CellStatus.mirrors:type_name -> cutline.v1.MirrorStatus
+	6,  // 1: cutline.v1.CellStatus.mirrors:type_name -> cutline.v1.MirrorStatus
 	3,  // 2: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
-	4,  // 3: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
-	6,  // 4: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
-	7,  // 5: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
-	9,  // 6: cutline.v1.Status.upgrade:type_name -> cutline.v1.UpgradeStatus
-	1,  // 7: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
-	1,  // 8: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	2,  // 9: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	11, // 10: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	13, // 11: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	16, // 12: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	15, // 13: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
-	10, // 14: cutline.v1.Cluster.FinalizeUpgrade:input_type -> cutline.v1.FinalizeUpgradeRequest
-	8,  // 15: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	12, // 16: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	14, // 17: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	17, // 18: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	15, // 19: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
-	9,  // 20: cutline.v1.Cluster.FinalizeUpgrade:output_type -> cutline.v1.UpgradeStatus
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 3: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
+	7,  // 4: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
+	8,  // 5: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
+	10, // 6: cutline.v1.Status.upgrade:type_name -> cutline.v1.UpgradeStatus
+	4,  // 7: cutline.v1.Status.slow_links:type_name -> cutline.v1.SlowLink
+	1,  // 8: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
+	1,  // 9: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
+	2,  // 10: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	12, // 11: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	14, // 12: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	17, // 13: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	16, // 14: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
+	11, // 15: cutline.v1.Cluster.FinalizeUpgrade:input_type -> cutline.v1.FinalizeUpgradeRequest
+	9,  // 16: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	13, // 17: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	15, // 18: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	18, // 19: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	16, // 20: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
+	10, // 21: cutline.v1.Cluster.FinalizeUpgrade:output_type -> cutline.v1.UpgradeStatus
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -1518,15 +1639,15 @@ func file_cutline_v1_cluster_proto_init() {
 	if File_cutline_v1_cluster_proto != nil {
 		return
 	}
-	file_cutline_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	file_cutline_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cutline_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ type Report struct {
 	LatestCut *CutSummary `json:"latest_cut,omitempty"`
 	// DownVoters names the nodes that vote in a group with this node, and that it does not reach.
 	DownVoters []string `json:"down_voters,omitempty"`
+	Speed      Speed    `json:"speed,omitzero"`
 	// Release is cutlinev1.Release, SupportedLevel the level of that release, and EnabledLevel the level in the directory
 	// of the node. cutlinev1.MinPeerRelease omits all three.
 	Release        string                 `json:"release,omitempty"`
@@ -38,6 +39,7 @@ const (
 	KindLowDisk           Kind = "low_disk"
 	KindClockOffset       Kind = "clock_offset"
 	KindSlow              Kind = "slow"
+	KindPacketLoss        Kind = "packet_loss"
 	KindMirrorLag         Kind = "mirror_lag"
 	KindThrottling        Kind = "throttling"
 	KindUnconfirmedCopy   Kind = "unconfirmed_copy"

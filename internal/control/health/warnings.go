@@ -60,6 +60,7 @@ var warningChecks = []func(*Observation) []string{
 	(*Observation).checkCells,
 	(*Observation).checkSingleVoters,
 	(*Observation).listNodeWarnings,
+	(*Observation).describeSlowLinks,
 	(*Observation).checkClusterTimes,
 	(*Observation).checkLatestCut,
 	(*Observation).checkRootReplicas,
@@ -67,10 +68,11 @@ var warningChecks = []func(*Observation) []string{
 	(*Observation).checkSpellings,
 }
 
-// AddWarnings sets o.Status.Root.CutsAdvancing, and appends to o.Status.Warnings.
+// AddWarnings sets o.Status.Root.CutsAdvancing, the speeds of the nodes and the slow links, and appends to o.Status.Warnings.
 func (o *Observation) AddWarnings() {
 	latest := o.findLatestCut()
 	o.Status.Root.CutsAdvancing = latest != nil && latest.Age <= maxCutAge && len(o.checkRoot()) == 0
+	o.addSpeeds()
 	for _, check := range warningChecks {
 		o.Status.Warnings = append(o.Status.Warnings, check(o)...)
 	}
