@@ -73,3 +73,6 @@ Three unchanged tests pass or fail with any change of timing, so a pass says lit
 
 `TestBenchmarkMeasuresRealCluster`, which is new in this release, required a read p99 of 20 round trips beside a slow node, and 10% of slow reads. It failed once with 7.8 round trips, because reads no longer need a slow leader.
 It now requires that p99 of the writes, and no share of slow reads. No independent review has read this change.
+
+`TestAlertsAndDashboardUseExportedMetrics` compares the active alerts with exact lists. It leaves the new `CutlineHighLatency` and `CutlineHighErrorRate` out of those, because a killed node may or may not raise them, and requires
+the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. No independent review has read these changes.

@@ -194,8 +194,9 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 		}
 		requireAlerts := func(expected ...string) {
 			waitUntil(t, fmt.Sprintf("the alerts %v are active", expected), func() error {
-				// A shared test machine may well be filling its disk.
-				results, err := queryPrometheus(address, `count by (alertname) (ALERTS{alertname!="CutlineDiskFillingUp"})`)
+				// A shared test machine may well be filling its disk, and any failure may delay or fail some operations.
+				const query = `count by (alertname) (ALERTS{alertname!~"CutlineDiskFillingUp|CutlineHighLatency|CutlineHighErrorRate"})`
+				results, err := queryPrometheus(address, query)
 				if slices.Sort(results); err != nil || !slices.Equal(results, expected) {
 					return fmt.Errorf("the alerts are %v, error %w", results, err)
 				}
@@ -208,6 +209,12 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 		c.killNodes(c.listNames()[1])
 		requireAlerts("CutlineCutLag", "CutlineCutsStalled", "CutlineLeaderlessGroups", "CutlineNodeDown",
 			"CutlineQuorumLost", "CutlineRootLeaderless")
+		waitUntil(t, "the failed operations raise an alert", func() error {
+			if results, err := queryPrometheus(address, `ALERTS{alertname="CutlineHighErrorRate"}`); err != nil || len(results) == 0 {
+				return fmt.Errorf("%d results, error %w", len(results), err)
+			}
+			return nil
+		})
 	})
 }
 

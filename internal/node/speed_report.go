@@ -5,6 +5,7 @@ import (
 
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/transport"
 )
 
 // A link is lossy once it has recently lost minLostPacketCount packets, and those are minLossRatio of its packets.
@@ -24,28 +25,38 @@ func (n *Node) listRegionalPeers() (peers []*directory.Node) {
 	return peers
 }
 
-// getLossRatio returns 0 unless the link to peer is lossy. isUsed is set if it has recently carried enough packets for that.
-func (n *Node) getLossRatio(peer directory.NodeID) (ratio float64, isUsed bool) {
+func (n *Node) getPacketLoss(peer directory.NodeID) transport.PacketLoss {
 	if n.config.GetPacketLoss == nil {
-		return 0, false
+		return transport.PacketLoss{}
 	}
-	loss := n.config.GetPacketLoss(peer)
-	if loss.LostCount >= minLostPacketCount && loss.GetRatio() >= minLossRatio {
-		ratio = loss.GetRatio()
-	}
-	return ratio, loss.SentCount >= minLostPacketCount
+	return n.config.GetPacketLoss(peer)
 }
 
-// describePacketLoss blames this node if most of its links are lossy. One link does not show which end is at fault.
+// getLossRatio returns 0 unless the link with loss is lossy.
+func getLossRatio(loss transport.PacketLoss) float64 {
+	if loss.LostCount < minLostPacketCount || loss.GetRatio() < minLossRatio {
+		return 0
+	}
+	return loss.GetRatio()
+}
+
 func (n *Node) describePacketLoss() string {
+	var losses []transport.PacketLoss
+	for _, peer := range n.listRegionalPeers() {
+		losses = append(losses, n.getPacketLoss(peer.ID))
+	}
+	return describeLossyLinks(losses)
+}
+
+// describeLossyLinks blames this node if most of the links that it uses are lossy. One link does not show which end is at fault.
+func describeLossyLinks(losses []transport.PacketLoss) string {
 	var usedCount, lossyCount int
 	var ratioSum float64
-	for _, peer := range n.listRegionalPeers() {
-		ratio, isUsed := n.getLossRatio(peer.ID)
-		if isUsed {
+	for _, loss := range losses {
+		if loss.SentCount >= minLostPacketCount {
 			usedCount++
 		}
-		if ratio > 0 {
+		if ratio := getLossRatio(loss); ratio > 0 {
 			lossyCount++
 			ratioSum += ratio
 		}
@@ -65,7 +76,7 @@ func (n *Node) buildSpeedReport(report health.Report) health.Speed {
 		speed.SlowCause = health.CausePacketLoss
 	}
 	for _, peer := range n.listRegionalPeers() {
-		if ratio, _ := n.getLossRatio(peer.ID); ratio > 0 {
+		if ratio := getLossRatio(n.getPacketLoss(peer.ID)); ratio > 0 {
 			speed.SlowLinks = append(speed.SlowLinks, health.SlowLink{Peer: peer.Name, RoundTrip: n.endpoint.GetRoundTrip(peer.ID), LossRatio: ratio})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/latency"
 )
 
 func TestRetriedChangeHasOneAuditRecord(t *testing.T) {
@@ -158,6 +159,38 @@ func TestSingleSlowWriteReachesLogAndHistogram(t *testing.T) {
 		s.requireAcknowledged(s.putKey(key, followers[0]))
 		slow, stages = getSlowRequest(key, followers[0])
 		s.require(stages["failed_attempts"] > stall/2 && slow.RetryCount > 0, "the retried write has {%v}", slow)
+	})
+}
+
+func TestStatusAndSlowRequestsFollowRecentP99(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(latency.WindowLength)
+		leader, followers := s.getRoles(s.cell.ID)
+		for range 200 {
+			s.requireAcknowledged(s.putKey(formatKey(s.cell, "normal"), leader))
+		}
+		s.Scheduler.RunFor(latency.AdvanceInterval)
+		const stall = 20 * time.Millisecond
+		for _, follower := range followers {
+			follower.SetDiskStalled(true)
+			s.Scheduler.Schedule(stall, func() { follower.SetDiskStalled(false) })
+		}
+		key := formatKey(s.cell, "stalled")
+		s.requireAcknowledged(s.putKey(key, leader))
+		listed, err := awaitRequest(s, leader, func(running *node.Node, respond func(*cutlinev1.ListSlowRequestsResponse, error)) {
+			running.ListSlowRequests(&cutlinev1.ListSlowRequestsRequest{Filter: &cutlinev1.OperationFilter{Prefix: []byte(key)}}, attemptTimeout, respond)
+		})
+		s.require(len(listed.GetRequests()) == 1, "the slow requests are {%v}, with error %v", listed, err)
+
+		status, err := awaitRequest(s, followers[0], func(running *node.Node, respond func(*cutlinev1.Status, error)) {
+			running.Gateway.GetStatus(attemptTimeout, respond)
+		})
+		s.requireSuccess(err)
+		for _, member := range status.Nodes {
+			hasP99 := member.WriteP99Us > 0 && member.WriteP99Us < uint64(stall.Microseconds())
+			s.require(hasP99 == (member.Name == leader.Identity.Name) && member.ReadP99Us == 0, "a node has the status {%v}", member)
+		}
 	})
 }
 
