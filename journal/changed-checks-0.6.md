@@ -75,4 +75,4 @@ Three unchanged tests pass or fail with any change of timing, so a pass says lit
 It now requires that p99 of the writes, and no share of slow reads. No independent review has read this change.
 
 `TestAlertsAndDashboardUseExportedMetrics` compares the active alerts with exact lists. It leaves the new `CutlineHighLatency` and `CutlineHighErrorRate` out of those, because a killed node may or may not raise them, and requires
-the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. No independent review has read these changes.
+the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. The expected JSON of `status` in `internal/cli` has the new fields. No independent review has read these changes.
