@@ -85,6 +85,9 @@ func (r Relay) Txn(ctx context.Context, request *cutlinev1.TxnRequest) (*cutline
 // ListRange is Ranges.ListRange.
 func (r Relay) ListRange(ctx context.Context, request *cutlinev1.ListRangeRequest) (*cutlinev1.ListRangeResponse, error) {
 	keys := resolvePrefix(request.Range)
+	if request.CountOnly {
+		request.Limit = 0
+	}
 	list := &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End, Limit: request.Limit,
 		MaxStalenessMs: request.MaxStalenessMs, MinRevision: request.MinRevision,

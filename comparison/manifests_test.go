@@ -116,6 +116,7 @@ func runProcess(command *exec.Cmd) ([]byte, error) {
 func TestKubernetesManifestsStartCluster(t *testing.T) {
 	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
 	server := startAPIServer(t, binary, "1h", startCluster(t, devcluster.Config{}).ListEndpoints())
+	server.createManifest("proxy-sidecar.yaml")
 	node, job := server.createManifest("nodes.yaml"), server.createManifest("init.yaml")
 	for _, mount := range node.VolumeMounts {
 		if mount.Name == "certificates" && !strings.Contains(mount.SubPathExpr, "$(CUTLINE_NAME)") {

@@ -228,6 +228,28 @@ func TestProxyServesSlowWatcherFromHistory(t *testing.T) {
 		t.Errorf("the proxy holds %v bytes for a watcher that does not read; expected at most 16 MiB", heldBytes)
 	}
 	requireConsecutiveVersions(t, watch, putCount)
+
+	// One write overflows a stream of many watches, each of which must get it once.
+	const watchCount = 100
+	revision := p.putValue(t, "shared", make([]byte, cutlinev1.MaxValueBytes))
+	shared, err := p.feed.Watch(ctx)
+	requireNoError(t, err)
+	request := new(cutlinev1.WatchRequest)
+	for id := range uint64(watchCount) {
+		request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: newPrefixRange("shared"), FromRevision: new(revision - 1)})
+	}
+	requireNoError(t, shared.Send(request))
+	for hasChange := map[uint64]bool{}; len(hasChange) < watchCount; {
+		response, err := shared.Recv()
+		requireNoError(t, err)
+		for _, update := range response.Updates {
+			requireEqual(t, "error of a watch", update.Error, nil)
+			for range update.Changes {
+				requireEqual(t, "the change is a repetition", hasChange[update.Id], false)
+				hasChange[update.Id] = true
+			}
+		}
+	}
 	cancel()
 	p.waitForMetric("cutline_proxy_accounted_bytes", func(value float64) bool { return value == 0 })
 }

@@ -12,14 +12,12 @@ import (
 const (
 	// maxRequestBytes bounds the requests of running unary calls, each of which also counts as 4 KiB.
 	maxRequestBytes = 128 << 20
-	// maxResponseBytes bounds the unsent responses of each of unary calls, scans and feeds.
+	// maxResponseBytes bounds the unsent responses of unary calls, and those of feeds and watches.
 	maxResponseBytes = 128 << 20
 	// maxStreamInputBytes bounds the requests of streams that are not yet processed.
 	maxStreamInputBytes = 64 << 20
 	// maxOpenStreamBytes permits 8,192 streams, because each counts as 4 KiB.
 	maxOpenStreamBytes = 32 << 20
-	// maxWatchUpdateBytes bounds the updates that wait for their stream.
-	maxWatchUpdateBytes = 64 << 20
 )
 
 const (
@@ -28,6 +26,10 @@ const (
 	// maxOpenWatchBytes bounds the watches of all streams. Each counts as its request and watchOverheadBytes.
 	maxOpenWatchBytes  = 256 << 20
 	watchOverheadBytes = 12 << 10
+	// maxWatchUpdateBytes bounds the updates that wait for their stream. An empty queue accepts one until the total is
+	// maxFirstUpdateBytes. Unread streams hold at most maxWatchUpdateBytes plus maxResponseBytes, so they block no other.
+	maxWatchUpdateBytes = 64 << 20
+	maxFirstUpdateBytes = 256 << 20
 	// maxSlotCount bounds the calls of each slotSet. A scan or a feed may hold a flow-control window of 4 MiB from its
 	// node, and a batch as many bytes of results.
 	maxSlotCount = 64
@@ -44,7 +46,7 @@ func newMemoryAccounts() *flow.NodeMemory {
 	memory.StreamInput = newUse(maxStreamInputBytes)
 	memory.OpenStreams = newUse(maxOpenStreamBytes)
 	memory.UnaryResponses = newUse(maxResponseBytes)
-	memory.ScanResponses = newUse(maxResponseBytes)
+	memory.ScanResponses = newUse(flow.Unlimited) // maxSlotCount bounds them.
 	memory.FeedResponses = newUse(maxResponseBytes)
 	return memory
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,22 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
+
+const (
+	// A response waits for unreadTimeout while the unread responses of its connection exceed their share, and its stream
+	// then fails. A burst for many streams exceeds that share although their caller reads.
+	unreadTimeout      = 5 * time.Second
+	unreadPollInterval = 10 * time.Millisecond
+)
+
+func sendResponse(stream grpc.ServerStream, response any) error {
+	for startTime := time.Now(); ; time.Sleep(unreadPollInterval) {
+		err := stream.SendMsg(response)
+		if !cutlinev1.FindError(err).IsUnreadStreams() || time.Since(startTime) > unreadTimeout || stream.Context().Err() != nil {
+			return err
+		}
+	}
+}
 
 // streamReader is a streaming method of client.Relay.
 type streamReader[Request proto.Message, Response any] func(context.Context, Request, func(*Response) bool) error
@@ -25,7 +42,7 @@ func relayStream[Request proto.Message, Response any](
 	}
 	var sendErr error
 	err := read(stream.Context(), request, func(response *Response) bool {
-		sendErr = stream.Send(response)
+		sendErr = sendResponse(stream, response)
 		return sendErr == nil
 	})
 	return cmp.Or(sendErr, err)

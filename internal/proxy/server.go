@@ -47,6 +47,8 @@ type Server struct {
 	scanSlots, feedSlots, batchSlots slotSet
 	// openWatches counts the watches of all streams, and watchUpdates the updates that wait for their stream.
 	openWatches, watchUpdates *flow.Account
+	// resumeTurns holds a value for each suspended watch that is starting again.
+	resumeTurns chan struct{}
 	// revocations counts the leases of ended streams that are being revoked.
 	revocations sync.WaitGroup
 	// stopping ends with the start of a stop.
@@ -63,9 +65,10 @@ func NewServer(config client.Config, logger *slog.Logger) (*Server, error) {
 	}
 	s := &Server{
 		store: store, relay: client.NewRelay(store), logger: logger, memory: newMemoryAccounts(),
-		scanSlots:  newSlotSet("scans, diffs and histories"),
-		feedSlots:  newSlotSet("change feeds"),
-		batchSlots: newSlotSet("batches"),
+		scanSlots:   newSlotSet("scans, diffs and histories"),
+		feedSlots:   newSlotSet("change feeds"),
+		batchSlots:  newSlotSet("batches"),
+		resumeTurns: make(chan struct{}, maxResumingCount),
 	}
 	s.openWatches = s.memory.Total.NewChild(maxOpenWatchBytes, maxOpenWatchBytes)
 	s.watchUpdates = s.memory.Total.NewChild(maxWatchUpdateBytes, maxWatchUpdateBytes)

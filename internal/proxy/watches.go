@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/flow"
@@ -14,9 +15,18 @@ import (
 // stream, and the handler of the stream sends that queue. A watch never waits with an update, because thousands could
 // each hold megabytes. If the queue is full, the watch ends at the node, waits for space, and starts again from the
 // resume token of its last queued update. A slow caller is thereby served from the retained history.
+//
+// Suspended watches start again a few at a time. If 1,000 did so at once, the node would send 1,000 large updates, and
+// all but the first few would again find the queue full.
 
-// maxQueueBytes bounds the queued updates of one stream, unless it has only one.
-const maxQueueBytes = 8 << 20
+const (
+	// maxQueueBytes bounds the queued updates of one stream.
+	maxQueueBytes = 8 << 20
+	// maxResumingCount watches of the proxy may be between their new start and their first update.
+	maxResumingCount = 8
+	// resumeTurnTimeout keeps a watch of an unavailable cell from delaying the others.
+	resumeTurnTimeout = 250 * time.Millisecond
+)
 
 // watchStream is one call of Feed.Watch.
 type watchStream struct {
@@ -117,53 +127,93 @@ func (w *watchStream) startWatch(ctx context.Context, request *cutlinev1.StartWa
 
 // runWatch queues the updates of request until ctx ends, or the watch fails.
 func (w *watchStream) runWatch(ctx context.Context, request *cutlinev1.StartWatch) {
-	for {
-		var drained <-chan struct{}
+	for endTurn := func() {}; ctx.Err() == nil; endTurn = w.waitForTurn(ctx) {
 		err := w.server.relay.Watch(ctx, request.CloneVT(), func(update *cutlinev1.WatchUpdate) bool {
+			defer endTurn()
 			update.Id = request.Id
-			if drained = w.queueUpdate(ctx, update); drained == nil {
-				request.ResumeToken = update.ResumeToken
+			if !w.queueUpdate(ctx, update) {
+				return false
 			}
-			return drained == nil
+			request.ResumeToken = update.ResumeToken
+			return true
 		})
 		if err != nil {
 			w.queueError(ctx, request.Id, cutlinev1.ConvertError(err))
 			return
 		}
 		w.server.metrics.watchOverflows.Inc()
+	}
+}
+
+// waitForTurn returns once a suspended watch may start again, or ctx has ended. The turn lasts until endTurn, which is
+// idempotent, or for resumeTurnTimeout.
+func (w *watchStream) waitForTurn(ctx context.Context) (endTurn func()) {
+	for w.waitForSpace(ctx); ctx.Err() == nil; w.waitForSpace(ctx) {
+		select {
+		case w.server.resumeTurns <- struct{}{}:
+		case <-ctx.Done():
+			continue
+		}
+		endTurn = sync.OnceFunc(func() { <-w.server.resumeTurns })
+		if w.hasSpace() {
+			time.AfterFunc(resumeTurnTimeout, endTurn)
+			return endTurn
+		}
+		endTurn()
+	}
+	return nil
+}
+
+// hasSpace reports whether the queue would probably accept an update of any size.
+func (w *watchStream) hasSpace() bool {
+	if w.share.GetHeldBytes() == 0 {
+		return w.server.watchUpdates.GetHeldBytes() < maxFirstUpdateBytes-maxResumingCount*cutlinev1.MaxTxnBytes
+	}
+	return w.share.GetFreeBytes() > maxQueueBytes/2
+}
+
+// waitForSpace returns once hasSpace is true, or ctx has ended.
+func (w *watchStream) waitForSpace(ctx context.Context) {
+	for ctx.Err() == nil {
+		w.mutex.Lock()
+		drained, hasSpace := w.drained, w.hasSpace()
+		// An empty queue waits for other streams, which do not signal it.
+		var retries <-chan time.Time
+		if !hasSpace && w.share.GetHeldBytes() == 0 {
+			retries = time.After(retryDelay)
+		}
+		w.mutex.Unlock()
+		if hasSpace {
+			return
+		}
 		select {
 		case <-drained:
+		case <-retries:
 		case <-ctx.Done():
-			return
 		}
 	}
 }
 
 // queueError ends the watch with id and ctx.
 func (w *watchStream) queueError(ctx context.Context, id uint64, failure *cutlinev1.Error) {
-	update := &cutlinev1.WatchUpdate{Id: id, Error: failure}
-	for drained := w.queueUpdate(ctx, update); drained != nil; drained = w.queueUpdate(ctx, update) {
-		select {
-		case <-drained:
-		case <-ctx.Done():
-		}
+	for !w.queueUpdate(ctx, &cutlinev1.WatchUpdate{Id: id, Error: failure}) {
+		w.waitForSpace(ctx)
 	}
 }
 
-// queueUpdate adds update to the queue, or drops it if ctx has ended, and returns nil. If the queue is full, it instead
-// returns a channel that is closed once there may be space.
-func (w *watchStream) queueUpdate(ctx context.Context, update *cutlinev1.WatchUpdate) (drained <-chan struct{}) {
+// queueUpdate adds update to the queue, or drops it if ctx has ended. It returns false if the queue is full.
+func (w *watchStream) queueUpdate(ctx context.Context, update *cutlinev1.WatchUpdate) bool {
 	updateBytes := getUpdateBytes(update)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
 	case ctx.Err() != nil:
 		// The caller may already have given the ID to another watch.
-		return nil
-	case w.share.GetHeldBytes() == 0:
+		return true
+	case w.share.GetHeldBytes() == 0 && w.server.watchUpdates.GetHeldBytes() < maxFirstUpdateBytes:
 		w.share.AddBytes(updateBytes)
 	case !w.share.ReserveBytes(updateBytes, flow.HalfShare):
-		return w.drained
+		return false
 	}
 	if update.Error != nil {
 		delete(w.cancels, update.Id)
@@ -173,7 +223,7 @@ func (w *watchStream) queueUpdate(ctx context.Context, update *cutlinev1.WatchUp
 	case w.isReady <- struct{}{}:
 	default:
 	}
-	return nil
+	return true
 }
 
 // getUpdateBytes estimates the memory of a decoded update.
@@ -196,7 +246,7 @@ func (w *watchStream) sendQueue(stream cutlinev1.Feed_WatchServer) error {
 				break
 			}
 		}
-		if err := stream.Send(&cutlinev1.WatchResponse{Updates: updates[:updateCount]}); err != nil {
+		if err := sendResponse(stream, &cutlinev1.WatchResponse{Updates: updates[:updateCount]}); err != nil {
 			return err
 		}
 		updates = updates[updateCount:]

@@ -37,7 +37,7 @@ func markMetered(ctx context.Context) {
 
 func newRequestMemoryError(method string) error {
 	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-		"the open calls of this client exceed its share of the memory of the node; send fewer requests at once"))
+		"the open calls of this client exceed its share of the memory of the server; send fewer requests at once"))
 }
 
 // openAccountedCall is a tap.ServerInHandle. It runs on the goroutine that reads the connection.

@@ -171,7 +171,7 @@ func newUnsentResponsesError(method string) error {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(code,
-		"the unsent responses of this connection exceed its share of the memory of the node; send fewer reads at once"))
+		"the unsent responses of this connection exceed its share of the memory of the server; send fewer reads at once"))
 }
 
 // trackBuffer takes ownership of buffer, and counts it until the result is freed.

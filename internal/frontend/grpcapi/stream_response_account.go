@@ -50,6 +50,11 @@ type accountedStream struct {
 
 // SendMsg permits an excess of two responses of the stream, which even a fast client may not have read yet.
 func (s *accountedStream) SendMsg(response any) error {
+	isFull := -s.account.share.GetFreeBytes() > 2*s.previousBytes
+	// A sender that repeats a refused response does not pay for its encoding.
+	if sized, hasSize := response.(interface{ SizeVT() int }); isFull && hasSize && sized.SizeVT() >= minAccountedResponseBytes {
+		return cutlinev1.NewUnreadStreamsError(s.account.share.GetLimitBytes())
+	}
 	encoded, err := cutlinev1.Codec{}.Marshal(response)
 	if err != nil {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "encode the response: %v", err)
