@@ -6,6 +6,7 @@ BUF_PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0
 # A tool on PATH is used as it is; otherwise the pinned version is built and run.
 GOLANGCI_LINT ?= $(if $(shell command -v golangci-lint),golangci-lint,go run $(GOLANGCI_LINT_PACKAGE))
 BUF ?= $(if $(shell command -v buf),buf,go run $(BUF_PACKAGE))
+PYTHON ?= python3
 TEST_FLAGS ?=
 PROMISE_FLAGS ?=
 # A cluster has at least three servers, and the race detector makes each several times slower.
@@ -41,6 +42,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
 .PHONY: build-promisecheck test-promises test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench bench-region
+.PHONY: python-package lint-python generate-python
 .PHONY: analyze test-units test-simulation test-clusters test-portable-poller test-comparison
 .PHONY: test-race-units test-race-models test-race-clusters build-earlier-releases test-known-bug-scripts test-power-loss
 
@@ -154,9 +156,27 @@ verify:
 install-lint:
 	go install $(GOLANGCI_LINT_PACKAGE)
 
-# Needs Node.js 20. TestNodeExample is skipped until this has run.
+# Needs Node.js 20. The tests of Node.js are skipped until this has run.
 node-example:
 	cd examples/node && npm ci --ignore-scripts && npm run build
+
+# Needs $(PYTHON) 3.11 with grpcio, protobuf, pip and setuptools. It builds the wheel, and installs it in the virtual
+# environment bin/python. The tests of Python are skipped until this has run.
+python-package:
+	rm -rf bin/python
+	$(PYTHON) -m venv --system-site-packages --without-pip bin/python
+	cp -R python bin/python/source
+	bin/python/bin/python -m pip wheel --quiet --no-index --no-deps --no-build-isolation --wheel-dir bin/python bin/python/source
+	bin/python/bin/python -m pip install --quiet --no-index --no-deps --ignore-installed bin/python/cutline-*.whl
+
+# Needs ruff, and mypy with types-protobuf.
+lint-python:
+	cd python && $(PYTHON) -m ruff check && $(PYTHON) -m ruff format --check && $(PYTHON) -m mypy
+
+# Needs protoc 3.21, as in Debian 12. The code of a later version does not load with the protobuf package of Debian 12.
+generate-python:
+	protoc --version | grep -q ' 3\.21\.'
+	cd api && protoc --python_out=../python/src --pyi_out=../python/src $(patsubst %,cutline/v1/%.proto,cutline txn feed leases proxy)
 
 generate:
 	cd api && $(BUF) generate
