@@ -26,6 +26,8 @@ for platform in "$@"; do
 	cp workloads/*.json workloads/FORMAT.md "$root/workloads"
 	cp api/cutline/v1/*.proto "$root/api/cutline/v1"
 	find "$root" -name '*.go' -delete
+	tar -cf - --exclude=node_modules --exclude=dist --exclude=generated --exclude=build --exclude=__pycache__ \
+		--exclude='.*_cache' --exclude='*.egg-info' examples python | tar -C "$root" -xf -
 	tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
 	archive_names="$archive_names $name.tar.gz"
 	echo "$output_directory/$name.tar.gz"

@@ -62,6 +62,10 @@ func TestReleaseArchiveRunsMainJob(t *testing.T) {
 	if version := runProgram(t, root, nil, "./cutline", "--version"); !strings.Contains(version, "v9.8.7") {
 		t.Fatalf("--version prints %q; expected v9.8.7", version)
 	}
+	for _, path := range []string{"examples/placement/main.go", "examples/node/cutline.ts", "python/src/cutline/v1/proxy_pb2.py"} {
+		_, err := os.Stat(filepath.Join(root, path))
+		requireNoError(t, err)
+	}
 	runMainJob(t, root, "./cutline", "workloads/control-plane.json")
 }
 
