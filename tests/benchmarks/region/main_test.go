@@ -31,16 +31,26 @@ func TestBenchmarkMeasuresRealCluster(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binaryPath, "../../../cmd/cutline").CombinedOutput(); err != nil {
 		t.Fatalf("build cutline: %v: %s", err, output)
 	}
+	// A request needs two round trips of at least 0.8 times the median. The slow node leads a third of the cells, so it
+	// delays their writes. Reads can avoid it.
+	checkMinimums(t, binaryPath, "10ms", "slow-link=100", map[string][]float64{
+		"read_rt": {1.6}, "write_rt": {1.6, 20}, "write_ms": {16, 200}, "pkts": {0.1}, "bytes": {100}, "k/s": {0.05},
+	})
+	// At this round trip, no read can avoid the 50 ms from which it counts as slow.
+	checkMinimums(t, binaryPath, "40ms", "none", map[string][]float64{"read_ms": {64, 64}, "slow%": {90}})
+}
+
+// checkMinimums runs one scenario. minimumsByHeading bounds the first figures of each column.
+func checkMinimums(t *testing.T, binaryPath, roundTrip, scenario string, minimumsByHeading map[string][]float64) {
+	t.Helper()
 	output, err := exec.CommandContext(t.Context(), os.Args[0], "-binaries", binaryPath, "-workload", mainWorkloadPath, "-log-directory", t.TempDir(),
 		"-nodes", "3", "-keys-per-core", "1000", "-cells-per-core", "2", "-connections-per-core", "1", "-rate", "500",
-		"-round-trip", "10ms", "-warmup", "1s", "-duration", "2s", "slow-link=100").CombinedOutput()
+		"-round-trip", roundTrip, "-warmup", "1s", "-duration", "2s", scenario).CombinedOutput()
 	if err != nil {
 		t.Fatalf("the benchmark has failed: %v: %s", err, output)
 	}
-	row := parseRow(t, string(output), "slow-link=100 A")
-	// A request needs two round trips of at least 0.8 times the median. The slow node leads a third of the cells, so it
-	// delays their writes. Reads can avoid it.
-	for heading, minimums := range map[string][]float64{"read_rt": {1.6}, "write_rt": {1.6, 20}, "write_ms": {16, 200}, "pkts": {0.1}, "bytes": {100}, "k/s": {0.05}} {
+	row := parseRow(t, string(output), scenario+" A")
+	for heading, minimums := range minimumsByHeading {
 		figures := strings.Split(row[heading], "/")
 		for index, minimum := range minimums {
 			if actual, err := strconv.ParseFloat(figures[index], 64); err != nil || actual < minimum {
