@@ -61,18 +61,30 @@ Separate independent reviews read the checks that 62407d8e and 2bd7654c have cha
 | `TestTTLRunsFromSlowCommitBelowRevisionOfCell` | The followers finish the previous put before their disks become slow. Without that, the setup fails in 3 of 1,500 seeds on 4a555cb9. | As strict. |
 | `testdata/reads/claims.txt` | A leader that would have to wait makes no claim. | New contract. No case covers a change of the status during `ClaimLeadership`. |
 | The traces of the order of apply | Followers return results too. | As strict. |
-| `TestCopyOfLongHistoryConverges` | It runs below `FeatureLevelDeferredHistory`, because it needs a long copy. | **Looser:** it has no counterpart at the current level. |
+| `TestCopyOfLongHistoryConverges` | It runs below `FeatureLevelDeferredHistory`, because it needs a long copy. | As strict for that level. `TestDeferredCopyOfLongHistoryConverges` has the same history and load at the current one. There, workers that take 2 s for each task copy only 7 KB/s, so it makes them fast after 2 minutes. |
 
 Three unchanged tests pass or fail with any change of timing, so a pass says little.
 
 | Test | Observation |
 | --- | --- |
 | `TestTwoPhaseWritesOfManyComparedKeysStarveNoTxn` | 7 of 60 seeds fail, on 4a555cb9 and on 4e3d6796. Its default seed 2 failed on e056c31b. The cause [is fixed](bugs/chain-of-reservations-starves-transactions.md), and all 60 pass. |
-| `TestFlowControlUnderOverload/262144B_at_2x` | With the first form of quorum reads, 2 of 6 seeds failed, and none on 4a555cb9. The goodput under overload was equal, at 67/s, but the initial capacity with which it is compared was 3% higher. |
-| `TestStarvedFollowerOfBusyRegionCanReplaceSilentVoter` | Its default seed had an outage of 1.07 s, against the limit of 1 s, while leaders sent sync notices to followers with a backlog. The mean of 30 seeds was 754 ms then, 697 ms without those notices, and 750 ms on 4a555cb9. |
+| `TestFlowControlUnderOverload/262144B_at_2x` | With the first form of quorum reads, 2 of 6 seeds failed, and none on 4a555cb9. The goodput under overload was equal, at 67/s, but the initial capacity with which it is compared was 3% higher. At c0fa896b, 1 of 40 seeds fails: seed 17 has 62 puts/s against an initial 70. No seed fails at 4 or 10 times the capacity. In 24 later seeds, the goodput is 63-68 puts/s and the initial capacity 65.5-72.5, independently of each other. The three lowest goodputs have 23-40 MiB of flushes in their 6 s, and the five highest 0-19 MiB. **Open:** the bound of 10% lies within that spread. |
+| `TestStarvedFollowerOfBusyRegionCanReplaceSilentVoter` | Its default seed had an outage of 1.07 s, against the limit of 1 s, while leaders sent sync notices to followers with a backlog. The mean of 30 seeds was 754 ms then, 697 ms without those notices, and 750 ms on 4a555cb9. 2 of 40 seeds failed at c0fa896b, and none since [slow voters relay later](cpu-shortage.md#a-silent-node). |
 
 `TestBenchmarkMeasuresRealCluster`, which is new in this release, required a read p99 of 20 round trips beside a slow node, and 10% of slow reads. It failed once with 7.8 round trips, because reads no longer need a slow leader.
-It now requires that p99 of the writes, and no share of slow reads. No independent review has read this change.
+It now requires that p99 of the writes, and no share of slow reads. An independent review found that looser: at a round trip of 10 ms, the new bound repeats that of `write_ms`, and only a unit test covered slow reads.
+A second run with a round trip of 40 ms, in which every read is slow, now requires both figures again.
+
+`TestSlowMajorityKeepsOutageLimitInEachSeed` replaces `TestKnownBugSlowMajorityExceedsOutageLimit`, whose bug [is fixed](slow-nodes.md#most-nodes-slow). It allows none of the same 16 seeds above 2 s, instead of eight up to 3 s.
+A simulated `Link` now also fails under a lookup fault on its existing name. No independent review has read these three changes.
 
 `TestAlertsAndDashboardUseExportedMetrics` compares the active alerts with exact lists. It leaves the new `CutlineHighLatency` and `CutlineHighErrorRate` out of those, because a killed node may or may not raise them, and requires
 the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. The expected JSON of `status` in `internal/cli` has the new fields. No independent review has read these changes.
+
+## Conditions that the random faults omitted
+
+`random_conditions_test.go` adds upgrades with rollbacks and a finalization, clock drift, limited machines, quotas, automatic merges and a pin schedule. Restored clusters already had their test.
+These are tests of their own, so the seeds of `TestRandomFaults` keep their workload. They found no bug. Their first forms failed for two documented reasons, which the tests now respect:
+
+- A finalization waits until a destroyed node is decommissioned.
+- With two regions, a root whose majority has restarted refused changes of quotas while a destroyed or decommissioned node was silent. The tests have three regions, where no seed has shown that.
