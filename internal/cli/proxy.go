@@ -81,7 +81,7 @@ func (o *proxyOptions) serveProxy(ctx context.Context, server *proxy.Server, log
 		}()
 		attributes = append(attributes, "metrics_address", metricsListener.Addr().String())
 	}
-	go proxy.AdaptHeap(ctx)
+	go proxy.AdaptRuntime(ctx)
 	logger.Info("listening", attributes...)
 	return server.Serve(ctx, listener)
 }

@@ -31,8 +31,9 @@ const (
 	keepaliveTimeout  = 20 * time.Second
 	// stopGracePeriod is how long unary calls may continue after the start of a stop.
 	stopGracePeriod = 10 * time.Second
-	// callWorkerCount goroutines are reused, which saves each call the growth of a stack. Further calls get new ones.
-	callWorkerCount = 256
+	// callWorkerCount goroutines are reused, which saves an idle call the growth of a stack. Further calls get new ones.
+	// They take turns, so more of them would have cold stacks (journal/proxy.md).
+	callWorkerCount = 4
 )
 
 // Server serves the gRPC API through a client.
