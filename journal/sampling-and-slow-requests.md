@@ -30,3 +30,15 @@ One run of the main job on three nodes of four cores: 1.83M operations/s, 3M key
 | An increment with both followers paused: 807 ms for the command | `propose=0.1ms,commit=788.3ms` |
 
 A profile omits the effect on caches, and the few stores elsewhere. No comparison of throughput was run, because its noise is far above 1%.
+
+## A threshold that follows the p99
+
+`slow-requests` started at 32 ms, so it could not explain a p99 below that. `status` also needed a p99 for each node, and one sample in 256 gives none below several thousand operations per second.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Which calls the histogram counts | A higher sampling rate at a low load, with weights | All. The duration was already computed for the comparison with 32 ms. On three saturated nodes, `countLatency` and `recordOutcome` took 0.25% of the CPU time in `perf`. |
+| Resolution | The doubling buckets of the metric | Four buckets within each, and interpolation. On exponential durations the error is below 5%. The metric keeps its bounds. |
+| The last 10 s | A timer that rotates histograms, and wakes an idle node | The first turn of each second saves the counts, and a query subtracts the oldest copy. |
+| The threshold | The p99 alone, which is the maximum at a low rate, and hides a second slow call behind the first | The lower of the p99 and 32 ms |
+| What to keep | One ring of 128 periods. Normal traffic now fills it, so an incident would be gone after 21 minutes. | A second ring for the periods without a call above 32 ms |
