@@ -59,7 +59,7 @@ At 42% of the capacity, 2 of 40 seeds still exceeded 1 s. The elections took 350
 | **Relays for such a leader only after seven failed attempts** | 661 | 908 |
 | The same, and is no detour | 644 | 908 |
 
-The cost is about 100 ms for each write in a partial partition whose only relay is demoted. The margin of the test stays small, because replication alone takes most of the CPU time of that node.
+Seeds 41-80, which ran on later code, have a mean of 622 ms and at most 863 ms. The cost is about 100 ms for each write in a partial partition whose only relay is demoted. The margin of the test stays small, because replication alone takes most of the CPU time of that node.
 
 **For other regions.** The delay of run 10 reached all regions. A node of another region counts as down only after 1 s, and the requests that it was forwarding waited that long.
 They now move to another paired node after 250 ms, if that one answers pings. The slowest write of `TestWritesOfOtherRegionLeaveSilentPairedNode` took 1.11-1.12 s in three seeds, and now takes under 0.8 s.

@@ -106,6 +106,10 @@ A timeline of one such seed showed that 570 of those puts were admitted after th
 The third rule was rejected by reasoning: where every period has late results, as on a congested network, it would halve the queue for good. The cost is in short stalls. With that rule, which acts on them as the
 chosen one does, eight stalls of all disks for 220 ms caused 75 refusals instead of 47, of about 48,000 puts. Stalls of 160 ms caused none.
 
+Seeds 49-96 then showed that this was not enough: their mean fell from 1.58 to 1.43 s, but two still took 2.00 and 2.10 s. Hardly any result had arrived in their first 400 ms.
+A queue that has had no result for 300 ms now counts as late too. Seeds 49-112 then had a mean of 1.36 s and at most 1.78 s, and a threshold of 225 ms gained nothing more.
+Seeds 113-208 took no part in any choice, and have a mean of 1.33 s and at most 1.72 s.
+
 The runs with real processes above used 50,000 puts/s, about a fifth of the 232,000-243,000 that 33a7810 reached there in a closed loop. Half of that
 capacity was only rehearsed, once, on a shared machine where 117,000 puts/s were an overload before the fault. The outages were 4.5 s with two slow nodes
 and 5.9 s with three, without a leader change. The target of 2 s is therefore not established at that load.

@@ -91,6 +91,8 @@ type Window struct {
 	// quotaBytes is the rate of a hot cell per maxQueueDelay, and otherwise 0.
 	quotaBytes    int64
 	sheddingUntil time.Duration
+	// waitingSince is the time of the last result, or of the first request in the queue if that is later.
+	waitingSince time.Duration
 	// hasLateResult is set if a request of the current period took more than half of maxQueueDelay, and hadLateResult
 	// if one of the previous period did.
 	hasLateResult, hadLateResult bool
@@ -135,19 +137,24 @@ func (w *Window) recordService(byteCount int64, latency time.Duration, isSlow bo
 	w.advancePeriod(now)
 	w.servedBytes += byteCount
 	if latency > maxQueueDelay/2 {
-		if !w.hasLateResult && !w.hadLateResult {
-			// The rate may just have fallen, and the queue must not refill to its earlier length for the rest of the period.
-			// If results are always late, as on a congested network, the previous period has measured the present rate.
-			w.previousServedBytes /= 2
-		}
-		w.hasLateResult = true
+		w.recordLateResult()
 	}
+	w.waitingSince = now
 	w.servedAt.Store(int64(now))
 	if isSlow {
 		w.slowUntil.Store(int64(now + slowDuration))
 	} else {
 		w.slowUntil.Store(0)
 	}
+}
+
+func (w *Window) recordLateResult() {
+	if !w.hasLateResult && !w.hadLateResult {
+		// The rate may just have fallen, and the queue must not refill to its earlier length for the rest of the period.
+		// If results are always late, as on a congested network, the previous period has measured the present rate.
+		w.previousServedBytes /= 2
+	}
+	w.hasLateResult = true
 }
 
 // getServedBytes returns what was served in about the last maxQueueDelay.
@@ -163,6 +170,12 @@ func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, no
 	// A window with a quota may be empty during each of its pauses, so the end of a pause counts too.
 	if w.isCongested(now) || int64(now-pacingTolerance/4) < w.pausedUntil.Load() {
 		w.sheddingUntil = now + sheddingDuration
+	}
+	if w.requestCount == 0 {
+		w.waitingSince = now
+	} else if now-w.waitingSince > maxQueueDelay {
+		// The next result will be late. At a constant load, the queue has reached its limit by now in any case.
+		w.recordLateResult()
 	}
 	w.requestCount += requestCount
 	queuedBytes := w.byteCount.Add(byteCount)

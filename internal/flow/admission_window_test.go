@@ -36,3 +36,17 @@ func TestOnlyFirstLateResultShortensQueueAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueWithoutResultShortensAfterMaxDelay(t *testing.T) {
+	const periodBytes = 4 << 20
+	for silence, expectedBytes := range map[time.Duration]int64{maxQueueDelay: periodBytes, maxQueueDelay + 1: periodBytes / 2} {
+		var window Window
+		window.recordService(periodBytes, time.Millisecond, false, time.Second)
+		queuedAt := time.Second + maxQueueDelay/2
+		window.changeQueue(1, 1, queueLimit{}, queuedAt)
+		window.changeQueue(1, 1, queueLimit{}, queuedAt+silence)
+		if actualBytes := window.getServedBytes(); actualBytes != expectedBytes {
+			t.Errorf("after %v without a result, the limit is %d bytes; expected %d", silence, actualBytes, expectedBytes)
+		}
+	}
+}
