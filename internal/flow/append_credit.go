@@ -37,8 +37,8 @@ const (
 // GetAppendDelay returns the time that an append may take within a region. It follows the median round trip of that
 // region, so only a link that is much slower than the others lacks credit. If all are slow, admission bounds the load.
 //
-// requiredPeerDelay is 0 unless commits wait for the peer, and then the delay that most nodes observe for it. Fewer
-// entries on one link do not shorten that delay, so a lower result would shrink the credit to its minimum.
+// requiredPeerDelay is 0 unless commits wait for the peer, and then the delay of its answers to pings. Fewer
+// entries on one link need not shorten that delay, so a lower result would shrink the credit to its minimum.
 func GetAppendDelay(medianRoundTrip, requiredPeerDelay time.Duration) time.Duration {
 	linkDelay := max(appendDelayFactor*medianRoundTrip, minAppendDelay)
 	peerDelay := min(max(requiredPeerDelay-medianRoundTrip, 0), maxRequiredPeerDelay)

@@ -6,6 +6,8 @@ const (
 	// One read in readsPerReroute may go to a second replica, and at most maxRerouteBurst at once.
 	readsPerReroute = 20
 	maxRerouteBurst = 256
+	// A read is late after lateReadFactor times its usual duration.
+	lateReadFactor = 8
 	// MinLateReadAge is the least result of GetLateReadAge.
 	MinLateReadAge = 50 * time.Millisecond
 )
@@ -14,7 +16,7 @@ const (
 // leaderRoundTrip is that in the NodeReport of the leader. Every replica would wait that long for it.
 func GetLateReadAge(medianRoundTrip, leaderRoundTrip time.Duration) time.Duration {
 	// A forwarded read takes two round trips.
-	return max(MinLateReadAge, 2*slowFactor*medianRoundTrip, 2*2*leaderRoundTrip)
+	return max(MinLateReadAge, 2*lateReadFactor*medianRoundTrip, 2*2*leaderRoundTrip)
 }
 
 // RerouteBudget limits the reads that go to a second replica. Under overload all reads are late, and

@@ -6,13 +6,6 @@ import (
 )
 
 const (
-	// A latency is slow above slowFactor times the median of the region, and normal again below
-	// normalFactor times that median. The median rises with load, so a busy region, which could
-	// not absorb the share of a node, tolerates much more than an idle one (journal/slow-nodes.md).
-	slowFactor   = 8
-	normalFactor = 4
-	// minSlowLatency is normal in any region. It is above the distance between two zones.
-	minSlowLatency = 20 * time.Millisecond
 	// minComparedCount nodes are needed for a median that one slow node cannot move.
 	minComparedCount = 3
 	// minObserverCount peers must agree, because one peer cannot tell which end of its link is slow.
@@ -53,19 +46,23 @@ func (w *RoundTripWindow) GetUpperQuartile(now time.Duration) time.Duration {
 	return sorted[roundTripRank]
 }
 
+// GetMinimum returns 0 unless the window is full. It follows a longer path, but not yet a queue that has begun to grow.
+func (w *RoundTripWindow) GetMinimum() time.Duration { return slices.Min(w.samples[:]) }
+
 // CombineRoundTrips returns the round trip that more than half of the peers have observed or
 // exceeded, or 0 if there are too few. It sorts observed.
-func CombineRoundTrips(observed []time.Duration) time.Duration {
+func CombineRoundTrips(observed []time.Duration) time.Duration { return combineObservations(observed) }
+
+func combineObservations[T time.Duration | Lateness](observed []T) T {
 	if len(observed) < minObserverCount {
 		return 0
 	}
-	slices.Sort(observed)
-	return observed[(len(observed)-1)/2]
+	return findLowerMedian(observed)
 }
 
 // NodeReport is what a node tells its peers about its speed. A latency of 0 is unknown.
 type NodeReport struct {
-	// ID orders the nodes that were demoted at the same time.
+	// ID orders the nodes that got a penalty at the same time.
 	ID uint64
 	// RoundTrip is the result of CombineRoundTrips for the pings of its peers.
 	RoundTrip time.Duration
@@ -75,7 +72,11 @@ type NodeReport struct {
 	LoopDelay time.Duration
 	// CPUShortage is the part of each second in which the process could not get a CPU.
 	CPUShortage time.Duration
-	Penalty     Penalty
+	// UsualWait is ProgressJudge.GetUsualWait for the acknowledgements that the node receives.
+	UsualWait time.Duration
+	// Lateness is the higher result of CombineLateness for pings and for acknowledgements.
+	Lateness Lateness
+	Penalty  Penalty
 }
 
 // GetAnswerDelay returns the time until a loop of the node answers a peer. Unlike a ping, that includes LoopDelay.
@@ -88,8 +89,6 @@ type Comparison struct {
 	// FailedPeerCount is the number of live peers to which a channel has recently failed.
 	// DemotedFailedPeerCount of them are demoted.
 	FailedPeerCount, DemotedFailedPeerCount int
-	// SchedulingDelay is the part of Own.LoopDelay in which the process waited for a CPU.
-	SchedulingDelay time.Duration
 }
 
 // HasFailedChannels reports whether FailedPeerCount locates the fault at this node. The demotion of a peer
@@ -111,6 +110,11 @@ func (c Comparison) GetMedianLoopDelay() time.Duration {
 	return c.getMedian(func(report NodeReport) time.Duration { return report.LoopDelay })
 }
 
+// GetMedianUsualWait returns 0 if too few nodes report a UsualWait.
+func (c Comparison) GetMedianUsualWait() time.Duration {
+	return c.getMedian(func(report NodeReport) time.Duration { return report.UsualWait })
+}
+
 // getMedian returns the upper median, which only a minority of the nodes can exceed.
 func (c Comparison) getMedian(getLatency func(NodeReport) time.Duration) time.Duration {
 	latencies := []time.Duration{getLatency(c.Own)}
@@ -123,38 +127,4 @@ func (c Comparison) getMedian(getLatency func(NodeReport) time.Duration) time.Du
 	}
 	slices.Sort(latencies)
 	return latencies[len(latencies)/2]
-}
-
-// exceedsMedians reports whether a latency of the node is above factor times that of its region.
-func (c Comparison) exceedsMedians(factor time.Duration) bool {
-	roundTrip, syncLatency := c.GetMedians()
-	if roundTrip > 0 && c.Own.RoundTrip > max(factor*roundTrip, minSlowLatency) {
-		return true
-	}
-	// A commit takes a round trip and an fsync, so a disk matters only in relation to their sum.
-	return syncLatency > 0 && c.Own.SyncLatency > max(factor*(roundTrip+syncLatency), minSlowLatency)
-}
-
-// isDemotionLimitReached reports whether a third of the nodes are demoted peers with an ID below idLimit.
-func (c Comparison) isDemotionLimitReached(idLimit uint64) bool {
-	return c.isThirdOfRegion(func(report NodeReport) bool {
-		return report.Penalty == MaxPenalty && report.ID < idLimit
-	})
-}
-
-// isPenaltyLimitReached reports whether a third of the nodes are peers with any penalty and an ID below idLimit.
-func (c Comparison) isPenaltyLimitReached(idLimit uint64) bool {
-	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty > 0 && report.ID < idLimit })
-}
-
-// isThirdOfRegion reports whether a third of the nodes are peers that match. A region has the capacity to lose one
-// zone of three, and may have no more.
-func (c Comparison) isThirdOfRegion(matches func(NodeReport) bool) bool {
-	matchCount := 0
-	for _, report := range c.Peers {
-		if matches(report) {
-			matchCount++
-		}
-	}
-	return matchCount >= max(1, (len(c.Peers)+1)/3)
 }

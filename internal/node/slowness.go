@@ -17,10 +17,6 @@ func (n *Node) describeSlowness() string {
 	if status.Penalty == 0 {
 		return ""
 	}
-	if status.IsSaturated {
-		const format = "was saturated at an equal share of the load, and keeps %d/%d of its leaderships and clients"
-		return fmt.Sprintf(format, flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
-	}
 	if status.HasFailedChannels {
 		const format = "had stalled or refused connections with several live peers, and keeps %d/%d of its leaderships and clients; " +
 			"check its firewall and MTU"
@@ -28,10 +24,10 @@ func (n *Node) describeSlowness() string {
 	}
 	state := "is demoted as slow, and hands over its leaderships and clients"
 	if status.Penalty < flow.MaxPenalty {
-		state = fmt.Sprintf("was slow, and has regained %d/%d of its leaderships and clients",
+		state = fmt.Sprintf("was slow, and keeps %d/%d of its leaderships and clients",
 			flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
 	}
-	return fmt.Sprintf("%s: round trips take %v (region: %v), and fsyncs %v (region: %v)", state,
+	return fmt.Sprintf("%s; the likely cause is its %s: round trips take %v (region: %v), and fsyncs %v (region: %v)", state, status.Cause,
 		status.RoundTrip.Round(precision), status.MedianRoundTrip.Round(precision),
 		status.SyncLatency.Round(precision), status.MedianSyncLatency.Round(precision))
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/network/peer"
 )
 
 const (
@@ -17,10 +16,13 @@ const (
 	appendOverheadBytes = 32
 	// congestionHoldTime bridges the gaps between the backlogs of an overloaded node.
 	congestionHoldTime = 2 * time.Second
-	// A peer counts as stalled from minStallTime after its last returned mark until maxStallTime. After that the
-	// connection may be at fault.
-	minStallTime = 2 * tickInterval
-	maxStallTime = time.Second
+	// A link sheds the groups with 1/shedDivisor of its backlog after each interval in which it was always slow.
+	// That is shedRoundTripCount round trips of the region. Where those are long, most backlogs come from a host that
+	// withholds CPU time for a moment, and a transfer costs more.
+	shedRoundTripCount = 128
+	minShedInterval    = 250 * time.Millisecond
+	maxShedInterval    = 2500 * time.Millisecond
+	shedDivisor        = 4
 )
 
 // appendLinks holds the links of one loop. The zero value has none.
@@ -30,8 +32,6 @@ type appendLinks struct {
 	byNode  map[directory.NodeID]*appendLink
 	// congestedUntil is when a regional link last had a backlog on a tick, plus congestionHoldTime.
 	congestedUntil time.Duration
-	// slowUntil is when flow.IsTransferSlow last held for this node, plus congestionHoldTime.
-	slowUntil time.Duration
 }
 
 func (l *appendLinks) getLink(owner *loop, node directory.NodeID) *appendLink {
@@ -41,20 +41,15 @@ func (l *appendLinks) getLink(owner *loop, node directory.NodeID) *appendLink {
 			l.byNode = make(map[directory.NodeID]*appendLink)
 		}
 		credit := flow.NewAppendCredit(owner.host.config.MinAppendLimitBytes)
-		link = &appendLink{loop: owner, node: node, credit: credit}
+		link = &appendLink{loop: owner, node: node, credit: credit, progress: owner.host.config.Endpoint.GetAcknowledgementProgress(node)}
 		l.byNode[node] = link
 		l.ordered = append(l.ordered, link)
 	}
 	return link
 }
 
-func (l *appendLinks) handleTick(speed peer.SpeedStatus, now time.Duration) {
-	syncLatency := max(speed.SyncLatency, speed.MedianSyncLatency)
-	if flow.IsTransferSlow(speed.MedianRoundTrip, syncLatency, speed.MedianLoopDelay) {
-		l.slowUntil = now + congestionHoldTime
-	}
+func (l *appendLinks) handleTick(now time.Duration) {
 	for _, link := range l.ordered {
-		link.trend.SetRoundTrip(speed.MedianRoundTrip)
 		link.handleTick(now)
 		if len(link.backlogs) > 0 && link.isRegional() {
 			l.congestedUntil = now + congestionHoldTime
@@ -67,7 +62,6 @@ func (l *loop) handleCreditMark(received *message, mark creditMark, now time.Dur
 	if !mark.isReturned {
 		l.sendControl(received.getReplyAddress(), creditMark{offset: mark.offset, isReturned: true})
 	} else if link := l.links.byNode[received.getSender().GetNode()]; link != nil {
-		link.lastReturnAt = now
 		link.credit.ReturnMark(mark.offset, now, link.getMaxDelay())
 		link.sendBacklogs()
 	}
@@ -85,25 +79,32 @@ type appendLink struct {
 	// lastAddress is that of the last append. Marks use it, so that they return to this loop.
 	lastAddress address
 	backlogs    []*backlog
-	trend       flow.BacklogTrend
-	// lastReturnAt is when the peer last returned a mark.
-	lastReturnAt time.Duration
+	progress    *flow.PeerProgress
+	// offeredBytes counts all appends, whether they were sent or withheld.
+	offeredBytes int64
+	// slowSince is the time of the last tick on which the link was not slow, or shed leaderships.
+	slowSince time.Duration
 	// requiredUntil is when a backlog last delayed a commit, plus congestionHoldTime.
 	requiredUntil time.Duration
 }
 
 func (k *appendLink) isRegional() bool { return k.loop.host.config.Endpoint.IsRegional(k.node) }
 
-func (k *appendLink) getMaxDelay() time.Duration {
+// getUsualDelay is the time that an append may take while no commit waits for this link.
+func (k *appendLink) getUsualDelay() time.Duration {
 	if !k.isRegional() {
 		return flow.RemoteAppendDelay
 	}
-	endpoint := k.loop.host.config.Endpoint
-	var requiredPeer flow.NodeReport
-	if k.loop.getNow() < k.requiredUntil {
-		requiredPeer = endpoint.GetPeerReport(k.node)
+	return flow.GetAppendDelay(k.loop.host.config.Endpoint.GetSpeedStatus().GetMedianAnswerDelay(), 0)
+}
+
+func (k *appendLink) getMaxDelay() time.Duration {
+	if k.loop.getNow() >= k.requiredUntil || !k.isRegional() {
+		return k.getUsualDelay()
 	}
-	return flow.GetAppendDelay(endpoint.GetSpeedStatus().GetMedianAnswerDelay(), requiredPeer.GetAnswerDelay())
+	endpoint := k.loop.host.config.Endpoint
+	peerDelay := max(endpoint.GetMinRoundTrip(k.node), endpoint.GetPeerReport(k.node).GetAnswerDelay())
+	return flow.GetAppendDelay(endpoint.GetSpeedStatus().GetMedianAnswerDelay(), peerDelay)
 }
 
 // sendAppend sends m, a MsgApp of group, and charges the credit.
@@ -166,48 +167,27 @@ func (k *appendLink) sendBacklogs() {
 	}
 }
 
-// shedLeaderships moves leaders to other nodes while the link carries less than their groups write. Their
-// followers on k.node then get the entries over other links. It follows sendBacklogs, which updates the priorities.
+// shedLeaderships moves leaders to other nodes while the link carries less than their groups write. Their followers on
+// k.node then get the entries over other links, and would otherwise fall behind until they need a copy. It follows
+// sendBacklogs, which updates the priorities.
 func (k *appendLink) shedLeaderships(now time.Duration) {
-	var sizeBytes int64
-	isDelayingCommits := false
-	for _, waiting := range k.backlogs {
-		sizeBytes += waiting.sizeBytes
-		isDelayingCommits = isDelayingCommits || waiting.class == flow.AppendRequired
-	}
-	// A slow link still returns marks. A peer whose loop has lost its CPU returns none to any leader, and catches up
-	// once it runs again. Its trend starts then.
-	if silence := now - k.lastReturnAt; silence > minStallTime && silence < maxStallTime {
-		sizeBytes = 0
-	}
-	excessBytes := k.trend.RecordBacklog(sizeBytes, isDelayingCommits, now)
-	if excessBytes == 0 || now < k.loop.links.slowUntil {
-		return
-	}
-	// The successor may be overloaded too, although neither its heartbeat replies nor slowUntil show that yet.
 	endpoint := k.loop.host.config.Endpoint
-	if endpoint.GetOverloadOnset().IsActive(now) {
+	if !endpoint.HasSlowLink(k.node) {
+		k.slowSince = now
 		return
 	}
-	// Another leader would not reach a silent or remote peer any faster.
-	if !k.isRegional() || !endpoint.IsLive(k.node) {
+	if len(k.backlogs) == 0 || now-k.slowSince < min(max(shedRoundTripCount*endpoint.GetSpeedStatus().MedianRoundTrip, minShedInterval), maxShedInterval) {
 		return
 	}
-	peerDelay := endpoint.GetPeerReport(k.node).GetAnswerDelay()
-	if flow.IsSlowForAllLeaders(peerDelay, endpoint.GetSpeedStatus().GetMedianAnswerDelay()) {
-		return
+	k.slowSince = now
+	var excessBytes int64
+	for _, waiting := range k.backlogs {
+		excessBytes += waiting.sizeBytes/shedDivisor + 1
 	}
-	// A node that returns is saturated by its catch-up, whichever leader supplies it.
-	if slices.ContainsFunc(k.backlogs, func(waiting *backlog) bool { return waiting.group.leadership.isReturning(waiting.follower, now) }) {
-		return
-	}
-	slices.SortStableFunc(k.backlogs, func(left, right *backlog) int {
-		return cmp.Or(cmp.Compare(right.class, left.class), cmp.Compare(right.sizeBytes, left.sizeBytes))
-	})
-	for index := 0; index < len(k.backlogs) && excessBytes > 0; index++ {
-		waiting := k.backlogs[index]
-		isLeaving := waiting.group.leadership.shedLeadership(waiting.follower, now)
-		if isLeaving {
+	slices.SortStableFunc(k.backlogs, func(left, right *backlog) int { return cmp.Compare(right.sizeBytes, left.sizeBytes) })
+	for _, waiting := range k.backlogs {
+		// A hot cell would overload the links of its next leader too. Admission limits it instead.
+		if excessBytes > 0 && !waiting.dominatesLink() && waiting.group.leadership.shedLeadership(waiting.follower, now) {
 			excessBytes -= waiting.sizeBytes
 		}
 	}

@@ -27,6 +27,7 @@ func (g *Group) handleTick(now time.Duration) {
 	g.admission.handleTick(now)
 	if g.IsLeader() {
 		g.sendWithheldCommits()
+		g.replication.timers.recordUnanswered(g.membership.Load(), now)
 		g.leadership.handleTick(now)
 	} else {
 		g.election.handleTick(now)
@@ -79,6 +80,8 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 	case kindRaft:
 		if m.Type == raftpb.MsgApp {
 			g.lastAcknowledged = entryID{}
+		} else if m.Type == raftpb.MsgAppResp && m.Term == g.hardState.Term {
+			g.replication.timers.handleResponse(&m.Message, now)
 		}
 		g.stepRaft(&m.Message, now)
 	case kindCommitNotice:

@@ -16,15 +16,11 @@ const (
 	maxLagHeartbeats = 8
 	// laggingDelay is how long a live voter may lag, including its time down, before its group counts as under-replicated.
 	laggingDelay = 10 * time.Second
-	// For returnDuration after its node was down, the lag of a voter says nothing about the link to it.
-	returnDuration = time.Minute
 )
 
 // lag is an interval in which a voter is not caught up.
 type lag struct {
 	since time.Duration
-	// returningUntil is returnDuration after the last heartbeat at which the voter was down, or 0.
-	returningUntil time.Duration
 	// needsCopy is set once the voter lacks entries that the leader has dropped.
 	needsCopy bool
 }
@@ -81,9 +77,6 @@ func (l *leadership) recordLags(now time.Duration) {
 		if !wasLagging {
 			current.since = now
 		}
-		if !g.isLive(follower) {
-			current.returningUntil = now + returnDuration
-		}
 		// Match is 0 until the follower has accepted an append of this leader.
 		current.needsCopy = current.needsCopy || progress.Match > 0 && progress.Match < g.getCompactedEntry().index
 		if l.lags == nil {
@@ -107,11 +100,6 @@ func (l *leadership) recordCopy(follower directory.ReplicaID) {
 		current.needsCopy = true
 		l.lags[follower] = current
 	}
-}
-
-// isReturning reports whether follower is still fetching what it has missed while its node was down.
-func (l *leadership) isReturning(follower directory.ReplicaID, now time.Duration) bool {
-	return now < l.lags[follower].returningUntil
 }
 
 // GetLaggingVoters returns the live voters that need a copy or have not been caught up for laggingDelay, if this

@@ -344,7 +344,7 @@ func (g *Group) hasLiveQuorum() bool {
 // isAvoided reports whether the node of voter is too slow to lead this group.
 func (g *Group) isAvoided(voter directory.ReplicaID) bool {
 	if voter == g.replicaID && g.SpansRegions() {
-		return g.host.config.Endpoint.GetSpeedStatus().EvictsWideGroups()
+		return g.host.config.Endpoint.GetSpeedStatus().EvictsWideGroups
 	}
 	return g.host.config.Endpoint.IsAvoided(voter.GetNode(), uint64(g.id))
 }

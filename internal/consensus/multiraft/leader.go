@@ -65,7 +65,7 @@ func (l *leadership) handleTick(now time.Duration) {
 	isDraining := g.host.isDraining.Load() || isOutgoing
 	if l.isHeartbeatDue(now) {
 		l.sendHeartbeats(now)
-	} else if !isDraining && !membership.IsJoint() {
+	} else if !isDraining && !membership.IsJoint() && !g.isAvoided(g.replicaID) {
 		return
 	}
 	g.changes.proposeNextStep(now)
@@ -92,7 +92,7 @@ func (l *leadership) shedLeadership(lagging directory.ReplicaID, now time.Durati
 	if l.isTransferring() {
 		return true
 	}
-	if g.spansRegions.Load() || g.changes.isProposed.Load() || g.isAvoided(lagging) {
+	if g.spansRegions.Load() || g.changes.isProposed.Load() {
 		return false
 	}
 	for _, voter := range g.membership.Load().Voters {
@@ -229,8 +229,12 @@ func (l *leadership) announceReplicas() {
 	})
 }
 
-// reportUnreachable stops the flow of entries to the replica on node until it responds.
+// reportUnreachable stops the flow of entries to the replica on node until it responds, and cancels a transfer to it.
 func (l *leadership) reportUnreachable(node directory.NodeID) {
+	// A transfer refuses proposals until the library's timeout. One to the leader itself ends it.
+	if l.isTransferring() && directory.ReplicaID(l.group.node.BasicStatus().LeadTransferee).GetNode() == node {
+		l.group.node.TransferLeader(uint64(l.group.replicaID))
+	}
 	for _, replica := range l.group.membership.Load().ListReplicas() {
 		if replica.GetNode() == node {
 			l.group.replication.reportUnreachable(replica)

@@ -65,6 +65,14 @@ func (l *loop) submitBatch() {
 	l.appender.Append(batch.records, l.finishTask)
 }
 
+// getSyncWait returns the age of the oldest batch that is not yet durable, or 0.
+func (l *loop) getSyncWait(now time.Duration) time.Duration {
+	if len(l.submittedBatches) == 0 {
+		return 0
+	}
+	return now - l.submittedBatches[0].submittedAt
+}
+
 func (l *loop) finishOldestBatch() {
 	batch := l.submittedBatches[0]
 	l.submittedBatches = slices.Delete(l.submittedBatches, 0, 1)

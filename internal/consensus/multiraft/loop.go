@@ -108,7 +108,7 @@ func (l *loop) handleTick() {
 	l.logBytesAtTick = logBytes
 	// The stagger of campaigns requires that all voters of a group without a leader tick at the same time.
 	l.ticks.startTick(l.groups, isBusy && !slices.ContainsFunc(l.groups, func(g *Group) bool { return g.leader == 0 }))
-	l.links.handleTick(l.host.config.Endpoint.GetSpeedStatus(), now)
+	l.links.handleTick(now)
 	if l.batch.heldWriteCount > 0 {
 		l.scheduleFlush()
 	}

@@ -28,6 +28,7 @@ type replication struct {
 	group *Group
 	// backlogs has at most one element for each follower.
 	backlogs []*backlog
+	timers   acknowledgementTimers
 }
 
 // backlog is the range of entries that a leader has withheld from one follower.
@@ -41,6 +42,8 @@ type backlog struct {
 	lastIndex uint64
 	// addedCount entries of addedBytes have joined the range.
 	addedCount, addedBytes int64
+	// linkOffset is appendLink.offeredBytes before the first of them.
+	linkOffset int64
 	// class and sizeBytes, an estimate of what the follower lacks, are as of the last updatePriority.
 	class     flow.AppendClass
 	sizeBytes int64
@@ -72,10 +75,14 @@ func (r *replication) sendEntries(m *raftpb.Message) {
 	}
 	follower := directory.ReplicaID(m.To)
 	link := g.loop.links.getLink(g.loop, follower.GetNode())
+	linkOffset := link.offeredBytes
+	link.offeredBytes += int64(getAppendBytes(m.Entries))
 	class := flow.AppendCatchUp
 	if m.Index >= m.Commit {
 		class = flow.AppendCurrent
-		link.trend.RecordAppend(uint64(g.id), int64(getAppendBytes(m.Entries)))
+	}
+	if g.membership.Load().IsVoter(follower) {
+		r.timers.startTimer(follower, link, m.Entries[len(m.Entries)-1].Index)
 	}
 	isAbsorbed := r.absorbAppend(m)
 	if isAbsorbed {
@@ -89,7 +96,7 @@ func (r *replication) sendEntries(m *raftpb.Message) {
 		return
 	}
 	created := &backlog{
-		group: g, link: link, follower: follower, term: m.Term,
+		group: g, link: link, follower: follower, term: m.Term, linkOffset: linkOffset,
 		previous: entryID{term: m.LogTerm, index: m.Index}, lastIndex: m.Index,
 	}
 	created.addEntries(m.Entries)
@@ -125,22 +132,31 @@ func (r *replication) findBacklog(follower directory.ReplicaID) *backlog {
 
 // discardBacklogs follows each change of the leader or of the term.
 func (r *replication) discardBacklogs() {
+	r.timers = nil
 	for len(r.backlogs) > 0 {
 		r.backlogs[0].removeBacklog()
 	}
 }
 
 // isRequired reports whether a commit or a transfer of the leadership waits for follower.
+//
+// The other voters count by what they acknowledge, not by what they are sent. A follower with a slow disk accepts every
+// append at once. If it counted, the backlog of the healthy follower would get no credit while other groups use the
+// link, and the group would commit at the speed of the slow disk for as long as that lasts.
 func (r *replication) isRequired(follower directory.ReplicaID) bool {
 	g := r.group
 	membership := g.membership.Load()
 	if !membership.IsVoter(follower) {
 		return false
 	}
-	current := []directory.ReplicaID{g.replicaID}
+	now, maxWait := g.loop.getNow(), g.loop.links.getLink(g.loop, follower.GetNode()).getUsualDelay()
+	var current []directory.ReplicaID
+	if g.loop.getSyncWait(now) <= maxWait {
+		current = append(current, g.replicaID)
+	}
 	g.leadership.visitFollowers(func(other directory.ReplicaID, progress *tracker.Progress) {
 		isCurrent := progress.State == tracker.StateReplicate && r.findBacklog(other) == nil
-		if other != follower && isCurrent && g.isLive(other) {
+		if other != follower && isCurrent && r.timers.getWait(other, now) <= maxWait && g.isLive(other) {
 			current = append(current, other)
 		}
 	})
@@ -158,6 +174,7 @@ func (r *replication) reportUnreachable(follower directory.ReplicaID) {
 	if waiting := r.findBacklog(follower); waiting != nil {
 		waiting.removeBacklog()
 	}
+	r.timers.removeTimer(follower)
 	r.group.node.ReportUnreachable(uint64(follower))
 }
 
@@ -168,6 +185,9 @@ func (b *backlog) addEntries(entries []raftpb.Entry) {
 		b.addedBytes += int64(getAppendBytes(entries))
 	}
 }
+
+// dominatesLink reports whether the group has had over three quarters of the link's entries since the backlog began.
+func (b *backlog) dominatesLink() bool { return 4*b.addedBytes > 3*(b.link.offeredBytes-b.linkOffset) }
 
 func (b *backlog) removeBacklog() {
 	isRemoved := func(other *backlog) bool { return other == b }

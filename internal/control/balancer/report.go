@@ -70,7 +70,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
 	built.IsReturning = s.config.Endpoint.GetReturnPenalty() > 0
-	built.HasLowPenalty = built.State.IsSlow && !s.config.Endpoint.GetSpeedStatus().EvictsWideGroups()
+	built.HasLowPenalty = built.State.IsSlow && !s.config.Endpoint.GetSpeedStatus().EvictsWideGroups
 	built.State.ClientRate = s.clientRate
 	_, hasClusterTime := s.config.Clock.GetClusterTime()
 	built.State.LacksClusterTime = !hasClusterTime

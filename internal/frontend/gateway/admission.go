@@ -103,9 +103,6 @@ func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 	if decision == flow.NodeOverloaded && c.operation.Type.IsWrite() {
 		f.gateway.config.Replicas.RecordOverload(f.now)
 	}
-	if c.operation.Type.IsWrite() && admission.IsSaturated() {
-		f.gateway.config.Endpoint.GetOverloadOnset().RecordSaturation(f.now)
-	}
 	switch {
 	case decision == flow.Admitted:
 		c.credit = credit

@@ -14,7 +14,7 @@ import (
 //
 // The node that notices such a failure reports it on the liveness channel. The peer then dials the channel itself.
 // Both record a persistent failure. One pair of nodes cannot tell which end is faulty, so a single failure only diverts
-// requests to a relay. A node that has failures with several peers is demoted (flow.Demotion).
+// requests to a relay. A node that has failures with several peers is demoted (flow.PenaltyController).
 
 const (
 	// channelFailureDuration is how long a failure counts. A relay needs another stall timeout to report its own.

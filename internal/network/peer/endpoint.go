@@ -295,6 +295,7 @@ func (e *Endpoint) handleTick() {
 	}
 	e.isStalled.Store(e.config.IsStalled())
 	peers := e.listPeers()
+	e.judgePeers(peers, now)
 	e.checkLiveness(peers, now)
 	e.updateChannelFailures(peers, now)
 	e.updatePenalties(peers, now)

@@ -200,7 +200,7 @@ func (e *Endpoint) canDeferPing(watched *peerState, now time.Duration) bool {
 		return false
 	}
 	if slices.Contains(e.clockPeers, watched.id) {
-		// These pongs also fill the flow.RoundTripWindow by which the peer learns that it is slow.
+		// These pings also tell the peer that it is slow.
 		return now-watched.lastPingAt < pingSilence-tickJitter
 	}
 	maxSilence := pingSilence
@@ -222,8 +222,9 @@ func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	}
 	sender := e.getPeer(from)
 	sender.shortage.Store(shortage)
-	_, cpuShortage := readRepeatedFields(codec.NewReader(repeatedFields))
-	sender.speed.recordPing(observedRoundTrip, cpuShortage, e.config.Clock.GetElapsed())
+	fields := readRepeatedFields(codec.NewReader(repeatedFields))
+	fields.roundTrip = observedRoundTrip
+	sender.speed.recordPing(fields, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
 	pong = codec.AppendUint(pong, uint64(reading.Trust))
@@ -240,8 +241,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reading.AcceptedTime = reader.ReadInt()
 	shortage := reader.ReadUint()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
-	sentAt, _ := readRepeatedFields(reader)
-	roundTrip := now - sentAt
+	roundTrip := now - readRepeatedFields(reader).sentAt
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}

@@ -37,8 +37,6 @@ type loopDelayMeter struct {
 	// The remaining fields belong to Config.Loop.
 	startedAt time.Duration
 	average   time.Duration
-	// schedulingDelay is the part of average that the ticks have measured.
-	schedulingDelay time.Duration
 	// cpuShortage is flow.NodeReport.CPUShortage. Each tick samples whether the process can get a CPU, whatever its load.
 	cpuShortage time.Duration
 	// tickDueAt is 0 before the first tick. tickCount and totalLateness count from the last sample.
@@ -92,7 +90,6 @@ func (e *Endpoint) measureLoopDelay(now time.Duration) time.Duration {
 	lateness := meter.totalLateness / time.Duration(max(meter.tickCount, 1))
 	meter.tickCount = 0
 	meter.totalLateness = 0
-	meter.schedulingDelay += (lateness - meter.schedulingDelay) / loopDelayWeight
 	meter.average += (min(sample, maxLoopDelaySample) + lateness - meter.average) / loopDelayWeight
 	// A latency of 0 would mean unknown.
 	return max(meter.average, time.Nanosecond)

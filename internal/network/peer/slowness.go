@@ -1,6 +1,9 @@
 package peer
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,26 +13,42 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// A node cannot measure its own delays, so each ping tells it the round trip that the sender observes.
-// Each pong carries what most of those senders agree on, the node's fsync latency and its penalty. A
-// node compares its own report with those of its region, and so all peers see one penalty for it.
+// A node cannot measure its own delays, so each ping tells it the round trip and the flow.Lateness that the sender
+// observes. One peer cannot tell which end of a link is slow, so the node takes what most senders agree on. It derives
+// its penalty from that, and each pong carries the penalty, so that all peers move the same work.
 // A penalty is only a preference: work that no other node can take stays.
+
+// measurementInterval is the time between two measurements of the node's own disk and loops.
+const measurementInterval = 500 * time.Millisecond
 
 // peerSpeed is what this node knows about the speed of one peer.
 type peerSpeed struct {
 	// penalty is that of report, until the peer is no longer watched.
 	penalty atomic.Uint32
+	// hasSlowLink is the result of Endpoint.HasSlowLink.
+	hasSlowLink             atomic.Bool
+	pongs, acknowledgements flow.PeerProgress
 
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
 	roundTrips flow.RoundTripWindow
 	report     flow.NodeReport
 	reportedAt time.Duration
-	// observedRoundTrip is the peer's measurement of this node.
-	observedRoundTrip time.Duration
-	observedAt        time.Duration
-	// cpuShortage is that of the ping at observedAt.
-	cpuShortage time.Duration
+	// unansweredSince is when the first ping after the last pong was sent, or 0.
+	unansweredSince time.Duration
+	// lastPing was received at pingedAt.
+	lastPing pingFields
+	pingedAt time.Duration
+}
+
+// pingFields are the measurements in a ping.
+type pingFields struct {
+	// These are what the sender observes of the recipient.
+	roundTrip                             time.Duration
+	pongLateness, acknowledgementLateness flow.Lateness
+	// These describe the sender.
+	sentAt, cpuShortage, usualWait time.Duration
+	lateness                       flow.Lateness
 }
 
 // SpeedStatus is the result of a node's last comparison with its region.
@@ -38,10 +57,14 @@ type SpeedStatus struct {
 	MedianRoundTrip   time.Duration
 	MedianSyncLatency time.Duration
 	MedianLoopDelay   time.Duration
+	MedianUsualWait   time.Duration
 	// DemotionCount counts the demotions since the start of the process.
 	DemotionCount uint64
-	// IsSaturated is set if Penalty is that of flow.Saturation.
-	IsSaturated bool
+	// Cause is empty while Penalty is 0.
+	Cause flow.SlowCause
+	// EvictsWideGroups is set if the node is too slow to lead a group that spans regions, or to hold a root replica.
+	// Moving either takes several round trips between regions, so it requires flow.PenaltyController.IsPersistent.
+	EvictsWideGroups bool
 	// HasFailedChannels is set if channels to several peers have failed since Penalty was last 0.
 	HasFailedChannels bool
 }
@@ -51,29 +74,18 @@ func (s SpeedStatus) GetMedianAnswerDelay() time.Duration {
 	return s.MedianRoundTrip + s.MedianLoopDelay
 }
 
-// minEvictionDelay is the least delay, beyond the median of its region, for which a saturated node gives up the root.
-const minEvictionDelay = 50 * time.Millisecond
-
-// EvictsWideGroups reports whether the node is too slow to lead a group that spans regions, or to hold a root replica.
-// Moving either takes several round trips between regions, and the root may itself be what saturates its node.
-func (s SpeedStatus) EvictsWideGroups() bool {
-	hasShortQueue := s.IsSaturated && s.GetAnswerDelay()-s.GetMedianAnswerDelay() < minEvictionDelay
-	return s.Penalty == flow.MaxPenalty && !hasShortQueue
-}
-
 type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
 	// hasAnyPenalty is set while this node or a peer has a penalty.
 	hasAnyPenalty atomic.Bool
 	// returnPenalty is that of flow.Return.
 	returnPenalty atomic.Uint32
-	overloadOnset flow.OverloadOnset
 
 	// The remaining fields belong to Config.Loop.
-	demotion         flow.Demotion
-	saturation       flow.Saturation
-	loopDelay        loopDelayMeter
-	nextComparisonAt time.Duration
+	pongJudge, acknowledgementJudge flow.ProgressJudge
+	controller                      flow.PenaltyController
+	loopDelay                       loopDelayMeter
+	nextMeasurementAt               time.Duration
 	// syncCount and syncSeconds are the totals of Config.SyncLatency at the last comparison.
 	syncCount   uint64
 	syncSeconds float64
@@ -96,8 +108,15 @@ func (e *Endpoint) SetReturnPenalty(penalty flow.Penalty) {
 // GetReturnPenalty returns the last value of SetReturnPenalty, or 0.
 func (e *Endpoint) GetReturnPenalty() flow.Penalty { return flow.Penalty(e.speed.returnPenalty.Load()) }
 
-// GetOverloadOnset returns the onset during which the result of GetSpeedStatus may be from before an overload.
-func (e *Endpoint) GetOverloadOnset() *flow.OverloadOnset { return &e.speed.overloadOnset }
+// GetAcknowledgementProgress returns the record for the waits until node acknowledges log entries.
+func (e *Endpoint) GetAcknowledgementProgress(node directory.NodeID) *flow.PeerProgress {
+	return &e.getPeer(node).speed.acknowledgements
+}
+
+// HasSlowLink reports whether node is slow to acknowledge the entries of this node, but not those of most others.
+func (e *Endpoint) HasSlowLink(node directory.NodeID) bool {
+	return e.getPeer(node).speed.hasSlowLink.Load()
+}
 
 // GetPeerReport returns the last report of node, or the zero value.
 func (e *Endpoint) GetPeerReport(node directory.NodeID) flow.NodeReport {
@@ -108,6 +127,14 @@ func (e *Endpoint) GetPeerReport(node directory.NodeID) flow.NodeReport {
 	known.speed.mutex.Lock()
 	defer known.speed.mutex.Unlock()
 	return known.speed.report
+}
+
+// GetMinRoundTrip returns the shortest of the last round trips to node, or 0.
+func (e *Endpoint) GetMinRoundTrip(node directory.NodeID) time.Duration {
+	speed := &e.getPeer(node).speed
+	speed.mutex.Lock()
+	defer speed.mutex.Unlock()
+	return speed.roundTrips.GetMinimum()
 }
 
 // GetLateReadAge returns the age at which a read that waits for leader goes to a second replica.
@@ -132,42 +159,59 @@ func (e *Endpoint) IsAvoided(node directory.NodeID, key uint64) bool {
 	return true
 }
 
-// appendPing ends with the fields that a pong repeats. Earlier releases accept further fields only there.
-func (s *peerSpeed) appendPing(ping []byte, cpuShortage, now time.Duration) []byte {
+// appendPing runs on Config.Loop. The fields after the round trip are those that a pong repeats. Earlier releases accept
+// further fields only there.
+func (s *peerSpeed) appendPing(ping []byte, own flow.NodeReport, now time.Duration) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.unansweredSince = cmp.Or(s.unansweredSince, now)
 	ping = codec.AppendInt(ping, int64(s.roundTrips.GetUpperQuartile(now)))
 	ping = codec.AppendInt(ping, int64(now))
-	return codec.AppendInt(ping, int64(cpuShortage))
-}
-
-// readRepeatedFields returns a cpuShortage of 0 for the ping of an earlier release.
-func readRepeatedFields(reader *codec.Reader) (sentAt, cpuShortage time.Duration) {
-	sentAt = time.Duration(reader.ReadInt())
-	if reader.HasMore() {
-		cpuShortage = time.Duration(reader.ReadInt())
+	ping = codec.AppendInt(ping, int64(own.CPUShortage))
+	ping = codec.AppendUint(ping, uint64(own.UsualWait.Microseconds()))
+	for _, lateness := range [...]flow.Lateness{own.Lateness, s.pongs.GetLateness(now), s.acknowledgements.GetLateness(now)} {
+		ping = codec.AppendInt(ping, int64(lateness*latenessScale))
 	}
-	return sentAt, cpuShortage
+	return ping
 }
 
-func (s *peerSpeed) recordPing(observedRoundTrip, cpuShortage, now time.Duration) {
+// latenessScale is the encoded value of a flow.Lateness of 1.
+const latenessScale = 1000
+
+// readRepeatedFields leaves the fields unknown that an earlier release does not send.
+func readRepeatedFields(reader *codec.Reader) pingFields {
+	fields := pingFields{pongLateness: flow.UnknownLateness, acknowledgementLateness: flow.UnknownLateness}
+	fields.sentAt = time.Duration(reader.ReadInt())
+	if reader.HasMore() {
+		fields.cpuShortage = time.Duration(reader.ReadInt())
+	}
+	if reader.HasMore() {
+		fields.usualWait = time.Duration(reader.ReadUint()) * time.Microsecond
+		for _, lateness := range [...]*flow.Lateness{&fields.lateness, &fields.pongLateness, &fields.acknowledgementLateness} {
+			*lateness = flow.Lateness(reader.ReadInt()) / latenessScale
+		}
+	}
+	return fields
+}
+
+func (s *peerSpeed) recordPing(fields pingFields, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observedRoundTrip = observedRoundTrip
-	s.cpuShortage = cpuShortage
-	s.observedAt = now
+	s.lastPing, s.pingedAt = fields, now
 }
 
 func (s *peerSpeed) hasPingedSince(elapsed time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.observedAt > max(elapsed, 0)
+	return s.pingedAt > max(elapsed, 0)
 }
 
 func (s *peerSpeed) recordPong(report flow.NodeReport, roundTrip, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.roundTrips.AddSample(roundTrip, now)
+	s.pongs.RecordAnswer(roundTrip)
+	s.unansweredSince = 0
 	s.report = report
 	s.reportedAt = now
 	s.penalty.Store(uint32(report.Penalty))
@@ -196,13 +240,43 @@ func readNodeReport(reader *codec.Reader, from directory.NodeID) flow.NodeReport
 	}
 }
 
+// judgePeers runs on each tick, before the pings that carry its results.
+func (e *Endpoint) judgePeers(peers []*peerState, now time.Duration) {
+	status := e.GetSpeedStatus()
+	var pongs, acknowledgements []*flow.PeerProgress
+	for _, known := range peers {
+		speed := &known.speed
+		isJudged := e.isLiveInRegion(known)
+		speed.mutex.Lock()
+		if !isJudged || now >= known.watchUntil {
+			speed.unansweredSince = 0
+		} else if speed.unansweredSince != 0 {
+			speed.pongs.RecordUnanswered(now - speed.unansweredSince)
+		}
+		isSlowForAll := e.speed.controller.IsSlow(2*speed.lastPing.lateness) || speed.report.Penalty > 0
+		speed.mutex.Unlock()
+		speed.hasSlowLink.Store(isJudged && !isSlowForAll && status.MedianUsualWait > 0 &&
+			speed.acknowledgements.IsAnsweringAfter(flow.GetMaxWait(status.MedianUsualWait, status.MedianRoundTrip), now))
+		if isJudged {
+			pongs = append(pongs, &speed.pongs)
+			acknowledgements = append(acknowledgements, &speed.acknowledgements)
+		} else {
+			speed.pongs.DiscardWaits()
+			speed.acknowledgements.DiscardWaits()
+		}
+	}
+	e.speed.pongJudge.JudgePeers(pongs, status.MedianUsualWait, status.MedianRoundTrip, now)
+	e.speed.acknowledgementJudge.JudgePeers(acknowledgements, status.MedianUsualWait, status.MedianRoundTrip, now)
+}
+
+func (e *Endpoint) isLiveInRegion(known *peerState) bool {
+	return known.id != e.config.Self && !known.isDown.Load() && e.IsRegional(known.id)
+}
+
 // updatePenalties runs on each tick.
 func (e *Endpoint) updatePenalties(peers []*peerState, now time.Duration) {
 	e.measureTickLateness(now)
-	if now >= e.speed.nextComparisonAt {
-		e.speed.nextComparisonAt = now + flow.ComparisonInterval - tickJitter
-		e.compareWithRegion(e.buildComparison(peers, now), now)
-	}
+	e.updateSpeedStatus(e.buildComparison(peers, now), now)
 	hasAnyPenalty := e.GetSpeedStatus().Penalty > 0
 	for _, known := range peers {
 		if now >= known.watchUntil {
@@ -213,22 +287,26 @@ func (e *Endpoint) updatePenalties(peers []*peerState, now time.Duration) {
 	e.speed.hasAnyPenalty.Store(hasAnyPenalty)
 }
 
+// buildComparison leaves the measurements of the node's own resources to updateSpeedStatus.
 func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (comparison flow.Comparison) {
-	var observed []time.Duration
+	var roundTrips []time.Duration
+	var pongLateness, acknowledgementLateness []flow.Lateness
 	for _, known := range peers {
-		if known.isDown.Load() || !e.IsRegional(known.id) {
+		if !e.isLiveInRegion(known) {
 			continue
 		}
 		speed := &known.speed
 		speed.mutex.Lock()
-		if speed.observedRoundTrip > 0 && now-speed.observedAt <= flow.MaxReportAge {
-			observed = append(observed, speed.observedRoundTrip)
+		report := speed.report
+		if ping := speed.lastPing; speed.pingedAt > 0 && now-speed.pingedAt <= flow.MaxReportAge {
+			if ping.roundTrip > 0 {
+				roundTrips = append(roundTrips, ping.roundTrip)
+			}
+			pongLateness = append(pongLateness, ping.pongLateness)
+			acknowledgementLateness = append(acknowledgementLateness, ping.acknowledgementLateness)
+			report.CPUShortage, report.UsualWait, report.Lateness = ping.cpuShortage, ping.usualWait, ping.lateness
 		}
 		if speed.reportedAt > 0 && now-speed.reportedAt <= flow.MaxReportAge {
-			report := speed.report
-			if now-speed.observedAt <= flow.MaxReportAge {
-				report.CPUShortage = speed.cpuShortage
-			}
 			comparison.Peers = append(comparison.Peers, report)
 		}
 		if known.hasFailedChannel.Load() {
@@ -241,12 +319,15 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 	}
 	comparison.Own = flow.NodeReport{
 		ID:          uint64(e.config.Self),
-		RoundTrip:   flow.CombineRoundTrips(observed),
-		SyncLatency: e.measureSyncLatency(),
-		LoopDelay:   e.measureLoopDelay(now),
+		RoundTrip:   flow.CombineRoundTrips(roundTrips),
+		Lateness:    max(flow.CombineLateness(pongLateness), flow.CombineLateness(acknowledgementLateness)),
+		UsualWait:   e.speed.acknowledgementJudge.GetUsualWait(),
 		CPUShortage: e.speed.loopDelay.getCPUShortage(),
 	}
-	comparison.SchedulingDelay = e.speed.loopDelay.schedulingDelay
+	// The peers do not judge a node with a stalled disk, because they see it as down.
+	if e.isStalled.Load() {
+		comparison.Own.Lateness = 1
+	}
 	return comparison
 }
 
@@ -266,37 +347,55 @@ func (e *Endpoint) measureSyncLatency() time.Duration {
 	return max(time.Duration(meanSeconds*float64(time.Second)), time.Nanosecond)
 }
 
-func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Duration) {
+func (e *Endpoint) updateSpeedStatus(comparison flow.Comparison, now time.Duration) {
 	previous := e.GetSpeedStatus()
-	status := SpeedStatus{NodeReport: comparison.Own, DemotionCount: previous.DemotionCount}
-	demotionPenalty := e.speed.demotion.UpdatePenalty(comparison, now)
-	var saturationPenalty flow.Penalty
-	// A catch-up saturates any node, and a saturation penalty would outlast it by minutes.
-	if e.GetReturnPenalty() < flow.MaxPenalty {
-		saturationPenalty = e.speed.saturation.UpdatePenalty(comparison)
+	own, controller := &comparison.Own, &e.speed.controller
+	own.SyncLatency, own.LoopDelay = previous.SyncLatency, previous.LoopDelay
+	if now >= e.speed.nextMeasurementAt {
+		e.speed.nextMeasurementAt = now + measurementInterval - tickJitter
+		own.SyncLatency, own.LoopDelay = e.measureSyncLatency(), e.measureLoopDelay(now)
 	}
-	status.Penalty = max(demotionPenalty, saturationPenalty)
-	status.IsSaturated = saturationPenalty > demotionPenalty
-	status.HasFailedChannels = demotionPenalty > 0 && (previous.HasFailedChannels || comparison.HasFailedChannels())
+	status := SpeedStatus{NodeReport: *own, DemotionCount: previous.DemotionCount}
+	// A catch-up makes any node late, and its penalty would outlast that by its backoff.
+	if e.GetReturnPenalty() > 0 {
+		own.Lateness = 0
+	}
+	status.Penalty = controller.UpdatePenalty(comparison, now)
+	status.EvictsWideGroups = controller.IsPersistent()
+	status.HasFailedChannels = status.Penalty > 0 && (previous.HasFailedChannels || comparison.HasFailedChannels())
 	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
 	status.MedianLoopDelay = comparison.GetMedianLoopDelay()
-	switch status.Penalty {
-	case previous.Penalty:
-	case flow.MaxPenalty:
+	status.MedianUsualWait = comparison.GetMedianUsualWait()
+	switch {
+	case status.Penalty == 0:
+	case status.HasFailedChannels:
+		status.Cause = flow.SlowLink
+	case controller.IsSlow(own.Lateness) && (previous.Cause == "" || own.Lateness >= previous.Lateness):
+		status.Cause = comparison.FindSlowCause()
+	default:
+		status.Cause = previous.Cause
+	}
+	if status.Penalty == flow.MaxPenalty && previous.Penalty < flow.MaxPenalty {
 		status.DemotionCount++
-		e.config.Logger.Warn("this node is slow, and hands over its leaderships and clients",
+	}
+	e.speed.status.Store(&status)
+	e.logPenalty(previous.Penalty, status)
+}
+
+func (e *Endpoint) logPenalty(previous flow.Penalty, status SpeedStatus) {
+	switch {
+	case status.Penalty > previous:
+		level := slog.LevelInfo
+		if status.Penalty == flow.MaxPenalty {
+			level = slog.LevelWarn
+		}
+		e.config.Logger.Log(context.Background(), level, "this node is slow, and hands over leaderships and clients",
+			"eighths", status.Penalty, "cause", status.Cause, "late_share", status.Lateness,
 			"round_trip", status.RoundTrip, "median_round_trip", status.MedianRoundTrip,
 			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency,
 			"loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
-			"cpu_shortage_per_second", status.CPUShortage, "peers_with_failed_channels", comparison.FailedPeerCount)
-	case 0:
+			"cpu_shortage_per_second", status.CPUShortage, "has_failed_channels", status.HasFailedChannels)
+	case status.Penalty == 0 && previous > 0:
 		e.config.Logger.Info("this node has regained its share of leaderships and clients")
-	default:
-		if status.Penalty > previous.Penalty {
-			e.config.Logger.Info("this node is saturated, and hands over a part of its leaderships and clients",
-				"eighths", status.Penalty, "loop_delay", status.LoopDelay, "median_loop_delay", status.MedianLoopDelay,
-				"cpu_shortage_per_second", status.CPUShortage)
-		}
 	}
-	e.speed.status.Store(&status)
 }

@@ -8,19 +8,35 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-func TestCatchUpCausesNoSaturationPenalty(t *testing.T) {
-	_, _, returning, _ := startPair()
-	comparison := flow.Comparison{
-		Own:   flow.NodeReport{ID: 1, LoopDelay: 100 * time.Millisecond},
-		Peers: []flow.NodeReport{{ID: 2, LoopDelay: time.Millisecond}, {ID: 3, LoopDelay: time.Millisecond}},
+// Release 0.5 sends the round trip, the time and the CPU shortage. It repeats any further fields in its pong.
+func TestPingStartsWithFieldsOfRelease05(t *testing.T) {
+	const now, shortage = time.Minute, time.Second / 4
+	earlier := codec.AppendInt(codec.AppendInt(codec.AppendInt(nil, 0), int64(now)), int64(shortage))
+	current := new(peerSpeed).appendPing(nil, flow.NodeReport{CPUShortage: shortage, UsualWait: time.Millisecond, Lateness: 0.5}, now)
+	if string(current[:len(earlier)]) != string(earlier) {
+		t.Fatalf("the ping is %x; expected the prefix %x", current, earlier)
 	}
+	expected := pingFields{sentAt: now, cpuShortage: shortage, pongLateness: flow.UnknownLateness, acknowledgementLateness: flow.UnknownLateness}
+	for _, ping := range [][]byte{earlier, current} {
+		reader := codec.NewReader(ping)
+		reader.ReadInt()
+		if fields := readRepeatedFields(reader); fields != expected || reader.Finish() != nil {
+			t.Errorf("the ping %x has %+v and the error %v; expected %+v", ping, fields, reader.Finish(), expected)
+		}
+		expected.usualWait, expected.lateness = time.Millisecond, 0.5
+	}
+}
+
+func TestCatchUpCausesNoPenalty(t *testing.T) {
+	_, _, returning, _ := startPair()
+	comparison := flow.Comparison{Own: flow.NodeReport{ID: 1, Lateness: 1}, Peers: []flow.NodeReport{{ID: 2}, {ID: 3}}}
 	for _, returnPenalty := range []flow.Penalty{flow.MaxPenalty, 0} {
 		returning.SetReturnPenalty(returnPenalty)
 		for index := range 20 {
-			returning.compareWithRegion(comparison, time.Duration(index)*time.Second)
+			returning.updateSpeedStatus(comparison, time.Duration(index)*time.Second)
 		}
-		if status := returning.GetSpeedStatus(); status.IsSaturated != (returnPenalty == 0) {
-			t.Fatalf("IsSaturated is %t with a return penalty of %d", status.IsSaturated, returnPenalty)
+		if status := returning.GetSpeedStatus(); status.Penalty != flow.MaxPenalty-returnPenalty {
+			t.Fatalf("the penalty is %d with a return penalty of %d", status.Penalty, returnPenalty)
 		}
 	}
 }
@@ -38,7 +54,8 @@ func TestCPUShortageIsShareOfLateTicks(t *testing.T) {
 
 func TestPingOfEarlierReleaseHasUnknownCPUShortage(t *testing.T) {
 	reader := codec.NewReader(codec.AppendInt(nil, int64(time.Second)))
-	sentAt, shortage := readRepeatedFields(reader)
+	fields := readRepeatedFields(reader)
+	sentAt, shortage := fields.sentAt, fields.cpuShortage
 	if err := reader.Finish(); err != nil || sentAt != time.Second || shortage != 0 {
 		t.Fatalf("sentAt is %v, the shortage %v and the error %v", sentAt, shortage, err)
 	}

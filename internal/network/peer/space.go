@@ -49,6 +49,6 @@ func (e *Endpoint) updateFullPeers(peers []*peerState) {
 }
 
 func (e *Endpoint) sendPing(target *peerState, now time.Duration) {
-	ping := codec.AppendUint(make([]byte, 0, 32), e.shortage.Load())
-	e.Send(target.id, kindPing, target.speed.appendPing(ping, e.speed.loopDelay.getCPUShortage(), now))
+	ping := codec.AppendUint(make([]byte, 0, 48), e.shortage.Load())
+	e.Send(target.id, kindPing, target.speed.appendPing(ping, e.GetSpeedStatus().NodeReport, now))
 }

@@ -28,7 +28,7 @@ func TestStatusNamesSlowNodeUntilItHasRecovered(t *testing.T) {
 		s.require(slowed.GetRunning().Gateway.IsSlowForClient(1), "the demoted node keeps its clients")
 		s.require(!followers[0].GetRunning().Gateway.IsSlowForClient(1), "a healthy node sends its clients away")
 		s.ResetLinks()
-		s.waitForWarnings(followers[0], "node "+slowed.Identity.Name+" was slow, and has regained 4/8")
+		s.waitForWarnings(followers[0], "node "+slowed.Identity.Name+" was slow, and keeps 4/8")
 		s.waitForNoWarning(followers[0])
 		s.require(!slowed.GetRunning().Gateway.IsSlowForClient(1), "the recovered node sends its clients away")
 	})

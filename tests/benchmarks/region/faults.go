@@ -5,6 +5,8 @@ package main
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/muralto/cutline/internal/tools/testbed"
@@ -58,6 +60,21 @@ func (r *region) newPeriodicStop(nodeIndex int, stopDuration, period time.Durati
 	return func(ctx context.Context) error {
 		for stopAt := time.Now(); sleepUntil(ctx, stopAt); stopAt = stopAt.Add(period) {
 			if err := r.stopNodeUntil(ctx, nodeIndex, stopAt.Add(stopDuration)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// newRandomStops draws the same stops in each run. Their durations are uniform on a logarithmic scale.
+func (r *region) newRandomStops(nodeIndex int, meanInterval time.Duration) fault {
+	const minDuration, durationRange = 20 * time.Millisecond, 10
+	return func(ctx context.Context) error {
+		random := rand.New(rand.NewPCG(1, uint64(nodeIndex)))
+		for sleepUntil(ctx, time.Now().Add(time.Duration(random.ExpFloat64()*float64(meanInterval)))) {
+			duration := time.Duration(float64(minDuration) * math.Pow(durationRange, random.Float64()))
+			if err := r.stopNodeUntil(ctx, nodeIndex, time.Now().Add(duration)); err != nil {
 				return err
 			}
 		}

@@ -57,6 +57,15 @@ var scenarios = []scenario{
 		listFaults: func(r *region, _ float64) []fault { return []fault{r.stallNodes} },
 	},
 	{
+		name: "noise", description: "each node stops for 20 to 200 ms at random, once in VALUE on average", parameter: parameter{" ms", 3000, 600_000},
+		listFaults: func(r *region, value float64) (faults []fault) {
+			for nodeIndex := range r.nodes {
+				faults = append(faults, r.newRandomStops(nodeIndex, convertMilliseconds(value)))
+			}
+			return faults
+		},
+	},
+	{
 		name: "pauses", description: "a node stops for VALUE of every 200 ms", parameter: parameter{" ms", 50, 200},
 		listFaults: func(r *region, value float64) []fault {
 			return []fault{r.newPeriodicStop(r.victims[0], convertMilliseconds(value), pausePeriod)}
