@@ -107,8 +107,10 @@ func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.
 	if c.scope != scopeOrigin && g.config.Endpoint.IsRegional(c.origin.address.Node) {
 		return 0
 	}
+	// No election replaces a live leader to which only a channel has failed.
+	allowsSlowRelay := c.failureCount >= minSlowRelayFailures || g.config.Endpoint.IsLive(leader)
 	return g.findFastVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
-		return node != g.self && g.hasWorkingLink(node) && (c.failureCount >= minSlowRelayFailures || !g.isAvoided(node, c.route.cellID))
+		return node != g.self && g.hasWorkingLink(node) && (allowsSlowRelay || !g.isAvoided(node, c.route.cellID))
 	})
 }
 
