@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -16,6 +17,9 @@ const (
 	maxBacklogMessageBytes   = 256 << 10
 	maxBacklogMessageEntries = 256
 )
+
+// maxRegionWait bounds the time for which a commit waits for one follower because the whole region is slow.
+const maxRegionWait = 500 * time.Millisecond
 
 // replication sends the appends of a leader, and withholds those for which the link to a follower has no credit.
 //
@@ -149,7 +153,9 @@ func (r *replication) isRequired(follower directory.ReplicaID) bool {
 	if !membership.IsVoter(follower) {
 		return false
 	}
-	now, maxWait := g.loop.getNow(), g.loop.links.getLink(g.loop, follower.GetNode()).getUsualDelay()
+	// If all followers are slow, the bandwidth of a leader commits more entries when it goes to one follower first.
+	regionWait := min(2*g.host.config.Endpoint.GetSpeedStatus().MedianUsualWait, maxRegionWait)
+	now, maxWait := g.loop.getNow(), max(regionWait, g.loop.links.getLink(g.loop, follower.GetNode()).getUsualDelay())
 	var current []directory.ReplicaID
 	if g.loop.getSyncWait(now) <= maxWait {
 		current = append(current, g.replicaID)
