@@ -139,9 +139,10 @@ func sendHeartbeats(ctx context.Context, held holder, ttl time.Duration, send fu
 		case remaining <= margin || isTransient(cause):
 			return newUnavailableError("the cluster has confirmed nothing for %v, so the lease with a TTL of %v may soon expire",
 				(ttl - remaining).Round(time.Millisecond), ttl)
-		case errors.Is(cause, client.ErrPermissionDenied) || errors.Is(cause, client.ErrUnauthenticated):
+		case cutlinev1.FindError(cause) != nil:
 			return cause
 		case cause != nil:
+			// The key of the lock has another holder.
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "%v", cause)
 		}
 		if err := send(uint64(remaining.Milliseconds())); err != nil {
