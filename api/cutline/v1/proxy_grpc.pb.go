@@ -33,8 +33,8 @@ const (
 // The first response arrives once the lease or the lock is held. Further ones repeat it with a new
 // remaining_ms, at least three times in each TTL. The stream never ends with the status OK:
 //
-//   - If the caller cancels it or disconnects, the proxy revokes the lease. To wait for that
-//     release, call Leases.RevokeLease first, and cancel the stream afterwards.
+//   - If the caller cancels it, disconnects, or answers no ping for 30 s, the proxy revokes the
+//     lease. To wait for that release, call Leases.RevokeLease before the cancellation.
 //   - If renewals fail, or the proxy stops, it ends with ERROR_CODE_UNAVAILABLE before the lease can
 //     expire. The proxy then leaves the lease to expire, so the holder has time to stop.
 //   - If another client has revoked the lease, or has deleted or overwritten the key of the lock,
@@ -106,8 +106,8 @@ type Proxy_HoldLockClient = grpc.ServerStreamingClient[HoldLockResponse]
 // The first response arrives once the lease or the lock is held. Further ones repeat it with a new
 // remaining_ms, at least three times in each TTL. The stream never ends with the status OK:
 //
-//   - If the caller cancels it or disconnects, the proxy revokes the lease. To wait for that
-//     release, call Leases.RevokeLease first, and cancel the stream afterwards.
+//   - If the caller cancels it, disconnects, or answers no ping for 30 s, the proxy revokes the
+//     lease. To wait for that release, call Leases.RevokeLease before the cancellation.
 //   - If renewals fail, or the proxy stops, it ends with ERROR_CODE_UNAVAILABLE before the lease can
 //     expire. The proxy then leaves the lease to expire, so the holder has time to stop.
 //   - If another client has revoked the lease, or has deleted or overwritten the key of the lock,
