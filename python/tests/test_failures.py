@@ -86,7 +86,7 @@ class AsyncioFailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(later.after_revision, 7)
 
     async def test_write_is_unknown_until_its_cell_answers(self) -> None:
-        unavailable = api.Error(code="ERROR_CODE_UNAVAILABLE", retry_after_ms=60_000)
+        unavailable = api.Error(code="ERROR_CODE_UNAVAILABLE", retry_after_ms=60_000, revision=7)
         denied = api.Error(code="ERROR_CODE_PERMISSION_DENIED")
         evaluated = api.Error(code="ERROR_CODE_CONDITION_FAILED", revision=7)
         cases: list[tuple[list[Step], type[Exception]]] = [

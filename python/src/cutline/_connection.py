@@ -149,7 +149,7 @@ class Connection:
                     await backoff.wait_for_retry(failure)
         except CutlineError as error:
             # Only the cell knows the result of an earlier attempt, and only its errors have a revision.
-            if is_uncertain and error.detail.revision == 0:
+            if is_uncertain and (error.detail.revision == 0 or isinstance(error, RefusedError | InternalError)):
                 raise OutcomeUnknownError(f"the write may have taken effect: {error}", error.detail) from None
             self.observe_revision(error.detail.revision)
             raise

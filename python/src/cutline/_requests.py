@@ -47,6 +47,12 @@ def convert_duration(name: str, seconds: float | None) -> int:
     return math.ceil(seconds * 1000)
 
 
+def _convert_operator(operator: Operator) -> txn_pb2.Comparison:
+    if operator not in _COMPARISONS:
+        raise ValueError(f"operator is {operator!r}; it must be one of {list(_COMPARISONS)}")
+    return _COMPARISONS[operator]
+
+
 def build_range(prefix: Text, start: Text = b"", end: Text = b"") -> api.KeyRange:
     return api.KeyRange(prefix=encode_text(prefix), start=encode_text(start), end=encode_text(end))
 
@@ -60,12 +66,12 @@ def build_snapshot(cut: int | None, as_of: int | None, pin: str | None) -> api.S
 
 def compare_revision(key: Text, operator: Operator, revision: int) -> txn_pb2.TxnCondition:
     """Return a condition on the revision of key, which is 0 if key is absent."""
-    return txn_pb2.TxnCondition(key=encode_text(key), comparison=_COMPARISONS[operator], revision=revision)
+    return txn_pb2.TxnCondition(key=encode_text(key), comparison=_convert_operator(operator), revision=revision)
 
 
 def compare_value(key: Text, operator: Operator, value: Text) -> txn_pb2.TxnCondition:
     """Return a condition that compares the bytes of the value of key. It is false if key is absent."""
-    return txn_pb2.TxnCondition(key=encode_text(key), comparison=_COMPARISONS[operator], value=encode_text(value))
+    return txn_pb2.TxnCondition(key=encode_text(key), comparison=_convert_operator(operator), value=encode_text(value))
 
 
 def require_absent(key: Text) -> txn_pb2.TxnCondition:
