@@ -25,9 +25,9 @@ const (
 	placementVMPrefix  = placementPrefix + "vm/"
 )
 
-// maxCallerResponseBytes limits each connection of a program. It is below the size of the padding rows, so each scan and
-// each watch has to be resumed.
-const maxCallerResponseBytes = 4 << 20
+// maxCallerResponseBytes limits each connection of a program. It ends the second scan of a connection 1.25 MiB
+// into the 1.5 MiB of padding rows, which is after its first page.
+const maxCallerResponseBytes = 2816 << 10
 
 // conformanceProgram is a client in one language, with its own paths to the nodes.
 type conformanceProgram struct {

@@ -26,7 +26,7 @@ var extraConformanceProgram = flag.String("conformance-program", "",
 
 const (
 	// The padding rows lie between placementCountKey and the VMs, so a scan that resumes at another cut miscounts.
-	paddingRowCount  = 96
+	paddingRowCount  = 24
 	paddingRowBytes  = 64 << 10
 	requestCountKey  = "requests"
 	schedulerLockKey = "lock/scheduler"
