@@ -27,7 +27,7 @@ func (n *Node) describeSlowness() string {
 		state = fmt.Sprintf("was slow, and keeps %d/%d of its leaderships and clients",
 			flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
 	}
-	return fmt.Sprintf("%s; the likely cause is its %s: round trips take %v (region: %v), and fsyncs %v (region: %v)", state, status.Cause,
+	return fmt.Sprintf("%s; the likely cause is %s: round trips take %v (region: %v), and fsyncs %v (region: %v)", state, n.findSlowCause(status),
 		status.RoundTrip.Round(precision), status.MedianRoundTrip.Round(precision),
 		status.SyncLatency.Round(precision), status.MedianSyncLatency.Round(precision))
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"github.com/muralto/cutline/internal/control/health"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
 )
 
@@ -18,18 +20,18 @@ const (
 func (n *Node) listRegionalPeers() (peers []*directory.Node) {
 	nodes := n.GetDirectory().Nodes
 	for index := range nodes {
-		if peer := &nodes[index]; !peer.Retired && peer.ID != n.endpoint.GetNodeID() && n.endpoint.IsRegional(peer.ID) {
-			peers = append(peers, peer)
+		if other := &nodes[index]; !other.Retired && other.ID != n.endpoint.GetNodeID() && n.endpoint.IsRegional(other.ID) {
+			peers = append(peers, other)
 		}
 	}
 	return peers
 }
 
-func (n *Node) getPacketLoss(peer directory.NodeID) transport.PacketLoss {
+func (n *Node) getPacketLoss(node directory.NodeID) transport.PacketLoss {
 	if n.config.GetPacketLoss == nil {
 		return transport.PacketLoss{}
 	}
-	return n.config.GetPacketLoss(peer)
+	return n.config.GetPacketLoss(node)
 }
 
 // getLossRatio returns 0 unless the link with loss is lossy.
@@ -42,8 +44,8 @@ func getLossRatio(loss transport.PacketLoss) float64 {
 
 func (n *Node) describePacketLoss() string {
 	var losses []transport.PacketLoss
-	for _, peer := range n.listRegionalPeers() {
-		losses = append(losses, n.getPacketLoss(peer.ID))
+	for _, other := range n.listRegionalPeers() {
+		losses = append(losses, n.getPacketLoss(other.ID))
 	}
 	return describeLossyLinks(losses)
 }
@@ -68,16 +70,30 @@ func describeLossyLinks(losses []transport.PacketLoss) string {
 		100*ratioSum/float64(lossyCount), lossyCount, usedCount)
 }
 
-// buildSpeedReport takes the other fields of report.
-func (n *Node) buildSpeedReport(report health.Report) health.Speed {
-	now, statistics := n.config.Clock.GetElapsed(), n.Gateway.GetStatistics()
-	speed := health.Speed{ReadP99: statistics.Reads.GetP99(now), WriteP99: statistics.Writes.GetP99(now)}
-	if report.HasWarning(health.KindPacketLoss) {
-		speed.SlowCause = health.CausePacketLoss
+// findSlowCause returns "" unless the node has a penalty or loses packets. Packet loss alone may earn no penalty.
+func (n *Node) findSlowCause(status peer.SpeedStatus) health.SlowCause {
+	switch {
+	case status.Cause == flow.SlowCPU:
+		return health.CauseCPU
+	case status.Cause == flow.SlowDisk:
+		return health.CauseDisk
+	case n.describePacketLoss() != "":
+		return health.CausePacketLoss
+	case status.HasFailedChannels:
+		return health.CauseFailedConnections
+	case status.Penalty > 0:
+		return health.CauseLinkDelay
+	default:
+		return ""
 	}
-	for _, peer := range n.listRegionalPeers() {
-		if ratio := getLossRatio(n.getPacketLoss(peer.ID)); ratio > 0 {
-			speed.SlowLinks = append(speed.SlowLinks, health.SlowLink{Peer: peer.Name, RoundTrip: n.endpoint.GetRoundTrip(peer.ID), LossRatio: ratio})
+}
+
+func (n *Node) buildSpeedReport() health.Speed {
+	now, statistics := n.config.Clock.GetElapsed(), n.Gateway.GetStatistics()
+	speed := health.Speed{ReadP99: statistics.Reads.GetP99(now), WriteP99: statistics.Writes.GetP99(now), SlowCause: n.findSlowCause(n.GetSpeedStatus())}
+	for _, other := range n.listRegionalPeers() {
+		if ratio := getLossRatio(n.getPacketLoss(other.ID)); ratio > 0 || n.endpoint.HasSlowLink(other.ID) {
+			speed.SlowLinks = append(speed.SlowLinks, health.SlowLink{Peer: other.Name, RoundTrip: n.endpoint.GetRoundTrip(other.ID), LossRatio: ratio})
 		}
 	}
 	return speed

@@ -53,7 +53,7 @@ func (n *Node) BuildHealthReport() (report health.Report) {
 			report.Warnings = append(report.Warnings, health.NodeWarning{Kind: check.kind, Message: message})
 		}
 	}
-	report.Speed = n.buildSpeedReport(report)
+	report.Speed = n.buildSpeedReport()
 	_, downNodes := n.Host.InspectVoters()
 	for _, id := range downNodes {
 		if down := n.GetDirectory().GetNode(id); down != nil && !down.Retired {

@@ -132,6 +132,12 @@ var scenarios = []scenario{
 		},
 	},
 	{
+		name: "link-delay", description: "packets between two voters take VALUE longer", parameter: parameter{" ms", 50, 10_000},
+		listFaults: func(r *region, value float64) []fault {
+			return []fault{r.newLinkImpairment(r.victims[0], r.victims[1], testbed.Impairment{Delay: convertMilliseconds(value)})}
+		},
+	},
+	{
 		name: "node-loss", description: "a node loses VALUE of the packets that it sends and receives", parameter: newPercentage(5),
 		listFaults: func(r *region, value float64) []fault {
 			return []fault{r.newNodeImpairment(r.victims[0], testbed.Impairment{LossShare: value / 100})}
