@@ -63,7 +63,7 @@ func (r *deliveryRecorder) formatSummary(duration time.Duration) string {
 }
 
 // generatorStartDelay lets "cutline bench" connect before its warm-up.
-const generatorStartDelay = 700 * time.Millisecond
+const generatorStartDelay = 3 * time.Second
 
 // getConsumerCPUCount returns the share of this process in the CPUs that the nodes leave.
 func (e *environment) getConsumerCPUCount() int {

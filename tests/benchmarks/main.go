@@ -89,6 +89,7 @@ var scenarios = map[string]scenario{
 	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
 	"watch":        measureWatches,
+	"replay":       measureReplay,
 	"watch-burst":  measureWatchBurst,
 	"cuts":         measureCuts,
 	"cut-readers":  measureCutReaders,
@@ -118,7 +119,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk, put-overload and watch-burst")
 	flag.Float64Var(&s.loadFactor, "load-factor", 0, "the load as a multiple of the capacity; 0 selects 2 for overload, and otherwise 4")
 	flag.StringVar(&s.filter, "filter", "",
-		"a regular expression that selects jobs of background, phases of proxy, or lines of operations by their SHAPE/MODE/OPERATION")
+		"a regular expression that selects jobs of background, phases of proxy, feeds of replay, or lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
 	flag.Parse()

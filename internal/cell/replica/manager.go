@@ -79,12 +79,12 @@ type Config struct {
 
 // Manager holds all cell replicas of a node.
 type Manager struct {
-	config     Config
-	memory     *arena.Arena
-	readAhead  history.ChangeReadAhead
-	indexCache history.IndexCache
-	retention  atomic.Pointer[cut.Retention]
-	keyGroups  atomic.Pointer[keyspace.KeyGroups]
+	config       Config
+	memory       *arena.Arena
+	replayBuffer history.ReplayBuffer
+	indexCache   history.IndexCache
+	retention    atomic.Pointer[cut.Retention]
+	keyGroups    atomic.Pointer[keyspace.KeyGroups]
 	// positionListener is nil unless the node is idle.
 	positionListener atomic.Pointer[func()]
 	// pageCost is the total cost of the page reads that are queued or running.

@@ -17,6 +17,10 @@ const (
 	// The cached indexes of history files take at most 1/indexCacheBudgetDivisor of the budget, or minIndexCacheBytes.
 	indexCacheBudgetDivisor = 16
 	minIndexCacheBytes      = 64 << 20
+	// The sorted changes of replays take at most 1/replayBudgetDivisor of the budget, within these bounds.
+	replayBudgetDivisor  = 16
+	minReplayBufferBytes = 32 << 20
+	maxReplayBufferBytes = 1 << 30
 	// The free pages of the arena that stay resident take at most 1/idlePageDivisor of the free memory.
 	idlePageDivisor = 4
 )
@@ -30,6 +34,8 @@ type memoryAccount struct {
 // ResizeCaches applies the present limits of Config.Accounts to the memory that no account counts.
 func (m *Manager) ResizeCaches() {
 	m.indexCache.SetLimit(max(minIndexCacheBytes, m.config.Accounts.GetBudgetBytes()/indexCacheBudgetDivisor))
+	replayBytes := min(max(minReplayBufferBytes, m.config.Accounts.GetBudgetBytes()/replayBudgetDivisor), maxReplayBufferBytes)
+	m.replayBuffer.Resize(replayBytes, m.config.Clock.GetElapsed())
 	m.memory.LimitIdleBytes(m.config.Accounts.Total.GetFreeBytes() / idlePageDivisor)
 }
 

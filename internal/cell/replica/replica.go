@@ -160,7 +160,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	versions, restored, saved, err := openHistoryWithParts(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
-		ReadAhead:           &m.readAhead,
+		ReplayBuffer:        &m.replayBuffer,
 		IndexCache:          &m.indexCache,
 		SkipsCompression:    m.config.UsesTLS,
 		GetDiskPressure:     m.config.GetDiskPressure,

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"weak"
 
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -184,15 +185,18 @@ func (v *View) readExportedChanges(files *layout, query ChangeQuery, position in
 	if !isComplete || query.After < span.Floor {
 		return ChangePage{}, newChangesExpiredError(query.After, query.Range)
 	}
-	page := ChangePage{Position: min(position, span.revision)}
-	selected := selection{keys: query.Range, position: page.Position}
-	err := mergeSources(v.listSources(files, found, span.revision), selected, func(version *entry) (bool, error) {
-		if version.revision > query.After {
-			page.Entries = appendChangeEntry(page.Entries, version.key, version.body)
-		}
-		return true, nil
+	position = min(position, span.revision)
+	origin := runOrigin{absorber: weak.Make(v.history), mergeRevision: span.revision}
+	page, err := v.history.config.ReplayBuffer.readPage(origin, &query, func(query *ChangeQuery) (changeRun, error) {
+		collector := newRunCollector(query, position, position, 0)
+		selected := selection{keys: query.Range, position: position}
+		err := mergeSources(v.listSources(files, found, span.revision), selected, func(version *entry) (bool, error) {
+			return collector.addVersion(version), nil
+		})
+		return collector.finishRun(), err
 	})
-	page.sortEntries(&query)
+	// A later view may have collected the run.
+	page.EndAt(position)
 	return page, err
 }
 

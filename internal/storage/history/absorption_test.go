@@ -145,7 +145,9 @@ func (s *mergeScenario) checkChanges(view *View, keys keyspace.Range, position i
 func TestMergedHistoryMatchesModel(t *testing.T) {
 	for seed := range uint64(50) {
 		s := &mergeScenario{random: rand.New(rand.NewPCG(seed, 0)), fileSystem: memoryfs.New()}
-		s.harness = newHarness(t, s.fileSystem, Config{MinBaseIntervalBytes: 200 << (seed % 8), BlockBytes: 128})
+		config := Config{MinBaseIntervalBytes: 200 << (seed % 8), BlockBytes: 128}
+		config.ReplayBuffer = []*ReplayBuffer{nil, newReplayBuffer(4 << 10), newReplayBuffer(1 << 20)}[seed%3]
+		s.harness = newHarness(t, s.fileSystem, config)
 		if seed >= 40 {
 			s.config.GetDiskPressure = func() float64 { return 1 }
 			s.reopenHistory(s.fileSystem)

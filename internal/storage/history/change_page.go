@@ -199,24 +199,43 @@ func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes, 
 		}
 		return cmp.Or(bytes.Compare(a.getKey(), b.getKey()), cmp.Compare(b.index, a.index))
 	})
-	revisionStart := len(p.Entries)
+	limit := pageLimit{maxBytes: maxBytes, partBytes: partBytes}
 	for index, current := range references {
-		switch {
-		case index == 0:
-		case current.revision != references[index-1].revision:
-			if len(p.Entries) >= maxBytes {
-				p.endBefore(current.revision, nil)
-				return
-			}
-			revisionStart = len(p.Entries)
-		case bytes.Equal(current.getKey(), references[index-1].getKey()):
+		key := current.getKey()
+		if index > 0 && current.revision == references[index-1].revision && bytes.Equal(key, references[index-1].getKey()) {
 			continue
-		case len(p.Entries)-revisionStart >= partBytes:
-			p.endBefore(current.revision, current.getKey())
+		}
+		if !limit.admitVersion(p, key, current.revision) {
 			return
 		}
 		p.Entries = append(p.Entries, current.encoded...)
 	}
+}
+
+// pageLimit ends a page with the first revision at which it has maxBytes, or within a revision that exceeds partBytes.
+type pageLimit struct {
+	maxBytes, partBytes int
+	// lastRevision is that of the last admitted version, or 0. Its versions start at revisionOffset of the page.
+	lastRevision   int64
+	revisionOffset int
+}
+
+// admitVersion reports whether the version of key at revision may be appended to page. Otherwise it ends page before
+// that version. It admits the first version, and requires the order of a page.
+func (l *pageLimit) admitVersion(page *ChangePage, key []byte, revision int64) bool {
+	switch {
+	case revision == l.lastRevision && len(page.Entries)-l.revisionOffset >= l.partBytes:
+		page.endBefore(revision, key)
+		return false
+	case revision == l.lastRevision:
+		return true
+	case l.lastRevision != 0 && len(page.Entries) >= l.maxBytes:
+		page.endBefore(revision, nil)
+		return false
+	}
+	l.lastRevision = revision
+	l.revisionOffset = len(page.Entries)
+	return true
 }
 
 // endBefore records that p ends before the version of key at revision, or before all of revision if key is nil.

@@ -102,7 +102,7 @@ func TestChangesMatchModel(t *testing.T) {
 	recentPageCount, expiredCount := 0, 0
 	for seed := range uint64(30) {
 		s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: memoryfs.New()}
-		s.harness = newHarness(t, s.memory, Config{BlockBytes: 256, MinBaseIntervalBytes: 16 << 10, ReadAhead: new(ChangeReadAhead)})
+		s.harness = newHarness(t, s.memory, Config{BlockBytes: 256, MinBaseIntervalBytes: 16 << 10, ReplayBuffer: newReplayBuffer(1 << (10 + seed%16))})
 		for range 60 {
 			s.writeBatch()
 			switch s.random.IntN(12) {
@@ -129,7 +129,7 @@ func TestChangesMatchModel(t *testing.T) {
 
 func TestPagesEndWithinLargeRevisions(t *testing.T) {
 	const keyCount, valueBytes = 100, 128 << 10
-	h := newHarness(t, memoryfs.New(), Config{ReadAhead: new(ChangeReadAhead)})
+	h := newHarness(t, memoryfs.New(), Config{ReplayBuffer: newReplayBuffer(1 << 30)})
 	random := rand.New(rand.NewPCG(1, 0))
 	// The deletes of the second revision are large only with their previous records.
 	for _, value := range []string{strings.Repeat("v", valueBytes), ""} {

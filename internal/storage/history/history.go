@@ -46,8 +46,8 @@ type Config struct {
 	Store *checkpoint.Store
 	// Memory holds the unflushed versions. nil selects an arena of its own.
 	Memory *arena.Arena
-	// ReadAhead, if set, is shared by the histories of a node.
-	ReadAhead *ChangeReadAhead
+	// ReplayBuffer, if set, is shared by the histories of a node.
+	ReplayBuffer *ReplayBuffer
 	// IndexCache, if set, is shared likewise.
 	IndexCache *IndexCache
 	// Range holds the keys of the cell. Records outside it are never read or merged.
