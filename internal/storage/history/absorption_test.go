@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -137,9 +138,28 @@ func (s *mergeScenario) checkChanges(view *View, keys keyspace.Range, position i
 		if !slices.Equal(actual, expected) || page.Position == query.After && len(actual) == 0 {
 			s.Fatalf("the page from %d through %d has %q, expected %q", query.After, page.Position, actual, expected)
 		}
+		if query.After == position {
+			s.checkPreviousRecords(view, query)
+		}
 		query.After = max(page.Position, query.After+1)
 	}
 	return nil
+}
+
+// checkPreviousRecords compares the replaced records of the first page of query with the model.
+func (s *mergeScenario) checkPreviousRecords(view *View, query ChangeQuery) {
+	query.WithPrevious = true
+	page, err := view.ReadChanges(query, s.revision)
+	if errors.Is(err, ErrExpired) && query.After < s.floor {
+		return
+	}
+	requireSuccess(s, err)
+	requireSuccess(s, page.VisitVersions(true, func(version, previous *record.Record) {
+		expected := omitTombstone(s.versions.findVersion(string(version.Key), version.Revision-1))
+		if formatChange(version, previous) != formatChange(version, expected) {
+			s.Fatalf("a page after %d has %s; expected %s", query.After, formatChange(version, previous), formatChange(version, expected))
+		}
+	}))
 }
 
 func TestMergedHistoryMatchesModel(t *testing.T) {
