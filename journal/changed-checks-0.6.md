@@ -88,3 +88,14 @@ These are tests of their own, so the seeds of `TestRandomFaults` keep their work
 
 - A finalization waits until a destroyed node is decommissioned.
 - With two regions, a root whose majority has restarted refused changes of quotas while a destroyed or decommissioned node was silent. The tests have three regions, where no seed has shown that.
+
+## Replays
+
+No independent review has read these changes.
+
+| Check | Change |
+| --- | --- |
+| `TestKnownBugFeedOverMinuteBehindStaysBehindOnBusyNode` | The bug is fixed. With the same workload, `TestFeedOverMinuteBehindCatchesUpOnBusyNode` requires 3 s of history per second. |
+| `history.TestChangeReadAheadBoundsItsRuns` | Deleted with its mechanism. The tests of `ReplayBuffer` check the bytes after each round of pages, and the number of runs. |
+| `history.TestChangesMatchModel`, `TestPagesEndWithinLargeRevisions`, `TestMergedHistoryMatchesModel` and the tests of late versions | They use a `ReplayBuffer`, of various sizes or none, instead of the read-ahead. Seeds and assertions are unchanged. |
+| The benchmarks `feed` and `watch` | Their generator has 3 s to connect instead of 0.7 s, which two cores missed. |

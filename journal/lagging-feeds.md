@@ -1,5 +1,7 @@
 # Lagging feeds
 
+[Replays](feed-replay.md) have since replaced the read-ahead and the limits of the pace that this entry describes.
+
 ## Problem
 
 A watcher that left its tail read its own pages. Once it was 5 s behind they were background work, and beside requests they shrank to 16 KiB, each of which takes

@@ -60,6 +60,8 @@ const (
 	FlushExecutor = "flush"
 	MergeExecutor = "merge"
 	ReadExecutor  = "read"
+	// FeedExecutor reads the changes that bypass the throttle.
+	FeedExecutor = "changes"
 	// FloorExecutor has the normal priority.
 	FloorExecutor = "floor"
 )
@@ -289,7 +291,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
 		HasDiskSpace: n.hasDiskSpace, Accounts: n.Memory, UsesTLS: config.UsesTLS, TxnCleanup: n.newTxnCleanup(),
-		GetDiskPressure: n.getDiskPressure, HasSpace: n.hasSpace,
+		GetDiskPressure: n.getDiskPressure, HasSpace: n.hasSpace, FeedWorkers: executors.NewExecutor(FeedExecutor, workerCount+1),
 	})
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())

@@ -184,6 +184,16 @@ func (c *Client) newCutRead(request *cutlinev1.GetCutRequest) func(*call) {
 func (c *Client) ListCuts(
 	from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error),
 ) {
+	c.listCuts(from, ranges, timeout, c.callListCuts, done)
+}
+
+// listCall lists cuts on a root replica.
+type listCall func(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
+
+// listCuts uses callRoot for the cuts that this node has not cached.
+func (c *Client) listCuts(
+	from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, callRoot listCall, done func([]*cutlinev1.Cut, error),
+) {
 	if invalid := validateRanges(ranges); invalid != nil {
 		done(nil, invalid)
 		return
@@ -199,7 +209,7 @@ func (c *Client) ListCuts(
 		return
 	}
 	if !c.usesTree() {
-		c.callListCuts(from, ranges, timeout, done)
+		callRoot(from, ranges, timeout, done)
 		return
 	}
 	finish := admitCutRead(c, done)
@@ -209,7 +219,7 @@ func (c *Client) ListCuts(
 	deadline := c.config.Clock.GetElapsed() + timeout
 	c.waitForWindow(cut.Query{MinNumber: from}, timeout, func(window *cachedBatch) {
 		if window == nil || from < window.cuts[0].Number {
-			c.callListCuts(from, ranges, deadline-c.config.Clock.GetElapsed(), finish)
+			callRoot(from, ranges, deadline-c.config.Clock.GetElapsed(), finish)
 		} else {
 			c.sendCutList(window.cuts[from-window.cuts[0].Number:], ranges, deadline, finish)
 		}

@@ -247,7 +247,7 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	})
 }
 
-func (m *machine) serveListCuts(incoming *request, argument []byte) {
+func (m *machine) serveListCuts(incoming *request, argument []byte, isPacked bool) {
 	message := new(cutlinev1.WatchCutsRequest)
 	if err := message.UnmarshalVT(argument); err != nil {
 		incoming.sendError(newInvalid("decode cut list request: %v", err))
@@ -266,7 +266,11 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 			incoming.sendError(m.state.NewExpiredError(first))
 			return
 		}
-		m.respondWithCuts(incoming, first, message.Ranges)
+		if isPacked {
+			m.respondWithPackedCuts(incoming, first)
+		} else {
+			m.respondWithCuts(incoming, first, message.Ranges)
+		}
 	})
 }
 
@@ -274,30 +278,36 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 func (m *machine) respondWithCuts(incoming *request, first uint64, ranges *cutlinev1.KeyRange) {
 	var body []byte
 	cluster := m.state.Directory
-	appendCut := func(current *cut.Cut) bool {
-		if current.Number-first >= maxListCutCount {
-			// A recovery has skipped the numbers in between.
-			return false
-		}
+	addCut := func(current *cut.Cut) bool {
 		body = codec.AppendBytes(body, m.encodedCuts.encodeCut(current, ranges, cluster))
-		return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
+		return len(body) < maxListBytes
+	}
+	m.respondWithList(incoming, first, addCut, func() []byte { return body })
+}
+
+// respondWithList passes consecutive cuts from the number first to addCut, while that returns true, and then responds
+// with the result of encodeBody.
+func (m *machine) respondWithList(incoming *request, first uint64, addCut func(*cut.Cut) bool, encodeBody func() []byte) {
+	visitCut := func(current *cut.Cut) bool {
+		// The first condition fails if a recovery has skipped the numbers in between.
+		return current.Number-first < maxListCutCount && addCut(current) && current.Number+1-first < maxListCutCount
 	}
 	if recent := m.log.ListRecent(first); recent != nil {
 		m.respondOnWorker(incoming, func() []byte {
 			for _, current := range recent {
-				if !appendCut(current) {
+				if !visitCut(current) {
 					break
 				}
 			}
-			return body
+			return encodeBody()
 		})
 		return
 	}
-	m.log.Scan(cut.Query{MinNumber: first}, appendCut, func(err error) {
+	m.log.Scan(cut.Query{MinNumber: first}, visitCut, func(err error) {
 		if err != nil {
 			incoming.sendError(m.convertLogError(err))
 			return
 		}
-		m.respondOnWorker(incoming, func() []byte { return body })
+		m.respondOnWorker(incoming, encodeBody)
 	})
 }

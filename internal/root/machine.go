@@ -283,8 +283,8 @@ func (m *machine) handleRequest(incoming *request) {
 	switch callType {
 	case callGetCut:
 		m.serveGetCut(incoming, argument)
-	case callListCuts:
-		m.serveListCuts(incoming, argument)
+	case callListCuts, callListPackedCuts:
+		m.serveListCuts(incoming, argument, callType == callListPackedCuts)
 	case callFetchCuts, callFeedTree:
 		m.serveFetch(incoming, argument)
 	case callGetPin:

@@ -46,10 +46,12 @@ const (
 	// callListAuditRecords takes a ListAuditRecordsRequest, and returns its response. It needs
 	// directory.FeatureLevelAuditLog.
 	callListAuditRecords
+	// callListPackedCuts is callListCuts, but returns a cutBatch. It needs directory.FeatureLevelPackedCutLists.
+	callListPackedCuts
 )
 
 func readsCuts(callType uint64) bool {
-	return slices.Contains([]uint64{callGetCut, callListCuts, callFetchCuts, callFeedTree}, callType)
+	return slices.Contains([]uint64{callGetCut, callListCuts, callListPackedCuts, callFetchCuts, callFeedTree}, callType)
 }
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a

@@ -28,9 +28,9 @@ func getReadClass(request []byte) readClass {
 		return classNone
 	}
 	switch request[0] &^ flagNoWait {
-	case callGetCut, callListCuts, callFetchCuts:
+	case callGetCut, callListCuts, callListPackedCuts, callFetchCuts:
 		return classSmall
-	case callGetCut | flagLarge, callListCuts | flagLarge:
+	case callGetCut | flagLarge, callListCuts | flagLarge, callListPackedCuts | flagLarge:
 		return classLarge
 	case callPrepare | flagLarge:
 		return classPin
@@ -41,12 +41,15 @@ func getReadClass(request []byte) readClass {
 
 // getSizeFlag returns flagLarge if ranges overlaps more than maxSmallRangeCount cells, else 0.
 func getSizeFlag(cluster *directory.Directory, ranges *cutlinev1.KeyRange) byte {
-	if ranges == nil {
-		return 0
-	}
-	keys := apimodel.ConvertRange(ranges)
-	if index := cluster.FindCellIndex(keys.Start) + maxSmallRangeCount; index < len(cluster.Cells) && keys.EndsAfter(cluster.Cells[index].Range.Start) {
+	if ranges != nil && overlapsMoreCells(cluster, ranges, maxSmallRangeCount) {
 		return flagLarge
 	}
 	return 0
+}
+
+// overlapsMoreCells reports whether ranges overlaps more than cellCount cells.
+func overlapsMoreCells(cluster *directory.Directory, ranges *cutlinev1.KeyRange, cellCount int) bool {
+	keys := apimodel.ConvertRange(ranges)
+	index := cluster.FindCellIndex(keys.Start) + cellCount
+	return index < len(cluster.Cells) && keys.EndsAfter(cluster.Cells[index].Range.Start)
 }

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -91,6 +92,10 @@ func TestLookUpsBeforeAndAfterExpiry(t *testing.T) {
 		c.client.ListCuts(3, &cutlinev1.KeyRange{}, testTimeout, done)
 	})
 	assertEqual(t, "listed cuts", []any{len(cuts), cuts[0].Number, cuts[17].Ranges[1].Position}, []any{18, uint64(3), int64(100)})
+	packedCuts := runCall(c, codeOK, func(done func([]*cutlinev1.Cut, error)) {
+		c.client.callListPackedCuts(3, &cutlinev1.KeyRange{}, testTimeout, done)
+	})
+	assertEqual(t, "packed cuts", fmt.Sprint(packedCuts), fmt.Sprint(cuts))
 	c.createPin("kept", 3, 0, codeOK)
 	c.createPin("temporary", 4, 2000, codeOK)
 

@@ -12,8 +12,8 @@ import (
 // process has more processors than cores, and background workers run on threads to which
 // the kernel gives a lower priority (journal/scheduling.md).
 
-// niceValues is keyed by executor name. Flushes must keep up even at saturation.
-var niceValues = map[string]int{node.FlushExecutor: 5, node.MergeExecutor: 10, node.ReadExecutor: 10}
+// niceValues is keyed by executor name. Flushes and feeds must keep up even at saturation.
+var niceValues = map[string]int{node.FlushExecutor: 5, node.FeedExecutor: 5, node.MergeExecutor: 10, node.ReadExecutor: 10}
 
 // reserveProcessors adds the processors for background work, once, and returns the
 // number of cores.

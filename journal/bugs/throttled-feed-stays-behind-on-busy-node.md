@@ -1,6 +1,6 @@
 # A throttled feed stays behind on a busy node
 
-**Fixed** for a feed of its own region that is less than a minute behind: see [lagging feeds](../lagging-feeds.md).
+**Fixed** for a feed of its own region: see [lagging feeds](../lagging-feeds.md) and [replays](../feed-replay.md).
 
 **Found by** a simulation of [a watch that stayed behind on shared cores](remote-watch-above-page-window-stays-behind.md). Whether that run had this cause is unknown.
 

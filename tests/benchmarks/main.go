@@ -90,6 +90,7 @@ var scenarios = map[string]scenario{
 	"feed":         measureFeed,
 	"watch":        measureWatches,
 	"replay":       measureReplay,
+	"etcd-replay":  measureEtcdReplay,
 	"watch-burst":  measureWatchBurst,
 	"cuts":         measureCuts,
 	"cut-readers":  measureCutReaders,

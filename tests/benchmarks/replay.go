@@ -17,8 +17,9 @@ import (
 )
 
 var (
-	replayLag    = flag.Duration("lag", 70*time.Second, "how long the workload runs before the first feed of replay starts")
-	replayPrefix = flag.String("prefix", "", "the keys of the feeds of replay")
+	replayLag      = flag.Duration("lag", 70*time.Second, "how long the workload runs before the first feed of replay starts")
+	isReplayRemote = flag.Bool("replay-remote", false, "give replay the nodes of -nodes instead of three, so that feeds read from peers")
+	replayPrefix   = flag.String("prefix", "", "the keys of the feeds of replay")
 )
 
 const (
@@ -48,6 +49,8 @@ type replayProgress struct {
 	// position is the revision that the feed has reached.
 	position int64
 	duration time.Duration
+	// timeline holds the seconds of history that the feed had read after each second.
+	timeline []float64
 	// versions holds the last version of each checked key. A deleted key has 0.
 	versions map[string]int64
 }
@@ -87,6 +90,9 @@ func (e *environment) runReplay(
 		if ctx.Err() == nil {
 			err = errors.Join(readErr, progress.addChanges(changes))
 			progress.position = max(progress.position, position)
+			for len(progress.timeline) < int(time.Since(start).Seconds()) {
+				progress.timeline = append(progress.timeline, float64(progress.position-fromRevision)/1e6)
+			}
 		}
 		return err == nil && progress.position < getEnd()
 	}
@@ -124,6 +130,7 @@ func (e *environment) replayBesideLoad(ctx context.Context, spec *workload.Workl
 	if err = errors.Join(err, <-loadErr); err != nil {
 		return "", err
 	}
+	fmt.Printf("Seconds of history that %s had read after each second: %.1f\n", kind.name, progress.timeline)
 	gain := float64(progress.position-fromRevision)/float64(progress.duration.Microseconds()) - 1
 	return fmt.Sprintf("%s: lag_s=%.0f gain_s_per_s=%.2f changes_per_s=%.0f %s", kind.name, lag.Seconds(), gain,
 		float64(progress.changeCount)/progress.duration.Seconds(), load), nil
@@ -155,6 +162,9 @@ func measureReplay(ctx context.Context, e *environment) (string, error) {
 		}
 	}
 	e.retention = max(e.retention, 2**replayLag+time.Hour)
+	if *isReplayRemote {
+		e.useRegionNodeCount()
+	}
 	spec, err := e.startFeedWorkload(ctx)
 	if err != nil {
 		return "", err

@@ -28,8 +28,8 @@ type ChangeRequest struct {
 	IsKeyHistory bool
 	// CanWait lets the replica wait up to MaxChangeWait for a position above After.
 	CanWait bool
-	// OverdueBytes, if positive, exempts a read within the region from the throttle. A peer receives it as
-	// CanWait, and as a limit of MaxBytes.
+	// OverdueBytes, if positive, exempts a read within the region from the throttle, and limits MaxBytes. A peer
+	// receives it as CanWait.
 	OverdueBytes int
 	// WindowBytes is the size up to which a throttled page may grow with the round trip to another region, or 0.
 	WindowBytes int
@@ -161,8 +161,11 @@ func (c *changeRead) readPage() {
 		c.failRead(newOverloadedError("too many reads of history are waiting on the node of cell %d", r.id))
 		return
 	}
-	view := r.history.NewView()
-	r.config.ReadWorkers.Post(func() {
+	view, workers := r.history.NewView(), r.config.ReadWorkers
+	if c.CanWait || c.OverdueBytes > 0 {
+		workers = r.config.FeedWorkers
+	}
+	workers.Post(func() {
 		var page history.ChangePage
 		var err error
 		if c.IsKeyHistory {

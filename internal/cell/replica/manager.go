@@ -44,6 +44,8 @@ type Config struct {
 	Clock                                   clock.Clock
 	FlushWorkers, MergeWorkers, ReadWorkers executor.Executor
 	Logger                                  *slog.Logger
+	// FeedWorkers read the changes that are no background work; nil selects ReadWorkers.
+	FeedWorkers executor.Executor
 	// CheckGrowth runs on an event loop before puts and increments are proposed, and
 	// refuses them by returning an error. Merge workers call it too. It may be nil.
 	CheckGrowth func() *cutlinev1.Error
@@ -136,6 +138,7 @@ func NewManager(config Config) *Manager {
 	config.FlushInterval = cmp.Or(config.FlushInterval, defaultFlushInterval)
 	config.PageBytes = cmp.Or(config.PageBytes, cutlinev1.PageBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.FeedWorkers = cmp.Or(config.FeedWorkers, config.ReadWorkers)
 	config.Splits = config.Splits.addDefaults()
 	config.Accounts = cmp.Or(config.Accounts, flow.NewNodeMemory())
 	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}

@@ -20,7 +20,7 @@ const (
 	// The sorted changes of replays take at most 1/replayBudgetDivisor of the budget, within these bounds.
 	replayBudgetDivisor  = 16
 	minReplayBufferBytes = 32 << 20
-	maxReplayBufferBytes = 1 << 30
+	maxReplayBufferBytes = 256 << 20
 	// The free pages of the arena that stay resident take at most 1/idlePageDivisor of the free memory.
 	idlePageDivisor = 4
 )

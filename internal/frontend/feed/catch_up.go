@@ -34,10 +34,11 @@ type catchUpQueue struct {
 	joinable map[readKey][]*sharedRead
 	cache    pageCache
 	// readCount is the number of reads in progress, and startedReadCount that of all reads so far.
-	readCount        int
-	startedReadCount uint64
-	// These count the unthrottled reads of overdue cursors that are in progress.
-	overdueLocalReadCount, overduePeerReadCount int
+	readCount           int
+	startedReadCount    uint64
+	localLane, peerLane paceLane
+	// clusterTime is that of the last attempt to start a read.
+	clusterTime int64
 	// cursorCount is the number of cursors outside of tails, which share maxCatchUpBytes.
 	cursorCount  int
 	chargedBytes int
@@ -76,6 +77,7 @@ func (h *Hub) startCatchUpReads() {
 		read := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		queue.endJoins(read)
+		queue.clusterTime = h.config.Gateway.GetClusterTime()
 		if read.members = slices.DeleteFunc(read.members, h.continueWithoutRead); len(read.members) > 0 {
 			h.startRead(read)
 		}
@@ -112,31 +114,36 @@ func (h *Hub) continueWithoutRead(c *cursor) bool {
 	return true
 }
 
+// startRead takes a read slot. Further members may join read while it waits for its pace, but its query is fixed.
 func (h *Hub) startRead(read *sharedRead) {
 	queue := &h.catchUp
 	first := read.members[0]
 	read.query = read.buildQuery(h)
-	chargedBytes := max(read.query.MaxBytes, h.getPageBytes(first))
-	queue.chargedBytes += chargedBytes
+	read.chargedBytes = max(read.query.MaxBytes, h.getPageBytes(first))
+	queue.chargedBytes += read.chargedBytes
 	queue.readCount++
 	queue.startedReadCount++
 	read.number = queue.startedReadCount
-	read.startedAt = h.now
-	releaseOverdueSlot := h.takeOverdueSlot(read)
-	for _, c := range read.members {
-		c.readStartedAt = h.now
-	}
 	if len(read.members) == 1 {
 		read.key = readKey{rangeKey: newRangeKey(first.keys, first.subscription)}
 	}
 	if !read.key.isMerged && first.canShareRead() {
 		queue.allowJoins(read)
 	}
+	h.paceRead(read)
+}
+
+func (h *Hub) sendRead(read *sharedRead) {
+	queue := &h.catchUp
+	read.startedAt = h.now
+	for _, c := range read.members {
+		c.readStartedAt = h.now
+	}
 	h.extendPage(read, read.query, history.ChangePage{}, func(page history.ChangePage, err error) {
 		queue.readCount--
-		releaseOverdueSlot()
-		queue.chargedBytes -= chargedBytes
+		queue.chargedBytes -= read.chargedBytes
 		queue.endJoins(read)
+		h.releaseSlot(read)
 		if err == nil {
 			queue.servedAt = h.now
 		}
@@ -302,7 +309,7 @@ func (h *Hub) addPage(c *cursor, page decodedPage) {
 	h.catchUp.chargedBytes += c.queueBytes - previousBytes
 	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
 	c.lastPageSpan = max(page.position-c.position, 0)
-	c.updatePace(page.position, h.now)
+	c.updatePace(page.position, h.catchUp.clusterTime-page.position, h.now)
 	c.raisePosition(page.position, h.now)
 	c.nextKey, c.partReadAt, c.collectedBytes = nil, 0, 0
 	if len(page.nextKey) > 0 {

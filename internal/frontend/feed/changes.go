@@ -95,7 +95,6 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	}
 	if request.ToCut != nil {
 		f.lastCut = *request.ToCut
-		f.hasLastCut = true
 	}
 	kind := changesToken
 	if f.asReported {
@@ -178,7 +177,7 @@ func (f *ChangeFeed) listCuts() {
 		f.skipCuts(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_SealedBy{SealedBy: nextRevision - skipMargin}})
 		return
 	}
-	hub.config.Root.ListCuts(listedCut+1, f.getRangeMessage(), stallTimeout, func(cuts []*cutlinev1.Cut, err error) {
+	hub.config.Root.ListFeedCuts(listedCut+1, f.getRangeMessage(), stallTimeout, func(cuts []*cutlinev1.Cut, err error) {
 		f.handleRootResponse(nil, func() *cutlinev1.Error {
 			if err != nil {
 				// isListing stays set, so no further cuts are listed.

@@ -4,7 +4,7 @@
 // range and a position, and holds nothing on any replica: each page that it reads is complete
 // through the position of that page, from whichever replica or successor of the cell. Cursors
 // that are up to date share one reader per cell, a tail. The others read pages as fast
-// as their consumer takes them, and share those reads where they can (shared_read.go).
+// as their consumer takes them (pace.go), and share those reads where they can (shared_read.go).
 //
 // Invariants:
 //   - The queue of a cursor holds exactly the changes of its range that are at or below its
@@ -58,7 +58,7 @@ const (
 // Root provides the cuts of the change feed.
 type Root interface {
 	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
-	ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
+	ListFeedCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
 }
 
 // Config holds the dependencies of a Hub.
@@ -105,6 +105,8 @@ func NewHub(config Config) *Hub {
 	}
 	h := &Hub{config: config, tails: map[tailKey]*tail{}, cursorUnits: flow.NewAccount(maxCursorCount)}
 	h.usage.Store(new(Usage))
+	h.catchUp.localLane.freeSlotCount = maxOverdueLocalReadCount
+	h.catchUp.peerLane.freeSlotCount = maxOverduePeerReadCount
 	h.polls = round[*tail]{hub: h, run: (*tail).startPoll, cost: pollCost, maxInterval: time.Second}
 	h.responses = round[*consumer]{hub: h, run: (*consumer).answerRead, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
 	h.responses.prepare = h.readLocalTails

@@ -47,11 +47,14 @@ type sharedRead struct {
 	key     readKey
 	members []*cursor
 	// number orders the starts of reads. It is 0 while the read waits for a slot.
-	number    uint64
-	startedAt time.Duration
+	number uint64
+	// startedAt is 0 until the request is sent.
+	startedAt    time.Duration
+	chargedBytes int
 	// query has only After while the read waits.
 	query history.ChangeQuery
-	// overdueBytes is positive if the read bypasses the throttle.
+	// If the read bypasses the throttle, it has a slot of lane, and overdueBytes is the size of its page.
+	lane         *paceLane
 	overdueBytes int
 }
 
@@ -75,7 +78,7 @@ func (h *Hub) joinRead(c *cursor) {
 		}
 	}
 	read.members = append(read.members, c)
-	if read.number != 0 {
+	if read.startedAt != 0 {
 		c.readStartedAt = h.now
 	}
 }

@@ -29,8 +29,6 @@ type subscription struct {
 	keys         keyspace.Range
 	replica      string
 	withPrevious bool
-	// hasLastCut is set for a change feed that ends at a given cut, and so need not outpace new writes.
-	hasLastCut bool
 	// owner learns of new changes and failed cursors, and of other progress if it listens for that.
 	owner interface{ handleProgress() }
 	// cursors are in key order, and cover keys.

@@ -19,6 +19,9 @@ const (
 	firstPageDivisor = 4
 	// A feed that is more than maxLiveFeedLag behind is catching up, which is background work.
 	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
+	// A page of changes from a local replica occupies no link. With less than minLocalChangeBytes, waking the threads
+	// that it passes would cost more than its changes.
+	minLocalChangeBytes = 64 << 10
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
 	// A step of a range deletion counts as a batch of 256 rows with 128 bytes each.
@@ -26,20 +29,27 @@ const (
 	// The throttled feeds that a node reads from other regions share remotePageWindowBytes, because the rate may exceed
 	// the link. They get more only from a node whose flow.PageWindow is larger.
 	remotePageWindowBytes = 256 << 10
-	// Background work that would wait for longer than maxBackgroundDelay is refused. That bounds the queue, and
-	// the work that is done for callers who have given up.
-	maxBackgroundDelay = 750 * time.Millisecond
 )
+
+// MaxBackgroundDelay is the longest wait of background work, which is refused beyond it. That bounds the queue, and
+// the work that is done for callers who have given up.
+const MaxBackgroundDelay = 750 * time.Millisecond
+
+// GetBackgroundDelay returns about how long new background work would wait on this node.
+func (g *Gateway) GetBackgroundDelay() time.Duration { return g.config.Background.GetDelay() }
+
+// IsReplay reports whether a read of the changes above after is background work.
+func (g *Gateway) IsReplay(after int64) bool { return after+maxLiveFeedLag <= g.GetClusterTime() }
 
 // checkBackgroundDelay returns the refusal of new background work, or nil.
 func (g *Gateway) checkBackgroundDelay() *cutlinev1.Error {
-	delay := g.config.Background.GetDelay()
-	if delay <= maxBackgroundDelay {
+	delay := g.GetBackgroundDelay()
+	if delay <= MaxBackgroundDelay {
 		return nil
 	}
 	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 		"background work is throttled to protect other requests, and would wait for %v", delay.Round(time.Millisecond))
-	refusal.RetryAfterMs = uint32(maxBackgroundDelay.Milliseconds() / 2)
+	refusal.RetryAfterMs = uint32(MaxBackgroundDelay.Milliseconds() / 2)
 	return refusal
 }
 
@@ -153,24 +163,25 @@ func (g *Gateway) readThrottledChanges(
 	request replica.ChangeRequest, partner directory.NodeID, isReader bool, readChanges changeSource,
 	done func(history.ChangePage, error),
 ) {
-	isLive := request.CanWait || request.After+maxLiveFeedLag > g.GetClusterTime()
-	if isLive || request.IsKeyHistory {
+	if request.CanWait || !g.IsReplay(request.After) || request.IsKeyHistory {
 		readChanges(request, done)
 		return
 	}
 	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func(int, time.Duration) {}
+	minBytes := 0
+	if partner == g.self {
+		minBytes = min(request.MaxBytes, minLocalChangeBytes)
+	}
 	if request.OverdueBytes > 0 && roundTrip == 0 {
-		if partner != g.self {
-			request.CanWait = true
-			request.MaxBytes = min(request.MaxBytes, request.OverdueBytes)
-		}
+		request.CanWait = partner != g.self
+		request.MaxBytes = max(min(request.MaxBytes, request.OverdueBytes), minBytes)
 		readChanges(request, done)
 		return
 	}
 	if isReader && roundTrip > 0 {
 		request.WindowBytes, finishPage = g.startRemotePage(partner, roundTrip)
 	}
-	request.MaxBytes = g.getThrottledPageBytes(request.MaxBytes, roundTrip, request.WindowBytes)
+	request.MaxBytes = max(g.getThrottledPageBytes(request.MaxBytes, roundTrip, request.WindowBytes), minBytes)
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {

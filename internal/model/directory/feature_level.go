@@ -110,6 +110,9 @@ const (
 	// history and in a heartbeat reply, and the copies that fill a gap.
 	FeatureLevelDeferredHistory
 
+	// FeatureLevelPackedCutLists adds the root call that lists old cuts for a change feed without repeating their bounds.
+	FeatureLevelPackedCutLists
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -15,7 +15,7 @@ type Hardware struct {
 }
 
 // backgroundShareDivisors correspond to the nice values, 5 and 10, that a server gives these executors.
-var backgroundShareDivisors = map[string]int{node.FlushExecutor: 3, node.MergeExecutor: 9, node.ReadExecutor: 9}
+var backgroundShareDivisors = map[string]int{node.FlushExecutor: 3, node.FeedExecutor: 3, node.MergeExecutor: 9, node.ReadExecutor: 9}
 
 // SetHardware applies hardware to the present and future processes of n.
 func (n *Node) SetHardware(hardware Hardware) {

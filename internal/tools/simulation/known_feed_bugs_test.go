@@ -58,28 +58,3 @@ func TestKnownBugConcurrentRemoteReplaysTimeOutOnNarrowLink(t *testing.T) {
 		}
 	})
 }
-
-// The cell has written faster than the floor of the background rate.
-func TestKnownBugFeedOverMinuteBehindStaysBehindOnBusyNode(t *testing.T) {
-	const initialLag, duration = 70 * time.Second, 4 * time.Second
-	c := startLimitedCluster(t, 3, 1, smallMachine)
-	rule := &cutlinev1.SetRuleRequest{RetentionMs: new(uint64(time.Hour.Milliseconds()))}
-	if err := Await(c, func(done func(error)) { c.NewClient("operator", c.Nodes[0]).changeRule(rule, done) }); err != nil {
-		t.Fatal(err)
-	}
-	start := c.GetTrueTime()
-	traffic := c.StartTraffic(TrafficConfig{Rate: 500, ValueBytes: 4 << 10})
-	c.Scheduler.RunFor(2 * duration)
-	traffic.SetRate(20)
-	c.Scheduler.RunFor(initialLag - 2*duration)
-	defer startOverflows(c)()
-	c.Scheduler.RunFor(time.Second)
-	replay := runReplays(c.Nodes[0], "", start, 1, duration)
-	traffic.Stop()
-	if len(replay.failures) > 0 || replay.changeCount == 0 {
-		t.Fatalf("the watch has the result %+v", replay)
-	}
-	if progress := time.Duration(replay.highestRevision-start) * time.Microsecond; progress >= duration {
-		t.Errorf("the watch has read the writes of %v in %v, so the known bug is fixed", progress, duration)
-	}
-}

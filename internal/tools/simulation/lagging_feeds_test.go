@@ -56,7 +56,7 @@ func startReplays(gateway *Node, prefix string, fromRevision int64, watchCount i
 	return result, session.Close
 }
 
-// The puts use about a quarter of the capacity of the cell, and each page takes one pass over a delta file.
+// The puts use about a quarter of the capacity of the cell.
 func TestThrottledWatchCatchesUpWithWrites(t *testing.T) {
 	const initialLag, duration = 6 * time.Second, 4 * time.Second
 	c := startLimitedCluster(t, 3, 1, smallMachine)
@@ -183,4 +183,44 @@ func TestFlowControlOfOverdueReplays(t *testing.T) {
 	before, during := logWindow(t, "before", traffic, beforeWindow), logWindow(t, "replays", traffic, replayWindow)
 	checkAtMost(t, "the error fraction", during.GetErrorFraction(), 0.0001)
 	checkTailLatency(t, during, before, 1.5)
+}
+
+// The cell has written faster than the floor of the background rate.
+func TestFeedOverMinuteBehindCatchesUpOnBusyNode(t *testing.T) {
+	const initialLag, duration = 70 * time.Second, 4 * time.Second
+	c := startLimitedCluster(t, 3, 1, smallMachine)
+	rule := &cutlinev1.SetRuleRequest{RetentionMs: new(uint64(time.Hour.Milliseconds()))}
+	if err := Await(c, func(done func(error)) { c.NewClient("operator", c.Nodes[0]).changeRule(rule, done) }); err != nil {
+		t.Fatal(err)
+	}
+	start := c.GetTrueTime()
+	traffic := c.StartTraffic(TrafficConfig{Rate: 500, ValueBytes: 4 << 10})
+	c.Scheduler.RunFor(2 * duration)
+	traffic.SetRate(20)
+	c.Scheduler.RunFor(initialLag - 2*duration)
+	defer startOverflows(c)()
+	c.Scheduler.RunFor(time.Second)
+	replay := runReplays(c.Nodes[0], "", start, 1, duration)
+	traffic.Stop()
+	if len(replay.failures) > 0 || replay.changeCount == 0 {
+		t.Fatalf("the watch has the result %+v", replay)
+	}
+	if progress := time.Duration(replay.highestRevision-start) * time.Microsecond; progress < 3*duration {
+		t.Errorf("the watch has read the writes of %v in %v; expected three times as much", progress, duration)
+	}
+}
+
+// The node of the watches has a replica without the older history, so it reads from peers whose throttles are at their floor.
+func TestReplayThroughIncompleteReplicaKeepsItsPace(t *testing.T) {
+	const watchCount, duration = 4, 4 * time.Second // The puts after s.old take over 10 s.
+	runDeferredScenario(t, func(s *deferredScenario) {
+		s.followers[0].Destroy()
+		target := s.addIncompleteVoter(s.followers[0])
+		defer startOverflows(s.Cluster)()
+		s.Scheduler.RunFor(30 * time.Second)
+		s.require(target.lacksHistory(s.cell.ID), "%s has the whole history", target.Identity.Name)
+		replay := runReplays(target, formatKey(s.cell, ""), s.old.AsOf, watchCount, duration)
+		s.require(len(replay.failures) == 0 && replay.changeCount == watchCount*(deferredPutCount/2-1),
+			"the watches have the result %+v after %v", replay, duration)
+	})
 }

@@ -148,7 +148,7 @@ func (n *Node) ClearDiskFaults() {
 }
 
 var diskExecutors = []string{
-	"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, node.FloorExecutor, "recovery", "disk",
+	"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, node.FeedExecutor, node.FloorExecutor, "recovery", "disk",
 }
 
 // SetDiskDelay slows each task of the running process that does I/O.
