@@ -105,8 +105,8 @@ func NewHub(config Config) *Hub {
 	}
 	h := &Hub{config: config, tails: map[tailKey]*tail{}, cursorUnits: flow.NewAccount(maxCursorCount)}
 	h.usage.Store(new(Usage))
-	h.catchUp.localLane.freeSlotCount = maxOverdueLocalReadCount
-	h.catchUp.peerLane.freeSlotCount = maxOverduePeerReadCount
+	h.catchUp.localLane.maxOverdueCount = maxOverdueLocalReadCount
+	h.catchUp.peerLane.maxOverdueCount = maxOverduePeerReadCount
 	h.polls = round[*tail]{hub: h, run: (*tail).startPoll, cost: pollCost, maxInterval: time.Second}
 	h.responses = round[*consumer]{hub: h, run: (*consumer).answerRead, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
 	h.responses.prepare = h.readLocalTails

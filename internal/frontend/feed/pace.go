@@ -12,7 +12,7 @@ import (
 //
 //  1. A page that covers a span of history makes the next read due after that span, divided by the pace factor.
 //  2. If the throttle would admit a read before it is due, it passes the throttle. A feed thus uses spare capacity.
-//  3. Otherwise it waits until it is due, and then for a slot of its paceLane, and bypasses the throttle.
+//  3. Otherwise it waits until it is due, and bypasses the throttle. Both kinds of read need a slot of their paceLane.
 //
 // Such reads delay requests: a feed costs as much as one live feed for each unit of its factor.
 const (
@@ -28,19 +28,28 @@ const (
 	// These bound the unthrottled reads in progress. Concurrent ones from peers would fill the network interface.
 	maxOverdueLocalReadCount = 4
 	maxOverduePeerReadCount  = 1
-	// A read that has got no slot after maxSlotWait passes the throttle, since the slots may be waiting for a silent node.
-	maxSlotWait = 500 * time.Millisecond
+	// The first page of a file takes a pass over it, which the throttle does not foresee. If all cursors of a feed sent
+	// theirs at once, the last would wait for a worker until its cell counted as unreachable.
+	maxThrottledReadCount = 8
+	// If no read of a lane has ended for maxSlotWait, its slots may be waiting for a silent node, and other reads need none.
+	maxSlotWait = time.Second
 	// A page is a burst of work that delays requests, so an overdue one has minOverdueBytes. Its size doubles
 	// with each overdueDoublingInterval that the cursor is behind its pace.
 	minOverdueBytes         = 16 << 10
 	overdueDoublingInterval = maxPaceDeficit / 6
 )
 
-// paceLane bounds the unthrottled reads of local replicas, or of peers.
+// paceLane schedules the replays of local replicas, or of peers.
 type paceLane struct {
-	freeSlotCount int
-	// waiting holds overdue reads, in the order of their arrival.
+	// These count the reads in progress that bypass the throttle, and the others.
+	overdueCount, throttledCount int
+	maxOverdueCount              int
+	// waiting is in the order of arrival.
 	waiting []*sharedRead
+	// progressedAt is when a read last ended, or started in an idle lane.
+	progressedAt time.Duration
+	// wakeAt is the time of the earliest timer, or 0.
+	wakeAt time.Duration
 }
 
 // paceRead calls sendRead, now or later.
@@ -50,36 +59,49 @@ func (h *Hub) paceRead(read *sharedRead) {
 		h.sendRead(read)
 		return
 	}
-	lane := &h.catchUp.peerLane
+	read.lane = &h.catchUp.peerLane
 	if _, isLocal := routes.FindLocalCell(key, read.query.After); isLocal {
-		lane = &h.catchUp.localLane
+		read.lane = &h.catchUp.localLane
 	}
-	untilDue, throttleDelay := read.getDueAt()-h.now, routes.GetBackgroundDelay()
-	switch {
-	case untilDue <= 0 && lane.freeSlotCount > 0:
-		h.sendOverdueRead(read, lane)
-	case min(throttleDelay, gateway.MaxBackgroundDelay) <= max(untilDue, 0):
+	read.lane.waiting = append(read.lane.waiting, read)
+	h.advanceLane(read.lane)
+}
+
+// advanceLane sends the reads of lane that may start, and sets a timer for the others.
+func (h *Hub) advanceLane(lane *paceLane) {
+	if lane.overdueCount+lane.throttledCount == 0 {
+		lane.progressedAt = h.now
+	}
+	wakeAt := lane.progressedAt + maxSlotWait
+	isStalled, throttleDelay := wakeAt <= h.now, h.config.Gateway.GetBackgroundDelay()
+	lane.waiting = slices.DeleteFunc(lane.waiting, func(read *sharedRead) bool {
+		untilDue := read.getDueAt() - h.now
+		isThrottleSooner := min(throttleDelay, gateway.MaxBackgroundDelay) <= max(untilDue, 0)
+		switch {
+		case untilDue <= 0 && lane.overdueCount < lane.maxOverdueCount:
+			lane.overdueCount++
+			read.overdueBytes = minOverdueBytes << (min(-untilDue, maxPaceDeficit) / overdueDoublingInterval)
+		case isStalled || isThrottleSooner && lane.throttledCount < maxThrottledReadCount:
+			lane.throttledCount++
+		default:
+			if untilDue > 0 {
+				wakeAt = min(wakeAt, h.now+untilDue)
+			}
+			return false
+		}
 		h.sendRead(read)
-	case untilDue > 0:
-		h.postTask(untilDue, func() { h.paceRead(read) })
-	default:
-		lane.waiting = append(lane.waiting, read)
-		h.postTask(maxSlotWait, func() {
-			if index := slices.Index(lane.waiting, read); index >= 0 {
-				lane.waiting = slices.Delete(lane.waiting, index, index+1)
-				h.sendRead(read)
+		throttleDelay = h.config.Gateway.GetBackgroundDelay()
+		return true
+	})
+	if len(lane.waiting) > 0 && (lane.wakeAt == 0 || wakeAt < lane.wakeAt) {
+		lane.wakeAt = wakeAt
+		h.postTask(wakeAt-h.now, func() {
+			if lane.wakeAt == wakeAt {
+				lane.wakeAt = 0
+				h.advanceLane(lane)
 			}
 		})
 	}
-}
-
-// sendOverdueRead takes a free slot of lane, which releaseSlot returns.
-func (h *Hub) sendOverdueRead(read *sharedRead, lane *paceLane) {
-	lane.freeSlotCount--
-	read.lane = lane
-	deficit := min(max(h.now-read.getDueAt(), 0), maxPaceDeficit)
-	read.overdueBytes = minOverdueBytes << (deficit / overdueDoublingInterval)
-	h.sendRead(read)
 }
 
 // releaseSlot follows the end of read.
@@ -88,11 +110,13 @@ func (h *Hub) releaseSlot(read *sharedRead) {
 	if lane == nil {
 		return
 	}
-	if lane.freeSlotCount++; len(lane.waiting) > 0 {
-		next := lane.waiting[0]
-		lane.waiting = slices.Delete(lane.waiting, 0, 1)
-		h.sendOverdueRead(next, lane)
+	if read.overdueBytes > 0 {
+		lane.overdueCount--
+	} else {
+		lane.throttledCount--
 	}
+	lane.progressedAt = h.now
+	h.advanceLane(lane)
 }
 
 // getDueAt returns when the first member of r falls behind its pace.

@@ -53,7 +53,7 @@ type sharedRead struct {
 	chargedBytes int
 	// query has only After while the read waits.
 	query history.ChangeQuery
-	// If the read bypasses the throttle, it has a slot of lane, and overdueBytes is the size of its page.
+	// lane is nil unless the read has a pace. If it bypasses the throttle, overdueBytes is the size of its page.
 	lane         *paceLane
 	overdueBytes int
 }

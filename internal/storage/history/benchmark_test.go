@@ -134,3 +134,31 @@ func BenchmarkRead(b *testing.B) {
 		b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*benchmarkKeyCount), "cpu-ns/key")
 	})
 }
+
+// BenchmarkReplay reads one delta in pages of 64 KiB: the oldest and the newest of 30, which stand for half an hour.
+func BenchmarkReplay(b *testing.B) {
+	const deltaCount = 30
+	cell := newBenchmarkCell(b)
+	cell.history.config.SkipsCompression = true
+	for range deltaCount {
+		cell.writeSkewed(versionsPerFlush)
+		cell.flushHistory(b)
+	}
+	view := cell.history.NewView()
+	defer view.Release()
+	for _, test := range []struct {
+		age, limitMiB int64
+		withPrevious  bool
+	}{{1, 0, false}, {1, 1, false}, {1, 4, false}, {1, 32, false}, {deltaCount - 1, 32, false}, {1, 32, true}} {
+		name := fmt.Sprintf("age=%d/limit=%dMiB/previous=%v", test.age, test.limitMiB, test.withPrevious)
+		measureCPU(b, name, versionsPerFlush, func(b *testing.B) {
+			cell.history.config.ReplayBuffer = newReplayBuffer(test.limitMiB << 20)
+			query := ChangeQuery{After: cell.version.Revision - test.age*versionsPerFlush, MaxBytes: 64 << 10, WithPrevious: test.withPrevious}
+			for end := query.After + versionsPerFlush; query.After < end; {
+				page, err := view.ReadChanges(query, end)
+				requireSuccess(b, err)
+				query.After = page.Position
+			}
+		})
+	}
+}

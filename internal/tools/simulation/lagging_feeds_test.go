@@ -224,3 +224,34 @@ func TestReplayThroughIncompleteReplicaKeepsItsPace(t *testing.T) {
 			"the watches have the result %+v after %v", replay, duration)
 	})
 }
+
+// Each page takes as long as a pass over a file on a slow disk. If the first pages of all cells were requested at once, the
+// last would take 5 s.
+func TestReplayOfManyCellsOnSlowNodeDoesNotFail(t *testing.T) {
+	const cellCount, pageDuration = 64, 150 * time.Millisecond
+	c := startLimitedCluster(t, 3, cellCount, Hardware{})
+	traffic := c.StartTraffic(TrafficConfig{Rate: 500, ValueBytes: 16 << 10})
+	c.Scheduler.RunFor(2 * time.Second)
+	traffic.Stop()
+	c.Scheduler.RunFor(6 * time.Second)
+	gateway := c.Nodes[0]
+	gateway.GetProcess().SetExecutorDelay(node.ReadExecutor, pageDuration)
+	gateway.GetProcess().SetExecutorDelay(node.FeedExecutor, pageDuration)
+	changes := gateway.GetRunning().Feeds.OpenChanges(&cutlinev1.ChangesRequest{Range: new(cutlinev1.KeyRange), FromCut: new(uint64(0))})
+	defer changes.Close()
+	for changeCount, end := 0, c.GetTrueTime()+time.Minute.Microseconds(); changeCount < 2*cellCount; {
+		var response *cutlinev1.ChangesResponse
+		err := Await(c, func(done func(error)) {
+			changes.ReadNext(func(next *cutlinev1.ChangesResponse, err error) {
+				response = next
+				done(err)
+			})
+		})
+		if err != nil || c.GetTrueTime() > end {
+			t.Fatalf("the feed has %d changes, and the error %v", changeCount, err)
+		}
+		for _, part := range response.Cuts {
+			changeCount += len(part.Changes)
+		}
+	}
+}
