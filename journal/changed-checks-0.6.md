@@ -99,3 +99,14 @@ No independent review has read these changes.
 | `history.TestChangeReadAheadBoundsItsRuns` | Deleted with its mechanism. The tests of `ReplayBuffer` check the bytes after each round of pages, and the number of runs. |
 | `history.TestChangesMatchModel`, `TestPagesEndWithinLargeRevisions`, `TestMergedHistoryMatchesModel` and the tests of late versions | They use a `ReplayBuffer`, of various sizes or none, instead of the read-ahead. Seeds and assertions are unchanged. |
 | The benchmarks `feed` and `watch` | Their generator has 3 s to connect instead of 0.7 s, which two cores missed. |
+
+## One penalty for slow nodes
+
+[The penalty](leadership-penalty.md) replaced the rules for demotion, saturation and starvation, and the guards of the rule for slow links. No limit, workload or seed of the simulation changed. No independent review has read these changes.
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| The scripts `replication/required_follower` and `follower_commit/withheld_entries` | Follower 2 now acknowledges the first entry. The expected output is the same. | They played a follower that acknowledges nothing for 100 ms, and expected the leader to rely on it. That was the bug, and `replication/slow_follower` now tests it. |
+| `TestStatusNamesSlowNodeUntilItHasRecovered` | It expects "keeps 4/8" instead of "has regained 4/8". | A partial penalty need not follow a full one. |
+| The unit tests of `Demotion` | They drive `PenaltyController` and `ProgressJudge`, with the same cases and limits. `TestDifferentFaultsDemoteOneNodeOfThree` bounds the sum of the penalties. | The limit of a region now counts eighths. |
+| The unit tests of `Saturation`, `BacklogTrend`, `OverloadOnset` and `EvictsWideGroups` | Deleted with their types. | The simulation's tests of weak and starved nodes, slow links, hot cells and uniform overload check the behaviour, unchanged. `penalty_test.go` has new cases for a CPU shortage and for the eviction. |
