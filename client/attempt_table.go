@@ -38,8 +38,10 @@ func (t *attemptTable) addCall(pending *call) {
 func (t *attemptTable) growSlots() {
 	previous := *t
 	t.slots = make([]*call, max(2*len(t.slots), minAttemptSlots))
-	for pending := range previous.iterateCalls() {
-		*t.getSlot(pending.operation.Id) = pending
+	for _, pending := range previous.slots {
+		if pending != nil {
+			*t.getSlot(pending.operation.Id) = pending
+		}
 	}
 }
 
@@ -66,11 +68,17 @@ func (t *attemptTable) removeCall(pending *call) {
 	t.count--
 }
 
-// iterateCalls permits removeCall during the iteration.
+// replaceCall gives the ID of previous to pending.
+func (t *attemptTable) replaceCall(previous, pending *call) {
+	pending.operation.Id = previous.operation.Id
+	*t.getSlot(pending.operation.Id) = pending
+}
+
+// iterateCalls omits hedges, which end with their originals. It permits removeCall during the iteration.
 func (t *attemptTable) iterateCalls() iter.Seq[*call] {
 	return func(yield func(*call) bool) {
 		for _, pending := range t.slots {
-			if pending != nil && !yield(pending) {
+			if pending != nil && pending.original == nil && !yield(pending) {
 				return
 			}
 		}

@@ -121,5 +121,4 @@ func (c *Client) queueAttempt(pending *call, now time.Duration) {
 func (p *call) releaseWindow() {
 	p.backlog.window.AddUsedBytes(-p.windowBytes)
 	p.windowBytes = 0
-	p.releaseDirectNode()
 }

@@ -54,8 +54,8 @@ type call struct {
 	windowBytes int
 	// connection carries the attempt in flight; it is nil if there is none.
 	connection *connection
-	// directNode counts the queued or running attempt, or is nil.
-	directNode *directNode
+	// hedge is set while a second attempt is queued or in flight. That has original instead (hedges.go).
+	hedge, original *call
 
 	failureCount int
 	lastFailure  *cutlinev1.Error
@@ -68,7 +68,10 @@ type call struct {
 	wasRouted bool
 	// isThrottled is set if the call moves to Client.throttled at retryAt.
 	isThrottled bool
-	kind        callKind
+	// isRegional is set if a direct route shows that the key is in the region of the Client.
+	isRegional bool
+	wasHedged  bool
+	kind       callKind
 
 	// A finished call has either the result of a node, or a failure of the Client.
 	result  *cutlinev1.Result
@@ -159,6 +162,7 @@ func (c *Client) admitCall(pending *call, now time.Duration) {
 	c.outstandingCount++
 	pending.backlog.window.RecordSubmission()
 	c.directRoutes.operationCount++
+	c.hedgeBudget.RecordRequest()
 	if c.outstandingCount > c.config.MaxOutstanding {
 		c.failCall(pending, c.limitFailure)
 		return
@@ -196,6 +200,9 @@ func (p *call) endAttempt(isDefinite bool) {
 	p.connection.inFlight.removeCall(p)
 	p.connection = nil
 	p.isUncertain = p.isUncertain || (!isDefinite && p.operation.Type.IsWrite())
+	if p.hedge != nil {
+		p.cancelHedge(false)
+	}
 }
 
 // handleResult finishes or retries pending, whose attempt has ended with result.
@@ -207,11 +214,19 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED ||
 		(code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && result.Revision != 0)
-	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
-		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
-	isSpilling := false
+	isDefinite := isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
+		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	if failure.GetNodeWide() {
 		source.overloadedUntil = now + overloadMemory
+	}
+	if pending.hedge != nil || pending.original != nil {
+		if pending = pending.resolveHedge(isApplied, isDefinite); pending == nil {
+			return
+		}
+	}
+	pending.endAttempt(isDefinite)
+	isSpilling := false
+	if failure.GetNodeWide() {
 		isSpilling = c.canSpillOver(pending, source, now)
 		// The window covers both connections, and refusing a small call costs a node little.
 		if !isSpilling || pending.windowBytes >= minLargeBytes {

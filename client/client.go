@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/network/clientenv"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -111,6 +112,11 @@ type Client struct {
 	// primary and standby are the best two ready connections; either may be nil.
 	primary, standby *connection
 	directRoutes     directRoutes
+	// baseline judges the scores of all connections.
+	baseline    flow.PeerBaseline
+	hedgeBudget flow.HedgeBudget
+	// ignoresScores is set by tests whose expectations must not depend on the speed of their machine.
+	ignoresScores bool
 	// lingering holds the closed connections whose channels stay open until their changes end.
 	lingering []*connection
 	// connectionError describes the latest failure of a connection.

@@ -32,7 +32,9 @@ type connection struct {
 	queue []*call
 	// queuedBytes is the size of the calls that were added since queue was last sent completely.
 	queuedBytes int
-	inFlight    attemptTable
+	// hedges holds the unsent hedges of calls on other connections.
+	hedges   []*call
+	inFlight attemptTable
 	// No attempt in inFlight expires before nextExpiryAt.
 	nextExpiryAt time.Duration
 	// silenceFailure is the failure of an attempt that expires.
@@ -47,9 +49,10 @@ type connection struct {
 	frame     []byte
 	window    window
 	// The remaining fields of this group form the batches while the window is not used.
-	lastSendAt         time.Duration
-	startIntervalTimer func(delay time.Duration)
-	isIntervalTimerSet bool
+	lastSendAt    time.Duration
+	intervalTimer connectionTimer
+
+	lateness lateness
 
 	// silence is the time since the last response, and pingAge the time since the
 	// first unanswered ping. They exclude the time in which this process did not run.
@@ -163,6 +166,7 @@ func (c *Client) unqueueCalls(source *connection) {
 		pending.backlog.addCall(pending)
 	}
 	source.queue = nil
+	source.hedges = nil
 	source.queuedBytes = 0
 }
 
@@ -212,11 +216,14 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	for _, result := range response.Results {
 		source.inFlight.prefetchCall(result.Id)
 	}
+	var highestID uint64
 	for _, result := range response.Results {
+		highestID = max(highestID, result.Id)
 		if pending := source.inFlight.findCall(result.Id); pending != nil {
 			c.handleResult(pending, result, now)
 		}
 	}
+	c.scoreResponse(source, highestID, now)
 	c.routeBacklogs(now)
 	if len(response.Results) > 1 {
 		// The operations that the callbacks submit then share a request. Otherwise the first would fill the window.

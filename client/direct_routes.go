@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // A fast Client sends the first attempt of an operation to a node with a replica of its key, so that no node
@@ -34,89 +36,36 @@ const (
 // routeTable maps keys to nodes. The zero value has no nodes.
 type routeTable struct {
 	rangeIndex keyspace.RangeIndex
-	// rangeNodes has an element for each range of rangeIndex, which is nil if the range has no route.
-	rangeNodes []*directNode
-	nodes      []*directNode
+	// rangeReplicas has the nodes of each range of rangeIndex, the nearest first. It has none if the range has no route.
+	rangeReplicas [][]*endpoint
+	// nearest holds the first nodes of all ranges, and alternates those of the second ones that are not in nearest.
+	nearest, alternates []*endpoint
 }
 
 // directRoutes is guarded by the mutex of its Client.
 type directRoutes struct {
 	routeTable
 	isActive bool
+	// usesAlternates is set if the rate suffices for batches to twice as many nodes.
+	usesAlternates bool
 	// operationCount counts the submissions since periodStartAt. Attempts become fewer during an overload, and
 	// without routes the nodes would have to forward them too.
 	operationCount int
 	periodStartAt  time.Duration
-	// standby is the node of the standby connection, or nil if that is in nodes or in another region.
-	standby *directNode
-	// Each period halves the sentCount of all nodes, and their time since countStartAt.
-	countStartAt time.Duration
 	// nextFetchAt is endOfTime while routes are being fetched.
 	nextFetchAt time.Duration
 }
 
-// selectNode returns the node for the first attempt of an operation on key, or nil for the primary connection.
-func (d *directRoutes) selectNode(key []byte, now time.Duration) *directNode {
+// findReplicas returns the nodes that may get the first attempt of an operation on key directly, the nearest first.
+func (d *directRoutes) findReplicas(key []byte) []*endpoint {
 	if !d.isActive {
 		return nil
 	}
-	owner := d.rangeNodes[d.rangeIndex.FindRange(key)]
-	if owner == nil {
-		return nil
+	replicas := d.rangeReplicas[d.rangeIndex.FindRange(key)]
+	if !d.usesAlternates {
+		return replicas[:min(len(replicas), 1)]
 	}
-	isUsable := owner.isUsable(now)
-	if isUsable && !d.isOverloaded(owner, now) {
-		return owner
-	}
-	if node := d.selectBypassNode(nil, now); node != nil || !isUsable {
-		return node
-	}
-	return owner
-}
-
-// selectAttemptConnection returns the connection for the next attempt of pending. It requires canRouteCalls.
-func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *connection {
-	if !pending.wasRouted {
-		if node := c.directRoutes.selectNode(pending.operation.Key, now); node != nil {
-			node.addAttempt()
-			pending.directNode = node
-			return node.endpoint.connection
-		}
-	}
-	usual := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
-	return c.directRoutes.bypassConnection(usual, pending.failedEndpoints, now)
-}
-
-// releaseDirectNode reverses selectAttemptConnection. It may be repeated.
-func (p *call) releaseDirectNode() {
-	if p.directNode != nil {
-		p.directNode.runningCount--
-		p.directNode = nil
-	}
-}
-
-// routeFirstAttempt returns the connection that replaces usual for the next attempt of r. It requires the mutex.
-func (r *rpc) routeFirstAttempt(usual *connection) *connection {
-	if len(r.routingKey) == 0 {
-		return usual
-	}
-	d := &r.client.directRoutes
-	d.operationCount += operationsPerScan
-	r.directNode = d.selectNode(r.routingKey, r.client.getElapsed())
-	r.routingKey = nil
-	if r.directNode == nil {
-		return usual
-	}
-	r.directNode.addAttempt()
-	return r.directNode.endpoint.connection
-}
-
-// releaseDirectNode reverses routeFirstAttempt. It may be repeated.
-func (r *rpc) releaseDirectNode() {
-	if r.directNode != nil {
-		r.directNode.runningCount--
-		r.directNode = nil
-	}
+	return replicas
 }
 
 // updateDirectRoutes runs on each tick, before updateConnections.
@@ -129,6 +78,7 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 			requestInterval = c.getRequestedInterval(c.primary)
 		}
 		maxNodeCount := d.getMaxNodeCount(rate, requestInterval)
+		d.usesAlternates = xAlternates == 1 || xAlternates == 0 && int(rate/startRatePerNode) >= len(d.nearest)+len(d.alternates)
 		d.startPeriod(maxNodeCount, now)
 		if maxNodeCount >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
 			d.nextFetchAt = endOfTime
@@ -138,10 +88,14 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 	if !d.isActive {
 		return
 	}
-	for _, node := range d.nodes {
-		node.endpoint.requiredUntil = now + demotionPeriod
+	for _, node := range d.nearest {
+		node.requiredUntil = now + demotionPeriod
 	}
-	c.updateRouteLoad(now)
+	if d.usesAlternates {
+		for _, node := range d.alternates {
+			node.requiredUntil = now + demotionPeriod
+		}
+	}
 }
 
 // getMaxNodeCount returns among how many nodes the Client should divide rate operations per second.
@@ -155,20 +109,12 @@ func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Durati
 
 // startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
 func (d *directRoutes) startPeriod(maxNodeCount int, now time.Duration) {
-	d.countStartAt += (now - d.countStartAt) / 2
-	if !d.isActive {
-		d.countStartAt = now
-	}
-	d.isActive = len(d.nodes) > 1 && len(d.nodes) <= maxNodeCount
+	d.isActive = len(d.nearest) > 1 && len(d.nearest) <= maxNodeCount && xAlternates != 3
 	d.operationCount = 0
 	d.periodStartAt = now
-	for _, node := range d.nodes {
-		node.sentCount /= 2
-	}
-	if d.standby != nil {
-		d.standby.sentCount /= 2
-	}
 }
+
+var xAlternates = knob.Get("XALT", 0)
 
 // mayUseRoutes is false in the simulation, which has no gRPC channels, and for the Clients of a RowWriter.
 func (c *Client) mayUseRoutes() bool {
@@ -191,47 +137,60 @@ func (c *Client) fetchRoutes() {
 		d.routeTable = c.buildRouteTable(response.Routes)
 	}
 	lifetime := routeLifetime
-	if len(d.nodes) < 2 {
+	if len(d.nearest) < 2 {
 		lifetime = unusedRouteLifetime
 	}
 	d.nextFetchAt = c.getElapsed() + lifetime
 }
 
-// buildRouteTable keeps the counts of the nodes that the current table has. routes are ascending and disjoint.
+// buildRouteTable takes routes that are ascending and disjoint.
 func (c *Client) buildRouteTable(routes []*cutlinev1.KeyRoute) routeTable {
-	nodesByAddress := make(map[string]*directNode)
-	for _, node := range c.directRoutes.nodes {
-		nodesByAddress[node.endpoint.address] = node
-	}
 	starts := [][]byte{nil}
-	table := routeTable{rangeNodes: []*directNode{nil}}
-	startRange := func(start []byte, node *directNode) {
+	table := routeTable{rangeReplicas: [][]*endpoint{nil}}
+	startRange := func(start []byte, replicas []*endpoint) {
 		if last := len(starts) - 1; bytes.Equal(start, starts[last]) {
-			table.rangeNodes[last] = node
+			table.rangeReplicas[last] = replicas
 			return
 		}
 		starts = append(starts, start)
-		table.rangeNodes = append(table.rangeNodes, node)
+		table.rangeReplicas = append(table.rangeReplicas, replicas)
 	}
 	c.trimLearnedEndpoints()
+	// Ranges with equal nodes share one slice, so that the CPU cache holds them all.
+	replicasByAddresses := make(map[string][]*endpoint)
 	for _, route := range routes {
 		if !c.mayConnectTo(route.Endpoint) {
 			continue
 		}
-		node := nodesByAddress[route.Endpoint]
-		if node == nil {
-			node = new(directNode)
-			nodesByAddress[route.Endpoint] = node
+		addresses := append([]string{route.Endpoint}, route.OtherEndpoints...)
+		joinedAddresses := strings.Join(addresses, ",")
+		replicas := replicasByAddresses[joinedAddresses]
+		if replicas == nil {
+			replicas = c.learnReplicas(&table, addresses)
+			replicasByAddresses[joinedAddresses] = replicas
 		}
-		if !slices.Contains(table.nodes, node) {
-			node.endpoint = c.learnEndpoint(route.Endpoint)
-			table.nodes = append(table.nodes, node)
-		}
-		startRange(route.Start, node)
+		startRange(route.Start, replicas)
 		if len(route.End) > 0 {
 			startRange(route.End, nil)
 		}
 	}
+	table.alternates = slices.DeleteFunc(table.alternates, func(node *endpoint) bool { return slices.Contains(table.nearest, node) })
 	table.rangeIndex = sharedRangeIndexes.getIndex(starts)
 	return table
+}
+
+// learnReplicas returns the endpoints of the permitted addresses, which include the first one, and adds them to table.
+func (c *Client) learnReplicas(table *routeTable, addresses []string) (replicas []*endpoint) {
+	for _, address := range addresses {
+		if c.mayConnectTo(address) {
+			replicas = append(replicas, c.learnEndpoint(address))
+		}
+	}
+	if !slices.Contains(table.nearest, replicas[0]) {
+		table.nearest = append(table.nearest, replicas[0])
+	}
+	if len(replicas) > 1 && !slices.Contains(table.alternates, replicas[1]) {
+		table.alternates = append(table.alternates, replicas[1])
+	}
+	return replicas
 }

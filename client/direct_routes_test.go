@@ -149,35 +149,10 @@ func TestRoutedWriteKeepsItsRequestIDOnThePrimaryNode(t *testing.T) {
 	if first == nil || !slices.Equal(first.RequestId, second.RequestId) || first.Deadline != second.Deadline {
 		t.Errorf("the attempts are {%v} and {%v}; expected one request ID and deadline", first, second)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, node := range c.directRoutes.nodes {
-		if node.runningCount != 0 {
-			t.Errorf("%s has runningCount %d on an idle client", node.endpoint.address, node.runningCount)
-		}
-	}
-}
-
-func TestOverloadIsRelativeToShareOfOperations(t *testing.T) {
-	for _, test := range []struct {
-		name           string
-		checked, other directNode
-		expected       bool
-	}{
-		{"equal", directNode{sentCount: 10, runningCount: 900}, directNode{sentCount: 10, runningCount: 500}, false},
-		{"late", directNode{sentCount: 10, runningCount: 900}, directNode{sentCount: 10, runningCount: 400}, true},
-		{"hot", directNode{sentCount: 90, runningCount: 900}, directNode{sentCount: 10, runningCount: 100}, false},
-		{"light", directNode{sentCount: 10, runningCount: minRunningLimit}, directNode{sentCount: 10}, false},
-	} {
-		table := directRoutes{routeTable: routeTable{nodes: []*directNode{&test.checked, &test.other}}}
-		if actual := table.isOverloaded(&test.checked, ratePeriod); actual != test.expected {
-			t.Errorf("%s: isOverloaded is %t", test.name, actual)
-		}
-	}
 }
 
 func TestRequestIntervalLowersRateForRoutes(t *testing.T) {
-	routes := directRoutes{routeTable: routeTable{nodes: []*directNode{{}, {}, {}, {}}}}
+	routes := directRoutes{routeTable: routeTable{nearest: make([]*endpoint, 4)}}
 	for _, step := range []struct {
 		rate            float64
 		requestInterval time.Duration

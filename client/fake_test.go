@@ -263,6 +263,7 @@ func respondInSequence(codes ...cutlinev1.ErrorCode) func(*cutlinev1.Operation) 
 
 func ignoreOperation(*cutlinev1.Operation) *cutlinev1.Result { return nil }
 
+// newTestClient returns a client that ignores scores, because any pause of the machine would move its calls.
 func newTestClient(t testing.TB, config Config) *Client {
 	if config.Timeout == 0 {
 		config.Timeout = longTimeout
@@ -271,6 +272,7 @@ func newTestClient(t testing.TB, config Config) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	c.ignoresScores = true
 	t.Cleanup(func() { _ = c.Close() })
 	return c
 }

@@ -20,13 +20,13 @@ func TestIntervalTimerRunsOnLoop(t *testing.T) {
 	c := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{}).address}})
 	carrier := &connection{transport: &loopTransport{loop: loop}}
 	for round := range 2 {
-		c.setIntervalTimer(carrier, time.Hour)
+		c.setConnectionTimer(carrier, &carrier.intervalTimer, time.Hour, 0, (*Client).requestSend)
 		if len(loop.tasks) != 1 {
 			t.Fatalf("round %d posted %d delayed tasks; expected 1", round, len(loop.tasks))
 		}
 		(<-loop.tasks)()
-		if carrier.isIntervalTimerSet {
-			t.Fatalf("isIntervalTimerSet is true after the task of round %d", round)
+		if carrier.intervalTimer.isSet {
+			t.Fatalf("the timer is set after the task of round %d", round)
 		}
 	}
 }

@@ -39,9 +39,9 @@ func (c *Client) shedCall(pending *call) {
 // The slowest machine of a region saturates while the others still have capacity. If all are overloaded,
 // the other node refuses too, which ends the spilling.
 func (c *Client) canSpillOver(pending *call, source *endpoint, now time.Duration) bool {
-	other := c.directRoutes.bypassConnection(c.selectConnection(source), pending.failedEndpoints, now)
+	other := c.bypassLateConnection(c.selectConnection(source), nil, pending.failedEndpoints, now)
 	// With routes, a retry that one of many nodes refuses must not shrink the window of all.
-	maySpill := pending.failureCount == 0 || c.directRoutes.isActive && pending.failureCount < len(c.directRoutes.nodes)
+	maySpill := pending.failureCount == 0 || c.directRoutes.isActive && pending.failureCount < len(c.directRoutes.nearest)
 	return maySpill && other != nil && now >= other.endpoint.overloadedUntil
 }
 

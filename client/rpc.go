@@ -25,9 +25,8 @@ type rpc struct {
 	isChange bool
 	// isStream is set if the time in which the process does not run is excluded from timeout.
 	isStream bool
-	// routingKey, unless it is empty, may send the first attempt to a node with a replica of that key, directNode.
+	// routingKey, unless it is empty, may send the first attempt to a node with a replica of that key.
 	routingKey []byte
-	directNode *directNode
 	// pausedTime is Client.pausedTime at the last excludePause.
 	pausedTime time.Duration
 
@@ -97,7 +96,6 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		c.mutex.Lock()
 		r.excludePause()
 		c.releaseConnection(carrier, r.isChange)
-		r.releaseDirectNode()
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
 			c.addFailedEndpoint(&r.failedEndpoints, avoided, c.getElapsed())
@@ -182,7 +180,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 			return nil, r.newFinalError(ctx)
 		}
 		if selected != nil {
-			selected = r.routeFirstAttempt(selected)
+			selected = r.routeAttempt(selected)
 			selected.rpcCount++
 			if r.isChange {
 				selected.changeCount++

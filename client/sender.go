@@ -37,7 +37,7 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 		return false
 	case carrier.isPingDue, carrier.inFlight.count > 0 && carrier.window.isNodeBlocked():
 		return true
-	case len(carrier.queue) == 0:
+	case len(carrier.queue)+len(carrier.hedges) == 0:
 		return false
 	case carrier.queuedBytes >= frames.FullBatchBytes:
 		return true
@@ -54,33 +54,10 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 		return true
 	}
 	delay := carrier.lastSendAt + interval - now
-	if delay > 0 && !carrier.isIntervalTimerSet {
-		c.setIntervalTimer(carrier, delay)
+	if delay > 0 && !carrier.intervalTimer.isSet {
+		c.setConnectionTimer(carrier, &carrier.intervalTimer, delay, now, (*Client).requestSend)
 	}
 	return delay <= 0
-}
-
-// setIntervalTimer requires that isIntervalTimerSet is not set.
-func (c *Client) setIntervalTimer(carrier *connection, delay time.Duration) {
-	carrier.isIntervalTimerSet = true
-	if carrier.startIntervalTimer != nil {
-		carrier.startIntervalTimer(delay)
-		return
-	}
-	handleExpiry := func() {
-		c.mutex.Lock()
-		defer c.unlockAndFlush()
-		carrier.isIntervalTimerSet = false
-		c.requestSend(carrier, c.getElapsed())
-	}
-	// A timer of the runtime starts a goroutine for each batch, which wakes another core and competes with the
-	// loop for the mutex.
-	if shared, isShared := carrier.transport.(*loopTransport); isShared && c.simulation == nil {
-		carrier.startIntervalTimer = func(delay time.Duration) { shared.loop.PostAfter(delay, handleExpiry) }
-		carrier.startIntervalTimer(delay)
-	} else {
-		carrier.startIntervalTimer = c.startTimer(delay, handleExpiry).Reset
-	}
 }
 
 // takeFrame returns the next request of carrier, which is valid until the next call. If none is due, it returns
@@ -112,8 +89,11 @@ func (c *Client) takeFrame(carrier *connection) []byte {
 // appendQueuedCalls starts the attempts of the next batch. It runs under the mutex, so the memory of a
 // finished call is never read.
 func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.Duration) []byte {
+	firstID := carrier.inFlight.lastID + 1
+	frame, hedgeCount := c.appendHedges(frame, carrier, now)
+	maxCount := cutlinev1.MaxBatchOperations - hedgeCount
 	takenCount := 0
-	for takenCount < min(len(carrier.queue), cutlinev1.MaxBatchOperations) && len(frame) < frames.SplitBytes {
+	for takenCount < min(len(carrier.queue), maxCount) && len(frame) < frames.SplitBytes {
 		if takenCount%prefetchedCallCount == 0 {
 			prefetchCalls(carrier.queue[takenCount:min(takenCount+prefetchedCallCount, len(carrier.queue))])
 		}
@@ -128,12 +108,15 @@ func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.D
 	}
 	if len(frame) > frames.HeaderBytes {
 		carrier.window.recordRequest(carrier.inFlight.count)
+		c.scoreRequest(carrier, firstID, now)
 	}
 	clear(carrier.queue[:takenCount])
 	if takenCount < len(carrier.queue) {
 		carrier.queue = carrier.queue[takenCount:]
-	} else if takenCount > 0 {
-		carrier.queue = carrier.queue[:0]
+		return frame
+	}
+	carrier.queue = carrier.queue[:0]
+	if takenCount+hedgeCount > 0 && len(carrier.hedges) == 0 {
 		carrier.queuedBytes = 0
 		carrier.lastSendAt = now
 	}

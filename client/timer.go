@@ -20,6 +20,8 @@ const (
 	idleClientPingInterval = 12 * time.Second
 	pingTimeout            = 700 * time.Millisecond
 	failoverTimeout        = 225 * time.Millisecond
+	// A connection is busy with more than minBusyCallCount calls in flight.
+	minBusyCallCount = 16
 	// maxCongestedTimeout bounds the result of getCongestedTimeout.
 	maxCongestedTimeout = 2 * time.Second
 	// A late answer to a ping counts towards that result for peakPingDuration.
@@ -118,6 +120,7 @@ func (c *Client) handleTick(now time.Duration) {
 			c.expireAttempts(current, now)
 			current.queue = c.expireCalls(current.queue, now)
 			current.releaseLargeFrame()
+			c.checkRecentLatency(current, now)
 			c.checkLiveness(current, elapsed, now)
 			c.checkChannelLiveness(current, elapsed, now)
 		}
@@ -164,7 +167,7 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		return
 	}
 	checked.silence += elapsed
-	isNeeded := checked.isActive(now) || (c.primary == nil && (c.hasBacklog() || c.waiterCount > 0))
+	isNeeded := checked.isActive(now) || checked.lateness.isStalled || (c.primary == nil && (c.hasBacklog() || c.waiterCount > 0))
 	switch {
 	case !checked.hasResponded:
 		if checked.silence > connectTimeout {
@@ -186,9 +189,12 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
+	case checked.lateness.isLagging && !checked.isBusy() && c.outstandingCount > 0 && xPing:
+		// The node stays bypassed for as long as its answers are late.
+		c.sendPing(checked, now)
 	case checked.isSlow && checked.silence >= slowPingInterval && c.primary != nil && c.primary.isBusy():
 		c.sendPing(checked, now)
-	case checked.silence >= idleClientPingInterval || (isNeeded && checked.silence >= busyPingInterval):
+	case checked.silence >= idleClientPingInterval || (isNeeded && checked.silence >= busyPingInterval+2*checked.window.requestInterval):
 		c.sendPing(checked, now)
 	case checked.silence >= idlePingInterval:
 		if isHealthy := checked.isReady() && !checked.isSlow; !isHealthy || now >= c.getActivationTime(now) {
@@ -207,7 +213,7 @@ func (c *Client) getCongestedTimeout(silent *connection, now time.Duration) time
 		if other == nil || other == silent {
 			continue
 		}
-		if other.inFlight.count > minRunningLimit && other.lastLatency > 0 {
+		if other.inFlight.count > minBusyCallCount && other.lastLatency > 0 {
 			delay = min(cmp.Or(delay, other.lastLatency), other.lastLatency)
 		}
 	}
@@ -256,6 +262,7 @@ func (c *Client) probeAlternative(silent *connection, now time.Duration) bool {
 func (c *Client) sendPing(target *connection, now time.Duration) {
 	target.isPinged, target.isPingDue = true, true
 	target.receivedBytes.Store(0)
+	c.scorePing(target, now)
 	c.requestSend(target, now)
 }
 

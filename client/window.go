@@ -15,7 +15,7 @@ const (
 	minSendInterval = time.Millisecond
 	maxSendInterval = 4 * time.Millisecond
 	// maxRequestInterval bounds the interval that a node can request.
-	maxRequestInterval = 20 * time.Millisecond
+	maxRequestInterval = 128 * time.Millisecond
 	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
 	// be sequential. An interval would delay it without forming a batch.
 	minSequentialCount = 8

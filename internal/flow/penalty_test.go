@@ -315,17 +315,17 @@ func TestPenaltyCoversItsShareOfKeys(t *testing.T) {
 	}
 }
 
-func TestRerouteBudgetAdmitsSmallShare(t *testing.T) {
+func TestHedgeBudgetAdmitsSmallShare(t *testing.T) {
 	const readCount = 100_000
-	var budget RerouteBudget
+	var budget HedgeBudget
 	admittedCount := 0
 	for range readCount {
-		budget.RecordReads(1)
-		if budget.AdmitReads(1, time.Second) {
+		budget.RecordRequest()
+		if budget.AdmitHedge(time.Second) {
 			admittedCount++
 		}
 	}
-	if admittedCount < 5000 || admittedCount > 5000+maxRerouteBurst+1 {
+	if admittedCount < 5000 || admittedCount > 5000+hedgeBurst+1 {
 		t.Errorf("%d of %d reads were admitted; expected 5%% and one burst", admittedCount, readCount)
 	}
 }

@@ -645,9 +645,11 @@ type KeyRoute struct {
 	// Empty for the end of the key space.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The advertised endpoint of a node that reads [start, end) without forwarding.
-	Endpoint      string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoint string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// Those of the other voters in the same region, in order of preference. They are usually in other zones.
+	OtherEndpoints []string `protobuf:"bytes,4,rep,name=other_endpoints,json=otherEndpoints,proto3" json:"other_endpoints,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyRoute) Reset() {
@@ -699,6 +701,13 @@ func (x *KeyRoute) GetEndpoint() string {
 		return x.Endpoint
 	}
 	return ""
+}
+
+func (x *KeyRoute) GetOtherEndpoints() []string {
+	if x != nil {
+		return x.OtherEndpoints
+	}
+	return nil
 }
 
 type GetSettingsRequest struct {
@@ -1250,11 +1259,12 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"\x13\n" +
 	"\x11ListRoutesRequest\"B\n" +
 	"\x12ListRoutesResponse\x12,\n" +
-	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"N\n" +
+	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"w\n" +
 	"\bKeyRoute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
-	"\bendpoint\x18\x03 \x01(\tR\bendpoint\"B\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12'\n" +
+	"\x0fother_endpoints\x18\x04 \x03(\tR\x0eotherEndpoints\"B\n" +
 	"\x12GetSettingsRequest\x12,\n" +
 	"\x12knows_all_settings\x18\x01 \x01(\bR\x10knowsAllSettings\"\xe5\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +

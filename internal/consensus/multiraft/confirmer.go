@@ -46,8 +46,8 @@ type Confirmer struct {
 	memory    cpucache.Batch
 	prober    prober
 	responder probeResponder
-	// rerouteBudget limits the reads that fail early or bypass their replica.
-	rerouteBudget flow.RerouteBudget
+	// hedgeBudget limits the reads that fail early or bypass their replica.
+	hedgeBudget flow.HedgeBudget
 	// trackers holds the groups that have a read, or have had one within idleTimeout.
 	trackers idmap.Map[directory.GroupID, readTracker]
 }
@@ -61,8 +61,8 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 		polls:  termPolls{byGroup: make(map[directory.GroupID]*termPoll)},
 		prober: prober{firstRound: h.firstReadRound, nextRound: h.firstReadRound},
 	}
-	c.prober.updateHedgeDelay(h.config.Endpoint.GetSpeedStatus())
-	c.rerouteBudget.FloorPerSecond = minReroutesPerSecond
+	c.prober.updateLimits(h.config.Endpoint.GetSpeedStatus(), 0)
+	c.hedgeBudget.FloorPerSecond = minReroutesPerSecond
 	c.wakeSignal = executor.NewSignal(port.GetLoop(), c.scheduleAdvance)
 	c.tickTimer = port.GetLoop().NewTimer(c.handleTick)
 	c.prober.holdTimer = port.GetLoop().NewTimer(c.openTurn)
@@ -84,6 +84,18 @@ func (c *Confirmer) FindLeader(id directory.GroupID) directory.NodeID {
 		return 0
 	}
 	return tracker.leaderNode
+}
+
+// GetStallAge returns the silence from which a node of the region counts as stalled.
+func (c *Confirmer) GetStallAge() time.Duration { return c.prober.hedgeDelay + flow.MinLateness }
+
+// IsLate reports whether node has recently been slow to answer the probes of c, or is stalled at now. A probe may have
+// been lost, so the silence of a node that gets no further probes counts only for maxSilenceAge.
+func (c *Confirmer) IsLate(node directory.NodeID, now time.Duration) bool {
+	const maxSilenceAge = time.Second
+	known := c.prober.getPeer(node)
+	isLate := known.isSlow || known.score.GetSilence(now) >= c.GetStallAge()
+	return isLate && now-known.sentAt < maxSilenceAge
 }
 
 // PrefetchGroup adds to batch what ConfirmReadWith accesses for the group with id.
@@ -125,7 +137,7 @@ func (g *Group) ConfirmReadWith(c *Confirmer, id directory.GroupID, request Read
 	read.isReroutable = request.IsReroutable
 	tracker.lastReadAt = c.now
 	if request.IsReroutable {
-		c.rerouteBudget.RecordReads(1)
+		c.hedgeBudget.RecordRequest()
 	}
 	if tracker.refreshView(c.host.statusVersion.Load()) {
 		tracker.discardReplies(&c.prober)
@@ -217,7 +229,7 @@ func (c *Confirmer) decodeReplies(reader *codec.Reader, node directory.NodeID, f
 
 func (c *Confirmer) handleTick() {
 	c.scheduleAdvance()
-	c.prober.updateHedgeDelay(c.host.config.Endpoint.GetSpeedStatus())
+	c.prober.updateLimits(c.host.config.Endpoint.GetSpeedStatus(), c.now)
 	c.tickReads()
 	c.trackers.DeleteValues(func(_ directory.GroupID, tracker *readTracker) bool {
 		return c.now-tracker.lastReadAt >= idleTimeout

@@ -47,7 +47,7 @@ func (g *Group) AdmitBypass(c *Confirmer) bool {
 	if !g.IsServingVoter() || g.IsFarBehind() {
 		return true
 	}
-	return c.rerouteBudget.AdmitReads(1, c.host.config.Clock.GetElapsed())
+	return c.hedgeBudget.AdmitHedge(c.host.config.Clock.GetElapsed())
 }
 
 func (g *Group) tickLag(now time.Duration) {
@@ -112,7 +112,7 @@ func (c *Confirmer) checkLateRead(read *pendingRead) {
 		// No other replica could confirm a read during an election.
 		return
 	}
-	if read.isReroutable && c.rerouteBudget.AdmitReads(1, c.now) {
+	if read.isReroutable && c.hedgeBudget.AdmitHedge(c.now) {
 		c.addFinished(read, readLate)
 		// The entry stays without its caller, because its age shows when the replica is far behind.
 		read.isReroutable = false

@@ -4,10 +4,12 @@ import (
 	"math"
 	"time"
 
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 const (
@@ -33,6 +35,8 @@ type prober struct {
 	holdEnd   time.Duration
 	// hedgeDelay is the age at which a read is overdue.
 	hedgeDelay time.Duration
+	// slowLatency is the recent latency from which a peer is late for every read.
+	slowLatency time.Duration
 	// format is that of the messages that are begun from now on.
 	format probeFormat
 	// Rounds from firstRound and below nextRound have been sent.
@@ -50,8 +54,9 @@ type probedPeer struct {
 	// outstandingRound is that of the unanswered message from sentAt, or 0.
 	outstandingRound uint64
 	sentAt           time.Duration
-	// While outstandingRound is set, a reply has been due since awaitedSince.
-	awaitedSince time.Duration
+	score            flow.PeerScore
+	// isSlow is set if the recent latency of score exceeded prober.slowLatency at the last tick.
+	isSlow bool
 }
 
 // probeMark records that a message has a probe of one group, so that further reads add none.
@@ -91,9 +96,16 @@ func (p *prober) getPeer(node directory.NodeID) *probedPeer {
 	return created
 }
 
-// updateHedgeDelay allows for a probe that is held back, and for twice the usual delay of a reply in the region.
-func (p *prober) updateHedgeDelay(speed peer.SpeedStatus) {
+var xProbeSlow = knob.Get("XPSLOW", 1.5)
+
+// updateLimits runs on each tick. hedgeDelay allows for a probe that is held back, and for twice the usual delay of a
+// reply in the region.
+func (p *prober) updateLimits(speed peer.SpeedStatus, now time.Duration) {
 	p.hedgeDelay = maxProbeHold + 2*speed.GetMedianAnswerDelay()
+	p.slowLatency = time.Duration(xProbeSlow*float64(p.hedgeDelay)) + flow.MinLateness
+	for _, known := range p.peers {
+		known.isSlow = known.score.GetRecentLatency(now) > p.slowLatency
+	}
 }
 
 // sendProbes sends the messages that are due at now. It starts a further turn by nextHedgeAt, unless that is never.
@@ -111,9 +123,7 @@ func (p *prober) sendProbes(port *peer.Port, now, nextHedgeAt time.Duration) {
 		p.nextRound = round + 1
 		target.probes = target.probes[:0]
 		target.messageCount++
-		if target.outstandingRound == 0 {
-			target.awaitedSince = now
-		}
+		target.score.RecordRequest(now)
 		target.outstandingRound = round
 		target.sentAt = now
 		port.Send(target.node, probeKinds[target.format].probes, p.message)
@@ -126,9 +136,9 @@ func (p *prober) sendProbes(port *peer.Port, now, nextHedgeAt time.Duration) {
 	}
 }
 
-// isOverdue reports whether the recipient of mark has left its probes unanswered for hedgeDelay at now.
-func (p *prober) isOverdue(mark *probeMark, now time.Duration) bool {
-	return mark.peer.outstandingRound != 0 && now-mark.peer.awaitedSince >= p.hedgeDelay
+// isLate reports whether a probe of target would probably be answered later than hedgeDelay.
+func (p *prober) isLate(target *probedPeer, now time.Duration) bool {
+	return target.isSlow || target.score.GetSilence(now) >= p.hedgeDelay
 }
 
 func (p *prober) hasSentRound(round uint64) bool { return round >= p.firstRound && round < p.nextRound }
@@ -136,8 +146,10 @@ func (p *prober) hasSentRound(round uint64) bool { return round >= p.firstRound 
 // recordReply allows the next message to node, if round is that of the last one.
 func (p *prober) recordReply(node directory.NodeID, round uint64, now time.Duration) {
 	sender := p.getPeer(node)
-	sender.awaitedSince = now
+	latency := sender.score.GetSilence(now)
 	if round >= sender.outstandingRound {
 		sender.outstandingRound = 0
 	}
+	sender.score.RecordLatency(latency, p.slowLatency, now)
+	sender.score.RecordProgress(sender.outstandingRound != 0, now)
 }

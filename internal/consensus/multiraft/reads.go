@@ -154,10 +154,10 @@ func (t *readTracker) discardReplies(sender *prober) {
 	}
 }
 
-// addProbes requests a round for all reads that have arrived. It is hedged if the leader is unknown, or overdue at now.
+// addProbes requests a round for all reads that have arrived. It is hedged if the leader is unknown, or late at now.
 func (t *readTracker) addProbes(sender *prober, now time.Duration) {
 	t.probeVoters(sender, t.voters[:t.requiredCount])
-	if t.requiredCount == 0 || sender.isOverdue(&t.voters[0].probeMark, now) {
+	if t.requiredCount == 0 || sender.isLate(t.voters[0].peer, now) {
 		t.addHedgedProbes(sender)
 	}
 }

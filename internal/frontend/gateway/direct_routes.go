@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// ListDirectRoutes names one voter or mirror in the region of this node for each cell, in key order.
+// ListDirectRoutes names the voters, or else a mirror, in the region of this node for each cell, in key order.
 func (g *Gateway) ListDirectRoutes() []*cutlinev1.KeyRoute {
 	return listDirectRoutes(g.routes.Load().directory, g.self, g.config.Endpoint.IsLive)
 }
@@ -20,16 +22,39 @@ func listDirectRoutes(
 	for index := range current.Cells {
 		cell := &current.Cells[index]
 		nearest := findNearestReplica(current, cell, local, isLive)
-		switch {
-		case nearest == nil:
-		case last != nil && last.Endpoint == nearest.ClientAddress && bytes.Equal(last.End, cell.Range.Start):
-			last.End = cell.Range.End
-		default:
-			last = &cutlinev1.KeyRoute{Start: cell.Range.Start, End: cell.Range.End, Endpoint: nearest.ClientAddress}
-			routes = append(routes, last)
+		if nearest == nil {
+			continue
 		}
+		others := listOtherEndpoints(current, cell, local, nearest)
+		isAdjacent := last != nil && bytes.Equal(last.End, cell.Range.Start)
+		if isAdjacent && last.Endpoint == nearest.ClientAddress && slices.Equal(last.OtherEndpoints, others) {
+			last.End = cell.Range.End
+			continue
+		}
+		last = &cutlinev1.KeyRoute{Start: cell.Range.Start, End: cell.Range.End, Endpoint: nearest.ClientAddress, OtherEndpoints: others}
+		routes = append(routes, last)
 	}
 	return routes
+}
+
+// listOtherEndpoints returns the addresses of the voters of cell in the region of local, other than nearest. Their zones
+// have the same order for all cells, so a client needs connections to only one further zone. That order depends on
+// local, so the clients of a slow node divide among the other zones.
+func listOtherEndpoints(current *directory.Directory, cell *directory.Cell, local, nearest *directory.Node) (addresses []string) {
+	var others []*directory.Node
+	for _, voter := range cell.Membership.Voters {
+		if node := current.GetNode(voter.GetNode()); node != nearest && node.Region == local.Region && !node.Retired {
+			others = append(others, node)
+		}
+	}
+	slices.SortStableFunc(others, func(left, right *directory.Node) int { return strings.Compare(left.Zone, right.Zone) })
+	if local.ID%2 == 1 {
+		slices.Reverse(others)
+	}
+	for _, node := range others {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
 }
 
 // findNearestReplica returns a replica of cell in the region of local, or nil. It prefers the zone of local. In a

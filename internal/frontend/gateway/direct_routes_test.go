@@ -26,13 +26,13 @@ func TestDirectRoutesPreferVoterOfOwnZone(t *testing.T) {
 		})
 	}
 	for downNode, expected := range map[directory.NodeID][]string{
-		0: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node3"},
-		3: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node5"},
-		4: {"[,b) node4", "[c,d) node4", "[d,e) node1", "[e,) node3"},
+		0: {"[,a) node4 [node3 node2]", "[a,b) node4 [node6 node5]", "[c,d) node4 [node6 node5]", "[d,e) node1 [node3 node2]", "[e,) node3 [node5 node2]"},
+		3: {"[,a) node4 [node3 node2]", "[a,b) node4 [node6 node5]", "[c,d) node4 [node6 node5]", "[d,e) node1 [node3 node2]", "[e,) node5 [node3 node2]"},
+		4: {"[,a) node4 [node3 node2]", "[a,b) node4 [node6 node5]", "[c,d) node4 [node6 node5]", "[d,e) node1 [node3 node2]", "[e,) node3 [node5 node2]"},
 	} {
 		var actual []string
 		for _, route := range listDirectRoutes(cluster, 1, func(node directory.NodeID) bool { return node != downNode }) {
-			actual = append(actual, fmt.Sprintf("[%s,%s) %s", route.Start, route.End, route.Endpoint))
+			actual = append(actual, fmt.Sprintf("[%s,%s) %s %s", route.Start, route.End, route.Endpoint, route.OtherEndpoints))
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("the routes without node %d are %q; expected %q", downNode, actual, expected)

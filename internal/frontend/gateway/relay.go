@@ -62,7 +62,7 @@ func (f *FrontEnd) selectDetour(c *call, target directory.NodeID) (directory.Nod
 	if !f.isLinkLate(target, lateAge) || isWrite && f.gateway.admission.writes.IsSaturated() {
 		return 0, 0
 	}
-	detour := f.gateway.selectRemoteFollower(c.route.cell, target)
+	detour := f.selectRemoteFollower(c.route.cell, target)
 	scope := scopeReplica
 	if isWrite {
 		detour = f.gateway.selectRelay(c, target)

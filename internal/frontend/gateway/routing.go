@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 const (
@@ -180,8 +181,8 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	needsOtherLink = needsOtherLink || isLocalBehind && leader != g.self && g.isFarBehind(c.route.cellID)
 	// Later attempts accept a slow leader, because the follower may lack entries until the deadline.
 	mayAvoidLeader := isRead && c.failureCount <= 1
-	if mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {
-		if follower := g.selectRemoteFollower(c.route.cell, leader); follower != 0 {
+	if mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID) || f.isLate(leader)) {
+		if follower := f.selectRemoteFollower(c.route.cell, leader); follower != 0 {
 			return follower, scopeReplica
 		}
 	}
@@ -249,10 +250,18 @@ func (g *Gateway) selectPageSource(cell *directory.Cell, retryCount int) directo
 }
 
 // selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0.
-func (g *Gateway) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
+func (f *FrontEnd) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
+	g := f.gateway
 	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
-		return node != leader && node != g.self && g.isHealthy(node, cell.ID)
+		return node != leader && node != g.self && g.isHealthy(node, cell.ID) && !f.isLate(node)
 	})
+}
+
+var xGateway = knob.Get("XGATE", 1) == 1
+
+// isLate reports whether the score of node, which may be 0, advises against it.
+func (f *FrontEnd) isLate(node directory.NodeID) bool {
+	return xGateway && node != 0 && node != f.gateway.self && f.confirmer.IsLate(node, f.now)
 }
 
 func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) bool {

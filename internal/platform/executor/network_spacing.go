@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // journal/cost-of-packets.md has the measurements behind these values.
@@ -24,6 +26,12 @@ const (
 	burstTurnCount    = 32
 )
 
+var (
+	xMax  = time.Duration(knob.Get("XMAX", 16) * 1e6)
+	xPeer = time.Duration(knob.Get("XPEER", peerIntervalDivisor))
+	xTurn = time.Duration(knob.Get("XTURN", turnIntervalDivisor))
+)
+
 // NetworkSpacing derives the least intervals of a loop from the time that packets wait in the network of its region.
 // The real and the simulated Loop both embed it. It is safe for concurrent use.
 //
@@ -36,20 +44,20 @@ type NetworkSpacing struct {
 
 // SetRoundTrip implements Loop.
 func (s *NetworkSpacing) SetRoundTrip(roundTrip time.Duration) {
-	s.queueDelay.Store(int64(min(max(roundTrip-maxUnqueuedRoundTrip, 0), maxQueueDelay)))
+	s.queueDelay.Store(int64(max(roundTrip-maxUnqueuedRoundTrip, 0)))
 }
 
 // GetMinFrameInterval returns the lower bound of Loop.GetFrameInterval.
 func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
 	interval := time.Duration(s.queueDelay.Load())
 	if traffic == PeerTraffic {
-		return interval / peerIntervalDivisor
+		return min(interval, maxQueueDelay) / xPeer
 	}
-	return interval
+	return min(interval, xMax)
 }
 
 func (s *NetworkSpacing) getTurnInterval() time.Duration {
-	return time.Duration(s.queueDelay.Load()) / turnIntervalDivisor
+	return min(time.Duration(s.queueDelay.Load()), maxQueueDelay) / xTurn
 }
 
 // getTurnPause returns how long a loop ignores all events after a turn that took turnDuration.
