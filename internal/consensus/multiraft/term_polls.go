@@ -85,6 +85,9 @@ func (c *Confirmer) QueryTerms(
 		if voter.GetNode() != leader && c.host.config.Endpoint.IsLive(voter.GetNode()) {
 			poll.addProbe(&c.prober, voter)
 			poll.probedCount++
+		} else if voter.GetNode() == leader && len(c.prober.getPeer(leader).probes) == 0 {
+			// This reply only keeps the score of the leader current. It travels with that of the read.
+			poll.addProbe(&c.prober, voter)
 		}
 	}
 	if poll.probedCount == 0 || poll.probedCount < len(voters)/2 {

@@ -181,8 +181,9 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	needsOtherLink = needsOtherLink || isLocalBehind && leader != g.self && g.isFarBehind(c.route.cellID)
 	// Later attempts accept a slow leader, because the follower may lack entries until the deadline.
 	mayAvoidLeader := isRead && c.failureCount <= 1
-	if mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID) || f.isLate(leader)) {
-		if follower := f.selectRemoteFollower(c.route.cell, leader); follower != 0 {
+	needsFollower := mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID))
+	if needsFollower || mayAvoidLeader && f.isLate(leader) {
+		if follower := f.selectRemoteFollower(c.route.cell, leader); follower != 0 && (needsFollower || !f.isLate(follower)) {
 			return follower, scopeReplica
 		}
 	}
@@ -249,12 +250,14 @@ func (g *Gateway) selectPageSource(cell *directory.Cell, retryCount int) directo
 	return g.selectVoter(cell, int(g.self)+retryCount)
 }
 
-// selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0.
+// selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0. It prefers one that is not late.
 func (f *FrontEnd) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
 	g := f.gateway
-	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
-		return node != leader && node != g.self && g.isHealthy(node, cell.ID) && !f.isLate(node)
-	})
+	isCandidate := func(node directory.NodeID) bool { return node != leader && node != g.self && g.isHealthy(node, cell.ID) }
+	if prompt := findVoter(cell, int(g.self), func(node directory.NodeID) bool { return isCandidate(node) && !f.isLate(node) }); prompt != 0 {
+		return prompt
+	}
+	return findVoter(cell, int(g.self), isCandidate)
 }
 
 var xGateway = knob.Get("XGATE", 1) == 1
