@@ -208,7 +208,7 @@ func (p *call) endAttempt(isDefinite bool) {
 // handleResult finishes or retries pending, whose attempt has ended with result.
 func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
 	source, failure := pending.connection.endpoint, result.Error
-	pending.connection.recordLatency(now - pending.attemptSentAt)
+	pending.connection.roundTrip = min(pending.connection.roundTrip, now-pending.attemptSentAt)
 	code, window := failure.GetCode(), &pending.backlog.window
 	// Only these results come from the log of the cell, which deduplicates attempts.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||

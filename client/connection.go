@@ -65,8 +65,6 @@ type connection struct {
 	// roundTrip is the shortest time that any response has taken.
 	roundTrip      time.Duration
 	lastResponseAt time.Duration
-	// lastLatency is that of the last attempt with a result.
-	lastLatency time.Duration
 
 	clock                              clusterClock
 	hasResponded, isDraining, isClosed bool
@@ -80,11 +78,6 @@ func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
 func (n *connection) isBusy() bool  { return len(n.queue)+n.inFlight.count+n.rpcCount > 0 }
 
 func (n *connection) recordInput(byteCount int) { n.receivedBytes.Add(int64(byteCount)) }
-
-func (n *connection) recordLatency(latency time.Duration) {
-	n.roundTrip = min(n.roundTrip, latency)
-	n.lastLatency = latency
-}
 
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {

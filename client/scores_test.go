@@ -173,13 +173,13 @@ func newReadyConnection() *connection {
 
 func TestPingTimeoutGrowsWhileAllConnectionsAreSlow(t *testing.T) {
 	for latency, expected := range map[time.Duration]time.Duration{
-		50 * time.Millisecond: pingTimeout, 600 * time.Millisecond: 1200 * time.Millisecond, time.Minute: maxCongestedTimeout,
+		50 * time.Millisecond: pingTimeout, 600 * time.Millisecond: 3600 * time.Millisecond, time.Minute: maxCongestedTimeout,
 	} {
 		silent, busy := newReadyConnection(), newReadyConnection()
 		c := &Client{endpoints: []*endpoint{silent.endpoint, busy.endpoint}, random: processRandom}
 		c.getElapsed = func() time.Duration { return silent.pingAge }
-		busy.inFlight.count = 100
-		busy.recordLatency(latency)
+		c.outstandingCount = 100
+		c.baseline.RecordResponse(&busy.lateness.score, latency, true, 0)
 		silent.hasResponded = true
 		silent.isPinged = true
 		silent.cancel = func() {}
@@ -189,5 +189,22 @@ func TestPingTimeoutGrowsWhileAllConnectionsAreSlow(t *testing.T) {
 		if silent.pingAge != expected {
 			t.Errorf("beside a latency of %v, the timeout is %v; expected %v", latency, silent.pingAge, expected)
 		}
+	}
+}
+
+// The latency of all nodes rises to seconds, as when the machine of the client loses most of its CPU time.
+func TestOverloadedClientKeepsItsConnections(t *testing.T) {
+	m := newRoutedModel(t)
+	m.runGets(time.Second, 4, 4)
+	for latency := modelLatency; latency < time.Second; latency += latency / 2 {
+		for _, node := range m.nodes {
+			node.latency = latency
+		}
+		m.runGets(300*time.Millisecond, 4, 4)
+	}
+	m.nodes[2].stalledUntil = m.now + 2500*time.Millisecond
+	m.runGets(3*time.Second, 4, 4)
+	if m.nodes[2].connection.isClosed {
+		t.Error("the client has closed a connection whose silence was three times the latency of the others")
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
@@ -20,12 +19,13 @@ const (
 	idleClientPingInterval = 12 * time.Second
 	pingTimeout            = 700 * time.Millisecond
 	failoverTimeout        = 225 * time.Millisecond
-	// A connection is busy with more than minBusyCallCount calls in flight.
-	minBusyCallCount = 16
-	// maxCongestedTimeout bounds the result of getCongestedTimeout.
-	maxCongestedTimeout = 2 * time.Second
-	// A late answer to a ping counts towards that result for peakPingDuration.
-	peakPingDuration = 3 * time.Second
+	// A Client with more than minBusyCallCount calls gives a ping congestedLatencyCount times their median latency.
+	minBusyCallCount      = 16
+	congestedLatencyCount = 6
+	maxCongestedTimeout   = 10 * time.Second
+	// A late answer to a ping extends the timeouts of other connections for peakPingDuration, up to maxPeakPingTimeout.
+	maxPeakPingTimeout = 2 * time.Second
+	peakPingDuration   = 3 * time.Second
 	// A busy Client asks a slow node after slowPingInterval whether it takes clients again.
 	slowPingInterval = 200 * time.Millisecond
 	connectTimeout   = 5 * time.Second
@@ -203,25 +203,20 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 	}
 }
 
-// getCongestedTimeout returns twice the delay of the connections other than silent, or 0. That is the latency of the
-// fastest busy one, or a recent ping of the one that would replace silent. If those are slow too, this machine or its
-// network is overloaded. New connections and repeated attempts would add to that.
+// getCongestedTimeout returns the least timeout of a ping of silent while other responses are slow too, or 0. This
+// machine or its network is then overloaded, and new connections and repeated attempts would add to that. Calls bypass
+// silent meanwhile.
 func (c *Client) getCongestedTimeout(silent *connection, now time.Duration) time.Duration {
-	var delay time.Duration
-	for _, target := range c.endpoints {
-		other := target.connection
-		if other == nil || other == silent {
-			continue
-		}
-		if other.inFlight.count > minBusyCallCount && other.lastLatency > 0 {
-			delay = min(cmp.Or(delay, other.lastLatency), other.lastLatency)
-		}
-	}
+	var timeout time.Duration
 	// Without this, the first answer after a stall of all connections would fail each of the others.
 	if alternative := c.selectConnection(silent.endpoint); alternative != nil && alternative != silent {
-		delay = max(delay, alternative.getPeakPingAge(now))
+		timeout = min(2*alternative.getPeakPingAge(now), maxPeakPingTimeout)
 	}
-	return min(2*delay, maxCongestedTimeout)
+	// The few calls of another Client may be slow by their nature.
+	if c.outstandingCount > minBusyCallCount {
+		timeout = max(timeout, min(congestedLatencyCount*c.baseline.GetMedianLatency(), maxCongestedTimeout))
+	}
+	return timeout
 }
 
 // getPeakPingAge returns the highest recent age at which a ping of n was answered, or 0.

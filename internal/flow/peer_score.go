@@ -106,6 +106,9 @@ func (b *PeerBaseline) RecordResponse(score *PeerScore, latency time.Duration, i
 	score.RecordLatency(latency, b.GetSlowLatency(), now)
 }
 
+// GetMedianLatency returns 0 before the first result.
+func (b *PeerBaseline) GetMedianLatency() time.Duration { return b.latency.value }
+
 // GetSilenceLimit returns the silence from which a peer counts as stalled.
 func (b *PeerBaseline) GetSilenceLimit() time.Duration {
 	if b.silence.value == 0 {
