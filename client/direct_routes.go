@@ -9,7 +9,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // A fast Client sends the first attempt of an operation to a node with a replica of its key, so that no node
@@ -21,6 +20,9 @@ const (
 	// is below stopRatePerNode.
 	startRatePerNode = 2000
 	stopRatePerNode  = 1500
+	// From alternateRatePerNode, the calls of a late node go to the second replicas of their keys, which costs packets.
+	// Below it one node forwards them, which costs bytes (journal/scores-and-hedging.md).
+	alternateRatePerNode = 1000
 	// A lower rate suffices if it puts these numbers of operations into the request interval of a node. They are far
 	// apart, because routes shorten the queues of the network, and with them that interval.
 	startBatchSize = 8
@@ -46,7 +48,7 @@ type routeTable struct {
 type directRoutes struct {
 	routeTable
 	isActive bool
-	// usesAlternates is set if the rate suffices for batches to twice as many nodes.
+	// usesAlternates is set from alternateRatePerNode.
 	usesAlternates bool
 	// operationCount counts the submissions since periodStartAt. Attempts become fewer during an overload, and
 	// without routes the nodes would have to forward them too.
@@ -78,7 +80,7 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 			requestInterval = c.getRequestedInterval(c.primary)
 		}
 		maxNodeCount := d.getMaxNodeCount(rate, requestInterval)
-		d.usesAlternates = xAlternates == 1 || xAlternates == 0 && int(rate/startRatePerNode) >= len(d.nearest)+len(d.alternates)
+		d.usesAlternates = int(rate/alternateRatePerNode) >= len(d.nearest)+len(d.alternates)
 		d.startPeriod(maxNodeCount, now)
 		if maxNodeCount >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
 			d.nextFetchAt = endOfTime
@@ -109,12 +111,10 @@ func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Durati
 
 // startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
 func (d *directRoutes) startPeriod(maxNodeCount int, now time.Duration) {
-	d.isActive = len(d.nearest) > 1 && len(d.nearest) <= maxNodeCount && xAlternates != 3
+	d.isActive = len(d.nearest) > 1 && len(d.nearest) <= maxNodeCount
 	d.operationCount = 0
 	d.periodStartAt = now
 }
-
-var xAlternates = knob.Get("XALT", 0)
 
 // mayUseRoutes is false in the simulation, which has no gRPC channels, and for the Clients of a RowWriter.
 func (c *Client) mayUseRoutes() bool {

@@ -5,7 +5,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // A hedge is a second attempt that runs beside a late one, on another connection. It has the request ID of its
@@ -16,38 +15,29 @@ import (
 // connection.hedges or connection.inFlight. The original owns the memory of the operation, so a hedge whose original
 // is nil must not be sent.
 
-var xHedges = knob.Get("XHEDGES", 2)
-
-// hedgeLateCalls hedges all calls of a stalled connection, and the old regional gets of any other. The age of other calls
-// says nothing, because they may wait for another region or for a leader. It returns the time until the next call is late.
-func (c *Client) hedgeLateCalls(source *connection, now time.Duration) time.Duration {
-	l := &source.lateness
+// hedgeLateGets hedges the old gets of source that need no other region. The age of other calls says nothing, because
+// they may wait for another region or for a leader. It returns the time until the next get can be late.
+func (c *Client) hedgeLateGets(source *connection, now time.Duration) time.Duration {
 	hedgeDelay := c.baseline.GetHedgeDelay()
-	for ; l.hedgedID < source.inFlight.lastID; l.hedgedID++ {
-		pending := source.inFlight.findCall(l.hedgedID + 1)
-		if pending == nil || !pending.isHedgeable() || xHedges == 0 {
+	// The IDs of attempts rise with their send times.
+	for checkedID := &source.lateness.checkedID; *checkedID < source.inFlight.lastID; *checkedID++ {
+		pending := source.inFlight.findCall(*checkedID + 1)
+		if pending == nil {
 			continue
 		}
-		if !l.isStalled {
-			if remaining := pending.attemptSentAt + hedgeDelay - now; remaining > 0 {
-				return remaining
-			}
-			isRegionalGet := pending.isRegional && pending.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET
-			if !isRegionalGet || xHedges == 1 {
-				continue
-			}
+		if remaining := pending.attemptSentAt + hedgeDelay - now; remaining > 0 {
+			return remaining
 		}
-		c.hedgeCall(pending, now)
+		if pending.isRegional && pending.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+			c.hedgeCall(pending, now)
+		}
 	}
 	return hedgeDelay
 }
 
-// hedgeStalledCalls also covers the calls that hedgeLateCalls has passed before the stall.
 func (c *Client) hedgeStalledCalls(stalled *connection, now time.Duration) {
 	for pending := range stalled.inFlight.iterateCalls() {
-		if pending.isHedgeable() && xHedges != 0 {
-			c.hedgeCall(pending, now)
-		}
+		c.hedgeCall(pending, now)
 	}
 }
 
@@ -68,7 +58,8 @@ func (p *call) isHedgeable() bool {
 
 // hedgeCall queues a hedge of pending, which is in flight, if a connection and the budget allow that.
 func (c *Client) hedgeCall(pending *call, now time.Duration) {
-	if now > pending.sendBy || pending.backlog.countCalls() > 0 {
+	// A backlog shows that the nodes are overloaded.
+	if !pending.isHedgeable() || now > pending.sendBy || pending.backlog.countCalls() > 0 {
 		return
 	}
 	var excludedBuffer [4]*endpoint

@@ -5,20 +5,16 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // Each connection has a flow.PeerScore, and is late in two cases (journal/scores-and-hedging.md):
 //
 //   - It is stalled: its node has owed a response for much longer than is usual for this Client. Its calls in flight are
 //     hedged. The next response ends that state.
-//   - It lags: its recent latency is far above that of all connections. That latency decays while the node gets no
-//     calls, so the Client tries the node again after about a second.
+//   - It lags: its recent latency is far above the median of all connections. It then gets only pings. That latency
+//     decays unless the pings are slow too, so the Client tries the node again after one or two seconds.
 //
 // New attempts bypass a late connection if another one in its region is not late. The connection stays open.
-
-var xPing = knob.Get("XPING", 1) == 1
-var xBypass = knob.Get("XBYPASS", 1) == 1
 
 // maxTrackedRequests bounds lateness.unanswered.
 const maxTrackedRequests = 1024
@@ -39,8 +35,8 @@ type lateness struct {
 	inputBytes int64
 	// timer runs checkLateness while attempts are in flight.
 	timer connectionTimer
-	// No attempt with an ID through hedgedID needs a further check.
-	hedgedID uint64
+	// hedgeLateGets has passed the attempts with IDs through checkedID.
+	checkedID uint64
 }
 
 func (l *lateness) isLate() bool { return l.isStalled || l.isLagging }
@@ -99,7 +95,7 @@ func (c *Client) scoreResponse(source *connection, highestID uint64, now time.Du
 func (c *Client) checkRecentLatency(checked *connection, now time.Duration) {
 	l := &checked.lateness
 	wasLagging := l.isLagging
-	l.isLagging = xBypass && c.baseline.IsLagging(&l.score, wasLagging, now)
+	l.isLagging = c.baseline.IsLagging(&l.score, wasLagging, now)
 	if l.isLagging && !wasLagging {
 		c.moveQueuedCalls(checked, now)
 	}
@@ -122,12 +118,13 @@ func (c *Client) checkLateness(checked *connection, now time.Duration) {
 	// A late timer shows that this process has not run, so a response may still be unread.
 	if now-l.timer.dueAt <= minDelay {
 		silence := l.score.GetSilence(now)
-		if silence >= silenceLimit && !l.isStalled && xBypass && !c.areAllSilent(checked, silence/2, now) {
+		// While the stall lasts, each check moves and hedges what had no other connection or no budget before.
+		if l.isStalled || silence >= silenceLimit && !c.areAllSilent(checked, silence/2, now) {
 			l.isStalled = true
 			c.moveQueuedCalls(checked, now)
 			c.hedgeStalledCalls(checked, now)
 		}
-		delay = max(min(c.hedgeLateCalls(checked, now), silenceLimit-silence), minDelay)
+		delay = max(min(c.hedgeLateGets(checked, now), silenceLimit-silence), minDelay)
 		if l.isStalled {
 			delay = silenceLimit
 		}
@@ -160,94 +157,4 @@ func (c *Client) moveQueuedCalls(late *connection, now time.Duration) {
 		c.unqueueCalls(late)
 		c.routeBacklogs(now)
 	}
-}
-
-// selectAttemptConnection returns the connection for the next attempt of pending. It requires canRouteCalls.
-func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *connection {
-	var replicas []*endpoint
-	if pending.lastFailure == nil {
-		replicas = c.directRoutes.findReplicas(pending.operation.Key)
-	}
-	pending.isRegional = len(replicas) > 0
-	if len(replicas) > 0 && replicas[0].isPrompt(now) {
-		return replicas[0].connection
-	}
-	return c.bypassLateConnection(c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint), replicas, pending.failedEndpoints, now)
-}
-
-// routeAttempt returns the connection that replaces usual for the next attempt of r. It requires the mutex.
-func (r *rpc) routeAttempt(usual *connection) *connection {
-	c, now := r.client, r.client.getElapsed()
-	var replicas []*endpoint
-	if len(r.routingKey) > 0 {
-		c.directRoutes.operationCount += operationsPerScan
-		replicas = c.directRoutes.findReplicas(r.routingKey)
-		r.routingKey = nil
-	}
-	if len(replicas) > 0 && replicas[0].isPrompt(now) {
-		return replicas[0].connection
-	}
-	return c.bypassLateConnection(usual, replicas, r.failedEndpoints, now)
-}
-
-// bypassLateConnection selects the connection for an attempt that has no prompt nearest replica. usual is the one that
-// it takes without routes and scores, and may be nil.
-func (c *Client) bypassLateConnection(usual *connection, replicas []*endpoint, failed endpointSet, now time.Duration) *connection {
-	if usual == nil {
-		return nil
-	}
-	preferred := usual
-	if len(replicas) == 0 {
-		// With routes, the retries of all nodes must not depend on one that is overloaded.
-		isOverloaded := c.directRoutes.isActive && now < usual.endpoint.overloadedUntil
-		if !usual.lateness.isLate() && !isOverloaded {
-			return usual
-		}
-	} else if replicas[0].isHealthy(now) {
-		preferred = replicas[0].connection
-	}
-	if bypass := c.selectBypass(preferred, replicas, failed, now); bypass != nil {
-		return bypass
-	}
-	return preferred
-}
-
-// selectBypass returns a connection in the region of late that is prompt and not overloaded, or nil. It is none of failed.
-//
-// Another of replicas needs no forwarding. The standby node follows, because the standby nodes of all clients cover the
-// region, while the nearest replicas are all in one zone.
-func (c *Client) selectBypass(late *connection, replicas []*endpoint, failed endpointSet, now time.Duration) *connection {
-	isCandidate := func(target *endpoint) bool {
-		return target.isPrompt(now) && now >= target.overloadedUntil && target.connection.region == late.region &&
-			!slices.Contains(failed, target)
-	}
-	for _, target := range replicas {
-		if isCandidate(target) {
-			return target.connection
-		}
-	}
-	if c.standby != nil && isCandidate(c.standby.endpoint) && !slices.Contains(c.directRoutes.nearest, c.standby.endpoint) {
-		return c.standby
-	}
-	var best *connection
-	var bestWait time.Duration
-	for _, target := range c.endpoints {
-		if !isCandidate(target) {
-			continue
-		}
-		if wait := target.connection.lateness.score.GetExpectedWait(now); best == nil || wait < bestWait {
-			best, bestWait = target.connection, wait
-		}
-	}
-	return best
-}
-
-// isHealthy reports whether e has a ready connection, and neither fails requests nor calls itself slow.
-func (e *endpoint) isHealthy(now time.Duration) bool {
-	return e.connection != nil && e.connection.isReady() && !e.connection.isSlow && now >= e.demotedUntil
-}
-
-// isPrompt reports whether e is healthy and not late.
-func (e *endpoint) isPrompt(now time.Duration) bool {
-	return e.isHealthy(now) && !e.connection.lateness.isLate()
 }

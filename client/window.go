@@ -2,6 +2,8 @@ package client
 
 import (
 	"time"
+
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // responseWindow is the number of responses that a node may have in transit.
@@ -15,7 +17,7 @@ const (
 	minSendInterval = time.Millisecond
 	maxSendInterval = 4 * time.Millisecond
 	// maxRequestInterval bounds the interval that a node can request.
-	maxRequestInterval = 128 * time.Millisecond
+	maxRequestInterval = executor.MaxClientInterval
 	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
 	// be sequential. An interval would delay it without forming a batch.
 	minSequentialCount = 8

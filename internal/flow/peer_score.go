@@ -1,31 +1,30 @@
 package flow
 
-import (
-	"time"
-
-	"github.com/muralto/cutline/internal/platform/knob"
-)
+import "time"
 
 // journal/scores-and-hedging.md has the measurements behind these values.
-var (
-	// A latency above the estimate of a PeerScore closes 1/latencyRiseDivisor of the difference.
-	latencyRiseDivisor = time.Duration(knob.Get("XRISE", 4))
-	// Otherwise the estimate falls towards 0, to half in halvingTime.
-	halvingTime = time.Duration(knob.Get("XTAU", 1000) * 1e6)
-	slowRatio   = knob.Get("XSLOW", 1.5)
-	hedgeRatio  = knob.Get("XHEDGE", 1.75)
-	silentRatio = knob.Get("XSILENT", 1.5)
-	// MinLateness is the delay beyond the usual one that never counts as late.
-	MinLateness = time.Duration(knob.Get("XFLOOR", 8) * 1e6)
-)
+const (
+	// A latency above the estimate of a PeerScore closes 1/latencyRiseDivisor of the difference. Otherwise the
+	// estimate falls towards 0, to half in halvingTime.
+	latencyRiseDivisor = 4
+	halvingTime        = time.Second
 
-// initialLimit applies until a PeerBaseline has a response.
-const initialLimit = 100 * time.Millisecond
+	// Each limit of a PeerBaseline is one of these multiples of the usual value, plus MinLateness.
+	stallRatio = 1.5
+	lagRatio   = 1.5
+	hedgeRatio = 1.75
+	// MinLateness is the delay beyond the usual one that never counts as late.
+	MinLateness = 8 * time.Millisecond
+	// A peer lags until its recent latency has lost all but 1/returnDivisor of the excess that the limit allows.
+	returnDivisor = 4
+	// initialLimit applies until a PeerBaseline has a response.
+	initialLimit = 100 * time.Millisecond
+)
 
 // PeerScore estimates how long a request to one peer will wait, from two observations:
 //
 //   - The silence is the time for which the peer has owed a response. It reveals a stall while that lasts.
-//   - The recent latency rises quickly and falls slowly, so it lies near the 90th percentile. It reveals a queue, and
+//   - The recent latency rises quickly and falls slowly, so it lies near the upper quartile. It reveals a queue, and
 //     remembers stalls that recur.
 //
 // The zero value has seen nothing. It is not safe for concurrent use.
@@ -50,13 +49,10 @@ func (s *PeerScore) RecordProgress(isAwaiting bool, now time.Duration) {
 	s.awaitedSince = now
 }
 
-// RecordLatency adds the latency of a response. limit is the recent latency from which the caller avoids the peer. One
-// long stall must not keep the peer out for long, so it takes two late responses in a row to raise an estimate
-// from half of limit to limit.
+// RecordLatency adds the latency of a response. limit is the recent latency from which the caller avoids the peer. A
+// latency counts as at most twice that, so one long stall does not keep out a peer that is otherwise fast.
 func (s *PeerScore) RecordLatency(latency, limit, now time.Duration) {
-	if limit > 0 {
-		latency = min(latency, 2*limit)
-	}
+	latency = min(latency, 2*limit)
 	previous := s.GetRecentLatency(now)
 	s.latency = previous + max(latency-previous, 0)/latencyRiseDivisor
 	s.updatedAt = now
@@ -100,10 +96,7 @@ func (b *PeerBaseline) RecordResponse(score *PeerScore, latency time.Duration, i
 		latency = max(latency, silence)
 	}
 	score.RecordProgress(isAwaiting, now)
-	if latency == 0 || b.latency.value == 0 {
-		return
-	}
-	score.RecordLatency(latency, b.GetSlowLatency(), now)
+	score.RecordLatency(latency, b.getLagLimit(), now)
 }
 
 // GetMedianLatency returns 0 before the first result.
@@ -114,25 +107,23 @@ func (b *PeerBaseline) GetSilenceLimit() time.Duration {
 	if b.silence.value == 0 {
 		return initialLimit
 	}
-	return time.Duration(silentRatio*float64(b.silence.value)) + MinLateness
+	return time.Duration(stallRatio*float64(b.silence.value)) + MinLateness
 }
 
-// GetSlowLatency returns the recent latency from which a peer counts as slow, or 0 before the first result.
-func (b *PeerBaseline) GetSlowLatency() time.Duration {
+// getLagLimit returns the recent latency from which a peer lags, or 0 before the first result.
+func (b *PeerBaseline) getLagLimit() time.Duration {
 	if b.latency.value == 0 {
 		return 0
 	}
-	return time.Duration(slowRatio*float64(b.latency.value)) + MinLateness
+	return time.Duration(lagRatio*float64(b.latency.value)) + MinLateness
 }
-
-var xReturn = knob.Get("XRET", 0.25)
 
 // IsLagging reports whether the peer of score should get no requests. A peer that wasLagging must come close to the usual
 // latency again.
 func (b *PeerBaseline) IsLagging(score *PeerScore, wasLagging bool, now time.Duration) bool {
-	limit := b.GetSlowLatency()
+	limit := b.getLagLimit()
 	if wasLagging {
-		limit = b.latency.value + time.Duration(float64(limit-b.latency.value)*xReturn)
+		limit = b.latency.value + (limit-b.latency.value)/returnDivisor
 	}
 	return score.GetRecentLatency(now) > limit
 }

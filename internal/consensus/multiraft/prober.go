@@ -9,7 +9,6 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 const (
@@ -96,13 +95,11 @@ func (p *prober) getPeer(node directory.NodeID) *probedPeer {
 	return created
 }
 
-var xProbeSlow = knob.Get("XPSLOW", 1.5)
-
 // updateLimits runs on each tick. hedgeDelay allows for a probe that is held back, and for twice the usual delay of a
 // reply in the region.
 func (p *prober) updateLimits(speed peer.SpeedStatus, now time.Duration) {
 	p.hedgeDelay = maxProbeHold + 2*speed.GetMedianAnswerDelay()
-	p.slowLatency = time.Duration(xProbeSlow*float64(p.hedgeDelay)) + flow.MinLateness
+	p.slowLatency = p.hedgeDelay*3/2 + flow.MinLateness
 	for _, known := range p.peers {
 		known.isSlow = known.score.GetRecentLatency(now) > p.slowLatency
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 const (
@@ -253,18 +252,18 @@ func (g *Gateway) selectPageSource(cell *directory.Cell, retryCount int) directo
 // selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0. It prefers one that is not late.
 func (f *FrontEnd) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
 	g := f.gateway
-	isCandidate := func(node directory.NodeID) bool { return node != leader && node != g.self && g.isHealthy(node, cell.ID) }
+	isCandidate := func(node directory.NodeID) bool {
+		return node != leader && node != g.self && g.isHealthy(node, cell.ID)
+	}
 	if prompt := findVoter(cell, int(g.self), func(node directory.NodeID) bool { return isCandidate(node) && !f.isLate(node) }); prompt != 0 {
 		return prompt
 	}
 	return findVoter(cell, int(g.self), isCandidate)
 }
 
-var xGateway = knob.Get("XGATE", 1) == 1
-
 // isLate reports whether the score of node, which may be 0, advises against it.
 func (f *FrontEnd) isLate(node directory.NodeID) bool {
-	return xGateway && node != 0 && node != f.gateway.self && f.confirmer.IsLate(node, f.now)
+	return node != 0 && node != f.gateway.self && f.confirmer.IsLate(node, f.now)
 }
 
 func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) bool {

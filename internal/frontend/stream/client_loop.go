@@ -1,13 +1,9 @@
 package stream
 
 import (
-	"math"
-	"time"
-
 	"golang.org/x/sys/cpu"
 
 	"github.com/muralto/cutline/internal/platform/executor"
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // clientLoop holds what the sessions of one loop share.
@@ -54,20 +50,11 @@ func (l *clientLoop) markChanged(changed *session) {
 }
 
 func (l *clientLoop) writeResponses() {
+	l.SetClientCount(l.busySessionCount)
 	for _, changed := range l.changed {
 		changed.writeResponses()
 		changed.isChanged = false
 	}
 	clear(l.changed)
 	l.changed = l.changed[:0]
-}
-
-var xReference = knob.Get("XREF", 0)
-
-func (l *clientLoop) getClientInterval() time.Duration {
-	interval := l.GetFrameInterval(executor.ClientTraffic)
-	if xReference == 0 || interval <= executor.MaxFrameInterval/4 {
-		return interval
-	}
-	return min(time.Duration(float64(interval)*math.Sqrt(max(1, float64(l.busySessionCount)/xReference))), 128*time.Millisecond)
 }

@@ -283,7 +283,7 @@ func (s *session) hasDueResponse() bool {
 	if s.runningCount == 0 || s.responses.hasFullBatch() || !isReading {
 		return true
 	}
-	return !s.spacing.holdResults(s.loop.getClientInterval()) && s.window.allowsResponse()
+	return !s.spacing.holdResults(s.loop.GetFrameInterval(executor.ClientTraffic)) && s.window.allowsResponse()
 }
 
 // writeResponses runs at the end of each turn in which the session has changed.
@@ -330,7 +330,7 @@ func (s *session) takeResponse() *response {
 	status := s.loop.server.config.Status
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, status.GetClusterTime(), s.isDraining)
 	taken.frame = cutlinev1.AppendRequestLimit(taken.frame, s.window.updateRequestLimit(s.loop.busySessionCount))
-	if interval := s.loop.getClientInterval(); interval > 0 {
+	if interval := s.loop.GetFrameInterval(executor.ClientTraffic); interval > 0 {
 		taken.frame = cutlinev1.AppendRequestInterval(taken.frame, interval)
 	}
 	if status.IsSlowForClient(uint64(s.number)) {

@@ -27,7 +27,7 @@ const (
 	budgetPeriod = 10 * time.Millisecond
 	// minFrameInterval is the lowest interval other than 0.
 	minFrameInterval = 100 * time.Microsecond
-	// MaxFrameInterval bounds the result of Loop.GetFrameInterval.
+	// MaxFrameInterval bounds the intervals of a frameBudget.
 	MaxFrameInterval = 8 * time.Millisecond
 	// maxFrameCost bounds the charge for one read or write. A longer one has lost its CPU meanwhile.
 	maxFrameCost = 100 * time.Microsecond

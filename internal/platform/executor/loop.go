@@ -9,7 +9,7 @@ import (
 // timers and the posted tasks, then the tasks of Defer, and last those of DeferOutput. Whatever
 // arrives during one turn therefore forms the batch of the next, without a timer.
 //
-// Post, PostAfter, NewTimer and SetRoundTrip are safe for concurrent use. Only code that runs on the loop may
+// Post, PostAfter, NewTimer, SetRoundTrip and SetClientCount are safe for concurrent use. Only code that runs on the loop may
 // call Defer, DeferOutput, GetFrameInterval and the methods of a Timer.
 type Loop interface {
 	Executor
@@ -24,6 +24,8 @@ type Loop interface {
 	GetFrameInterval(traffic Traffic) time.Duration
 	// SetRoundTrip gives the loop the typical round trip in its region; see NetworkSpacing.
 	SetRoundTrip(roundTrip time.Duration)
+	// SetClientCount gives the loop the number of its client sockets that have a request in progress.
+	SetClientCount(busyCount int)
 }
 
 // Timer runs one task on a Loop after a delay, and can be reused without allocation.

@@ -1,20 +1,23 @@
 package executor
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/muralto/cutline/internal/platform/knob"
 )
 
 // journal/cost-of-packets.md has the measurements behind these values.
 const (
 	// The distance between zones explains a round trip of up to maxUnqueuedRoundTrip.
 	maxUnqueuedRoundTrip = 3 * time.Millisecond
-	// maxQueueDelay bounds all intervals of a NetworkSpacing.
+	// A round trip counts as a queue delay of at most maxQueueDelay.
 	maxQueueDelay = 16 * time.Millisecond
+	// The interval of clients is the queue delay for up to unscaledClientCount busy ones, and at most MaxClientInterval.
+	unscaledClientCount = 32
+	// MaxClientInterval is far below the timeouts of clients.
+	MaxClientInterval = 128 * time.Millisecond
 	// A request crosses the links between peers about four times, and passes about sixteen turns of loops.
 	peerIntervalDivisor = 4
 	turnIntervalDivisor = 16
@@ -26,12 +29,6 @@ const (
 	burstTurnCount    = 32
 )
 
-var (
-	xMax  = time.Duration(knob.Get("XMAX", 16) * 1e6)
-	xPeer = time.Duration(knob.Get("XPEER", peerIntervalDivisor))
-	xTurn = time.Duration(knob.Get("XTURN", turnIntervalDivisor))
-)
-
 // NetworkSpacing derives the least intervals of a loop from the time that packets wait in the network of its region.
 // The real and the simulated Loop both embed it. It is safe for concurrent use.
 //
@@ -40,24 +37,37 @@ var (
 // queue delay to a request, and the larger batches shorten the queues by more.
 type NetworkSpacing struct {
 	queueDelay atomic.Int64
+	// excessClientCount is the number of busy clients beyond unscaledClientCount.
+	excessClientCount atomic.Int64
 }
 
 // SetRoundTrip implements Loop.
 func (s *NetworkSpacing) SetRoundTrip(roundTrip time.Duration) {
-	s.queueDelay.Store(int64(max(roundTrip-maxUnqueuedRoundTrip, 0)))
+	s.queueDelay.Store(int64(min(max(roundTrip-maxUnqueuedRoundTrip, 0), maxQueueDelay)))
+}
+
+// SetClientCount implements Loop.
+func (s *NetworkSpacing) SetClientCount(busyCount int) {
+	if excessCount := int64(max(busyCount-unscaledClientCount, 0)); excessCount != s.excessClientCount.Load() {
+		s.excessClientCount.Store(excessCount)
+	}
 }
 
 // GetMinFrameInterval returns the lower bound of Loop.GetFrameInterval.
+//
+// A request waits for about one interval, and for a few round trips that grow with the packets of all clients. With n
+// clients, that sum is lowest at an interval that is proportional to the round trip and to the square root of n.
 func (s *NetworkSpacing) GetMinFrameInterval(traffic Traffic) time.Duration {
 	interval := time.Duration(s.queueDelay.Load())
 	if traffic == PeerTraffic {
-		return min(interval, maxQueueDelay) / xPeer
+		return interval / peerIntervalDivisor
 	}
-	return min(interval, xMax)
+	scale := math.Sqrt(1 + float64(s.excessClientCount.Load())/unscaledClientCount)
+	return min(time.Duration(float64(interval)*scale), MaxClientInterval)
 }
 
 func (s *NetworkSpacing) getTurnInterval() time.Duration {
-	return min(time.Duration(s.queueDelay.Load()), maxQueueDelay) / xTurn
+	return time.Duration(s.queueDelay.Load()) / turnIntervalDivisor
 }
 
 // getTurnPause returns how long a loop ignores all events after a turn that took turnDuration.

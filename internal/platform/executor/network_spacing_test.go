@@ -41,3 +41,26 @@ func TestOnlyLongWaitStartsBurstOfTurns(t *testing.T) {
 		t.Errorf("%d turns had no pause; expected %d", turnCount, burstTurnCount)
 	}
 }
+
+func TestIntervalOfClientsGrowsWithTheirNumber(t *testing.T) {
+	const millisecond = time.Millisecond
+	var loop EventLoop
+	for _, test := range []struct {
+		roundTrip time.Duration
+		busyCount int
+		expected  time.Duration
+	}{
+		{11 * millisecond, 1, 8 * millisecond},
+		{11 * millisecond, 32, 8 * millisecond},
+		{11 * millisecond, 128, 16 * millisecond},
+		{time.Second, 512, 64 * millisecond},
+		{time.Second, 100_000, MaxClientInterval},
+		{3 * millisecond, 100_000, 0},
+	} {
+		loop.SetRoundTrip(test.roundTrip)
+		loop.SetClientCount(test.busyCount)
+		if actual := loop.GetFrameInterval(ClientTraffic); actual != test.expected {
+			t.Errorf("the interval is %v for %+v", actual, test)
+		}
+	}
+}
