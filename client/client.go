@@ -2,8 +2,8 @@
 //
 // A Client sends all operations on keys over one batched stream to one node, and
 // keeps a standby connection to a second node. At a high rate it also sends them to the
-// endpoints that have the replicas of their keys. It retries by itself, and changes
-// nodes when one fails, is silent, is stopping or keeps refusing.
+// endpoints that have the replicas of their keys. It retries by itself, hedges the
+// calls of a node that stalls, and changes nodes when one fails, lags, is stopping or keeps refusing.
 //
 // A write takes effect at most once, because every attempt carries the same request
 // ID and deadline. It fails with [ErrRefused] only if no attempt took or will take

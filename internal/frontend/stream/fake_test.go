@@ -48,6 +48,7 @@ func (l *manualLoop) Post(task func()) {
 }
 
 func (*manualLoop) SetRoundTrip(time.Duration) {}
+func (*manualLoop) SetClientCount(int)         {}
 
 func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
 	return l.frameIntervals[traffic]
