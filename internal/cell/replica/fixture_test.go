@@ -98,6 +98,7 @@ func (f *fixture) DeferOutput(task func())        { f.Post(task) }
 func (f *fixture) NewTimer(func()) executor.Timer { return nil }
 
 func (*fixture) SetRoundTrip(time.Duration) {}
+func (*fixture) SetClientCount(int)         {}
 
 func (*fixture) GetFrameInterval(executor.Traffic) time.Duration { return 0 }
 

@@ -32,6 +32,7 @@ func (l *manualLoop) NewLoop(string) executor.Loop { return l }
 func (l *manualLoop) Post(task func()) { l.Defer(task) }
 
 func (*manualLoop) SetRoundTrip(time.Duration) {}
+func (*manualLoop) SetClientCount(int)         {}
 
 func (l *manualLoop) GetFrameInterval(traffic executor.Traffic) time.Duration {
 	return l.frameIntervals[traffic]
