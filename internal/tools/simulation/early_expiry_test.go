@@ -165,6 +165,7 @@ func TestEarlierEpochDeletesNoKeyOfLiveLease(t *testing.T) {
 			s.requireSuccess(holder.RenewLease(id))
 		}
 		s.requireSuccess(holder.GetKey(key))
+		s.requireLossOfLateWrites()
 	})
 }
 

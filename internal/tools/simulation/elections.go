@@ -10,19 +10,16 @@ import (
 // maxWALDelay is below the stall after which a node gives up its leaderships.
 const maxWALDelay = 1500 * time.Millisecond
 
-// groupTerm includes the epoch, because the child of a repeated split starts in term 1 again.
-type groupTerm struct {
-	group directory.GroupID
-	epoch directory.Epoch
-	term  uint64
-}
-
-func (i *invariants) checkLeadership(leader *Node, led groupTerm) {
-	if earlier := i.termLeaders[led]; earlier != "" && !i.hasRepeatedEpochs {
-		i.cluster.Failf("%s leads term %d of group %d, which %s has led before",
-			leader.Identity.Name, led.term, led.group, earlier)
+// checkLeadership requires that no term of a lineage is led twice.
+func (i *invariants) checkLeadership(leader *Node, group directory.GroupID, term uint64) {
+	log := i.findLineage(leader, group)
+	if log == nil {
+		i.cluster.Failf("%s leads term %d of group %d in no lineage", leader.Identity.Name, term, group)
 	}
-	i.termLeaders[led] = leader.Identity.Name
+	if earlier := log.termLeaders[term]; earlier != "" {
+		i.cluster.Failf("%s leads term %d of group %d, which %s has led before", leader.Identity.Name, term, group, earlier)
+	}
+	log.termLeaders[term] = leader.Identity.Name
 }
 
 // restartUnsyncedCandidate lets a voter with the longest log campaign while only its WAL is stalled. All replicas

@@ -22,6 +22,7 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	c.StopLoad()
 	// A write with an unknown outcome can take effect until its deadline.
 	c.Scheduler.RunFor(writeLifetime)
+	c.invariants.checkLostIntervals()
 	c.readFinalLeaseRows()
 	for _, cell := range c.ListCells() {
 		c.listCell(cell)

@@ -132,6 +132,7 @@ func TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning(t *testing.T) {
 		s.Network.Heal()
 		s.AddNode(2, lostNodes[0].Identity.Zone)
 		s.Scheduler.RunFor(2 * time.Second)
+		s.expectUnreportedLoss(string(put.Key), lost.Revision)
 		s.recoverCell(gateways...)
 
 		later := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), gateways...)

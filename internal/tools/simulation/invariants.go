@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -21,7 +20,7 @@ import (
 // maxRevisionLead is how far a revision may be ahead of true time with one bad clock per region.
 const maxRevisionLead = 2 * time.Second
 
-// invariants checks the internal events of all nodes against one reference log per group:
+// invariants checks the internal events of all nodes against one reference log per lineage of a group (lineages.go):
 //   - Every replica applies the same entry at an index, and skips none (I1, I11).
 //   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
@@ -29,6 +28,7 @@ const maxRevisionLead = 2 * time.Second
 //   - A cell is absorbed only while it is frozen. It resumes only if its merge never commits.
 //   - No planned change of membership leaves fewer than two replicas with the whole history (history_copies.go).
 //   - A recovered cell commits no write on a single disk.
+//   - A recovery reports each write that it loses, and loses none that a survivor has applied (lost_writes.go).
 //   - No record expires before its TTL has passed since its commit.
 //   - A bad clock does not move revisions into the future.
 type invariants struct {
@@ -38,19 +38,29 @@ type invariants struct {
 	leadingRegion string
 
 	cluster *Cluster
-	groups  map[directory.GroupID]*referenceLog
+	// groups has the prevailing log of each group, and lineages all its logs, in the order of their creation.
+	groups               map[directory.GroupID]*referenceLog
+	lineages             map[directory.GroupID][]*referenceLog
+	lineagesByMembership map[membershipKey]*referenceLog
+	// newestLineages has the log of the latest recovery of which a node has applied an entry.
+	newestLineages map[replicaKey]*referenceLog
+	// decisionTimes has the results of getDecisionTime.
+	decisionTimes map[membershipKey]time.Duration
+	// appliedEntries has the last entry of each replica, if Config.HasRecoveries is set.
+	appliedEntries map[replicaKey]appliedEntry
 	// derivedLogs holds the logs, without entries, with which the sources that have donors start.
-	derivedLogs map[derivedReplica]*referenceLog
+	derivedLogs []*referenceLog
+	// mergeLogs has the log of each cell that first applied a step of a merge.
+	mergeLogs map[mergeKey]*referenceLog
+	// expectedLosses has the writes outside the lost intervals whose loss a test has required.
+	expectedLosses map[versionID]bool
+	// runningTTLs is shared by the prevailing logs, because splits and merges move keys between them.
 	runningTTLs map[string]runningTTL
-	// termLeaders names the node that has led each term.
-	termLeaders map[groupTerm]string
 	// proposalRegionCounts has the result of countRuleRegions at the proposal of each membership of a cell.
 	proposalRegionCounts map[membershipID]int
-	// root has applied the entries of the root, and children lists the cells from splits.
+	// root is the state of the prevailing log of the root, and children lists the cells from splits.
 	root     *state.State
 	children []directory.GroupID
-	// supersededChildren lists the children of the splits that an epoch has applied after its recovery.
-	supersededChildren []directory.GroupID
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
 	// messages that a node sent to itself.
 	decoder, relayDecoder cut.MessageDecoder
@@ -65,8 +75,6 @@ type invariants struct {
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
-	// hasRepeatedEpochs is set by a test in which two recoveries start the same epoch, for which there is one reference log.
-	hasRepeatedEpochs bool
 	// hasCompressedEntry is set once a cell has applied such an entry.
 	hasCompressedEntry bool
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
@@ -77,7 +85,16 @@ type invariants struct {
 type referenceLog struct {
 	// inheritedVoters is set if a split has created the group on the nodes of the voters of its parent.
 	inheritedVoters []directory.ReplicaID
-	epochLog
+	lineage
+	// termLeaders names the node that has led each term.
+	termLeaders map[uint64]string
+	runningTTLs map[string]runningTTL
+	// root has applied entries; nil for a cell.
+	root *state.State
+	// ruleRegionCount is the number of regions that the rule named at the proposal of the last change of membership.
+	ruleRegionCount int
+	// isLost marks a child whose split a recovery has lost.
+	isLost bool
 	// memberships has consecutive generations.
 	memberships []directory.Membership
 	// entries[i] is the entry with index i+2; index 1 is the initial checkpoint.
@@ -97,28 +114,53 @@ type referenceLog struct {
 type referenceEntry struct{ term, dataHash uint64 }
 
 func newInvariants(cluster *Cluster) invariants {
-	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
-	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
-	created.derivedLogs = make(map[derivedReplica]*referenceLog)
-	created.runningTTLs = make(map[string]runningTTL)
-	created.proposalRegionCounts = make(map[membershipID]int)
-	created.termLeaders = make(map[groupTerm]string)
+	created := invariants{
+		cluster:              cluster,
+		root:                 state.New(cluster.Initial),
+		groups:               make(map[directory.GroupID]*referenceLog),
+		lineages:             make(map[directory.GroupID][]*referenceLog),
+		lineagesByMembership: make(map[membershipKey]*referenceLog),
+		newestLineages:       make(map[replicaKey]*referenceLog),
+		decisionTimes:        make(map[membershipKey]time.Duration),
+		appliedEntries:       make(map[replicaKey]appliedEntry),
+		mergeLogs:            make(map[mergeKey]*referenceLog),
+		expectedLosses:       make(map[versionID]bool),
+		runningTTLs:          make(map[string]runningTTL),
+		proposalRegionCounts: make(map[membershipID]int),
+	}
+	created.groups[directory.RootGroupID] = &referenceLog{memberships: []directory.Membership{cluster.Initial.Root}, root: created.root}
 	for _, described := range cluster.Initial.Cells {
-		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
+		created.groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
+	}
+	for group, log := range created.groups {
+		created.addLineage(group, log)
 	}
 	return created
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
-	if i.hasRepeatedEpochs {
+	log, entry := i.findLineage(applier, group), referenceEntry{term: term, dataHash: xxh3.Hash(data)}
+	applied := appliedEntry{
+		replicaKey: replicaKey{applier, group}, replica: applier.started.Host.GetGroup(group),
+		log: log, index: index, term: term, isFork: i.startsFork(log, term, data),
+	}
+	i.lastApplied = applied
+	// checkMembership adds the entry that starts a fork.
+	if i.hasUnsupportedEntry || applied.isFork {
 		return
 	}
-	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
-	isOutsideLog := i.isOutsideLog(applier, group, index, term, data)
-	if i.hasUnsupportedEntry || isOutsideLog {
+	if log == nil {
+		i.cluster.Failf("%s applies index %d of group %d under membership %v, which no lineage has",
+			applier.Identity.Name, index, group, applied.replica.GetMembership())
+	}
+	if i.isFencedTail(applied, data) {
 		return
 	}
-	i.checkSavedChildren(applier, group)
+	if i.cluster.config.HasRecoveries {
+		i.appliedEntries[applied.replicaKey] = applied
+		i.checkLineageOrder(applied)
+	}
+	i.checkSavedChildren(applier, group, log)
 	switch offset := int(index) - 2; {
 	case offset < len(log.entries):
 		if log.entries[offset] != entry {
@@ -127,23 +169,39 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 	case offset > len(log.entries):
 		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
 	default:
+		i.checkEntryIsUnique(applied, entry)
 		log.entries = append(log.entries, entry)
-		if i.cluster.config.HasRecoveries {
-			log.proposals = append(log.proposals, bytes.Clone(data))
-		}
-		if log.cell == nil && len(data) > 0 {
-			i.applyRootEntry(data)
-		} else if cell.IsSplitEntry(data) {
-			i.applySplitEntry(applier, log, index, data)
-		} else if cell.IsMergeEntry(data) {
-			i.applyMergeEntry(applier, log, index, term, data)
-		} else if len(data) > 0 {
-			i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
-			observer := i.newRedundancyObserver(group, term, data)
-			i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: i.runningTTLs})
-			i.checkRevisionLead(applier, group, log.cell.GetRevision())
-		}
+		i.applyNewEntry(applied, data)
 	}
+}
+
+// applyNewEntry applies the last entry of a log to its reference state.
+func (i *invariants) applyNewEntry(applied appliedEntry, data []byte) {
+	log := applied.log
+	if i.cluster.config.HasRecoveries {
+		log.proposals = append(log.proposals, bytes.Clone(data))
+	}
+	switch {
+	case len(data) == 0:
+	case log.cell == nil:
+		i.applyRootEntry(log, data)
+	case cell.IsSplitEntry(data):
+		i.applySplitEntry(applied, data)
+	case cell.IsMergeEntry(data):
+		i.applyMergeEntry(applied, data)
+	default:
+		i.hasCompressedEntry = i.hasCompressedEntry || cell.IsCompressedEntry(data)
+		observer := i.newRedundancyObserver(applied, data)
+		if i.cluster.config.HasRecoveries {
+			observer = versionCollector{Observer: observer, log: log, index: applied.index, now: i.cluster.Scheduler.GetTime()}
+		}
+		i.applyCellEntry(log, data, ttlObserver{Observer: observer, cluster: i.cluster, runningTTLs: log.runningTTLs})
+		i.checkRevisionLead(applied.holder, applied.group, log.cell.GetRevision())
+	}
+}
+
+func (l *referenceLog) getMembership() directory.Membership {
+	return l.memberships[len(l.memberships)-1]
 }
 
 func (i *invariants) checkRevisionLead(applier *Node, group directory.GroupID, revision int64) {
@@ -170,13 +228,10 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	}
 	i.cluster.requireSuccess(err)
 	for _, report := range reports {
-		if i.groups[report.Cell] == nil {
-			if !slices.Contains(i.supersededChildren, report.Cell) {
-				i.cluster.Failf("cell %d is reported, but no split has created it", report.Cell)
-			}
-			continue
+		if len(i.lineages[report.Cell]) == 0 {
+			i.cluster.Failf("cell %d is reported, but no split has created it", report.Cell)
 		}
-		if revision := getPositionLimit(i.groups[report.Cell], report); report.Position > revision {
+		if revision := i.getPositionLimit(report); report.Position > revision {
 			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
 		}
 		if i.onReport != nil {
@@ -222,7 +277,7 @@ func (n *observedNetwork) Send(to directory.NodeID, route transport.Route, heade
 	if n.invariants.onMessage != nil {
 		n.invariants.onMessage(n.process, to)
 	}
-	if kind := peer.GetKind(header); !n.invariants.hasRepeatedEpochs && (kind == peer.KindNodeReport || kind == peer.KindRegionSummary) {
+	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
 		n.invariants.checkReports(n.process, body)
 	}
 	return isSent

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -13,19 +14,19 @@ import (
 // checkMembership records a membership that applier has applied. All replicas must agree on
 // each generation, voters must change by joint consensus, and those of a cell must pass checkVoterLayout.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
-	if i.hasRepeatedEpochs {
+	c, applied := i.cluster, i.lastApplied
+	i.lastApplied = appliedEntry{}
+	if applied.replicaKey != (replicaKey{applier, group}) {
+		// The replica is fenced, so checkEntry has not seen the entry.
 		return
 	}
-	c, log := i.cluster, i.groups[group]
-	if !c.config.HasRecoveries && (log == nil || membership.GetEpoch() != 0) {
+	if applied.isFork {
+		i.forkLineage(applied, membership)
+		return
+	}
+	log := applied.log
+	if log == nil || membership.Generation > log.getMembership().Generation+1 {
 		c.Failf("%s applies membership %v of group %d without a recovery", applier.Identity.Name, membership, group)
-	}
-	if log == nil || log.isLost || membership.GetEpoch() < log.getEpoch() {
-		return
-	}
-	if membership.IsEpochStart() {
-		i.startEpoch(applier, group, membership)
-		return
 	}
 	if index := int(membership.Generation - log.memberships[0].Generation); index < len(log.memberships) {
 		if !reflect.DeepEqual(log.memberships[index], membership) {
@@ -33,17 +34,18 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 		}
 		return
 	}
-	previous := log.memberships[len(log.memberships)-1]
+	previous := log.getMembership()
 	if !slices.Equal(slices.Sorted(slices.Values(previous.Voters)), slices.Sorted(slices.Values(membership.Voters))) && !slices.Equal(previous.Voters, membership.Outgoing) {
 		c.Failf("group %d changes its voters without joint consensus, from %v to %v", group, previous, membership)
 	}
 	log.memberships = append(log.memberships, membership)
+	i.lineagesByMembership[newMembershipKey(group, membership)] = log
 	c.checkSuccessors(group, previous, membership)
 	if group != directory.RootGroupID {
-		c.checkRegionCount(group, log.memberships)
-		c.checkVoterLayout(group, previous, membership)
+		c.checkRegionCount(group, log)
+		c.checkVoterLayout(group, log, previous, membership)
 	}
-	if i.onMembership != nil {
+	if i.onMembership != nil && !log.isSuperseded {
 		i.onMembership(applier, group, membership)
 	}
 }
@@ -55,8 +57,7 @@ func (c *Cluster) ObserveMemberships(observe func(applier *Node, group directory
 
 // GetMembership returns the last membership of group that any replica has applied.
 func (c *Cluster) GetMembership(group directory.GroupID) directory.Membership {
-	memberships := c.invariants.groups[group].memberships
-	return memberships[len(memberships)-1]
+	return c.invariants.groups[group].getMembership()
 }
 
 // GetDirectory returns the newest directory that a node has had.
@@ -74,6 +75,10 @@ func (c *Cluster) findNode(id directory.NodeID) *Node {
 	described := c.newestDirectory.GetNode(id)
 	if described == nil {
 		described = c.GetDirectory().GetNode(id)
+	}
+	// After recoveries of the root that have missed each other, the highest version need not have the node.
+	for _, log := range slices.Backward(c.invariants.lineages[directory.RootGroupID]) {
+		described = cmp.Or(described, log.root.Directory.GetNode(id))
 	}
 	return c.nodesByName[described.Name]
 }

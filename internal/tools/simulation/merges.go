@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,8 +16,20 @@ import (
 // A random run requests merges up to maxMergeDelay apart.
 const maxMergeDelay = 2 * time.Second
 
+// mergeKey identifies the part of one cell in a merge.
+type mergeKey struct {
+	cell    directory.GroupID
+	encoded string
+}
+
+// findMergeLog returns the lineage of the cell with id that has taken part in merge, or else its prevailing one.
+func (i *invariants) findMergeLog(id directory.GroupID, merge *directory.Merge) *referenceLog {
+	return cmp.Or(i.mergeLogs[mergeKey{id, fmt.Sprint(*merge)}], i.groups[id])
+}
+
 // applyMergeEntry applies a merge entry to the reference of a cell. It requires that no key ever has two owners.
-func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, term uint64, data []byte) {
+func (i *invariants) applyMergeEntry(applied appliedEntry, data []byte) {
+	log := applied.log
 	entry, err := cell.DecodeMergeEntry(data)
 	i.cluster.requireSuccess(err)
 	merge, wasFrozen := &entry.Merge, log.cell.IsFrozen()
@@ -24,15 +37,18 @@ func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, te
 	if log.purgedCell != nil {
 		i.applyMergeStep(log.purgedCell, data)
 	}
-	isRecovery := term == log.startTerm
-	if left := i.groups[merge.Left]; wasFrozen && !log.cell.IsFrozen() && !isRecovery {
-		if phase := left.findEpoch(merge.Epoch).cell.GetMergePhase(merge); phase == cell.MergeCommitted {
+	isRecovery := applied.term == log.startTerm
+	if key := (mergeKey{applied.group, fmt.Sprint(*merge)}); i.mergeLogs[key] == nil && !isRecovery {
+		i.mergeLogs[key] = log
+	}
+	if wasFrozen && !log.cell.IsFrozen() && !isRecovery {
+		if phase := i.findMergeLog(merge.Left, merge).cell.GetMergePhase(merge); phase == cell.MergeCommitted {
 			i.cluster.Failf("cell %d resumes, although its merge has phase %d in cell %d", merge.Right, phase, merge.Left)
 		}
 	}
 	if isCommitted {
-		log.splitIndexes = append(log.splitIndexes, index)
-		right := i.groups[merge.Right].findEpoch(merge.Epoch)
+		log.splitIndexes = append(log.splitIndexes, applied.index)
+		right := i.findMergeLog(merge.Right, merge)
 		// This also detects a commit that follows the resumption of the right cell.
 		if !right.cell.IsFrozen() || right.cell.GetMergePhase(merge) != cell.MergeOpen || right.cell.GetRevision() >= log.cell.GetRevision() {
 			i.cluster.Failf("cell %d absorbs cell %d, which is not frozen below that revision", merge.Left, merge.Right)
@@ -40,11 +56,12 @@ func (i *invariants) applyMergeEntry(applier *Node, log *referenceLog, index, te
 		if !isRecovery {
 			i.cluster.checkMergedRegionCount(merge, log, right)
 		}
-		right.isMerged = true
+		log.inheritVersions(right.versions, merge.Keys, applied.index)
+		right.isMerged = right.isMerged || !log.isSuperseded
 		i.mergedStarts = append(i.mergedStarts, string(merge.Keys.Start))
 	}
-	if i.onMerge != nil && !isRecovery {
-		i.onMerge(applier, entry, isCommitted)
+	if i.onMerge != nil && !isRecovery && !log.isSuperseded {
+		i.onMerge(applied.holder, entry, isCommitted)
 	}
 }
 

@@ -86,7 +86,6 @@ func (s *scenario) recoverRootTwice(
 		other.MayLoseData = true
 	}
 	startOthers = cutPower(others)
-	s.invariants.hasRepeatedEpochs = true
 	startUnaware()
 	s.Scheduler.RunFor(failoverTimeout)
 	s.RecoverGroups(newRootRecovery(), unaware...)
@@ -175,13 +174,12 @@ func TestNodeThatOnlySupersededRootKnowsJoinsAgain(t *testing.T) {
 }
 
 // The higher epoch of the earlier recovery prevails, because no epoch of both shows that they have missed each other.
+// The nodes of the later one then replace their replicas, and lose its acknowledged put.
 func TestKnownBugSupersededRootThatHasSkippedEpochPrevails(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		startOthers, _, later := s.recoverRootTwice(1, func() {})
+		startOthers, _, _ := s.recoverRootTwice(1, func() {})
 		startOthers()
-		s.Scheduler.RunFor(8 * failoverTimeout)
-		read := s.executeUnrecorded(s.Nodes[0], buildKeyOperation(cutlinev1.OperationType_OPERATION_TYPE_GET, string(later.Key)), failoverTimeout)
-		s.require(read.Error == nil && read.Row == nil, "the get returned {%v}; expected the loss of the put", read)
+		s.requireViolation("to the superseded one", func() { s.Scheduler.RunFor(8 * failoverTimeout) })
 	})
 }
 

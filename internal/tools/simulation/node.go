@@ -53,6 +53,8 @@ type Node struct {
 	isLeaving, isRemoved bool
 	// hasRemovalFault is set if an injected fault may have failed the removal of a file by the last process.
 	hasRemovalFault bool
+	// hasDamagedFiles is set once a test has corrupted a file of the node.
+	hasDamagedFiles bool
 	// started becomes running once it accepts requests.
 	started, running *node.Node
 	// operationCount makes selectExecute alternate.
@@ -242,18 +244,18 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 			if donor == nil {
 				c.invariants.recordKeptSource(group, process.GetFileSystem(), request)
 			} else {
-				c.invariants.recordDerivation(group, donor, request)
+				c.invariants.recordDerivation(n, group, donor, request)
 			}
 		},
 		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
 			c.invariants.checkMembership(n, group, membership)
 		},
 		ObserveMembershipProposal: func(group directory.GroupID, proposed directory.Membership) {
-			c.recordMembershipProposal(group, proposed)
+			c.recordMembershipProposal(n, group, proposed)
 			c.checkHistoryCopies(n, group, proposed)
 		},
-		ObserveLeadership: func(group directory.GroupID, epoch directory.Epoch, term uint64) {
-			c.invariants.checkLeadership(n, groupTerm{group: group, epoch: epoch, term: term})
+		ObserveLeadership: func(group directory.GroupID, _ directory.Epoch, term uint64) {
+			c.invariants.checkLeadership(n, group, term)
 		},
 		ObserveApply: func(group directory.GroupID, index, term uint64, data []byte) {
 			if group != directory.RootGroupID && n.Identity.FeatureLevel < uint32(directory.SupportedFeatureLevel) &&

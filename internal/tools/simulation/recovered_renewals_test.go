@@ -41,6 +41,7 @@ func TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated(t *testing.T)
 			return cutlinev1.FindError(err).IsLeaseNotFound()
 		})
 		s.requireSuccess(holder.GetKey(reachableKey))
+		s.requireLossOfLateWrites()
 	})
 }
 

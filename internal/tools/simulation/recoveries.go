@@ -36,13 +36,15 @@ func (n *Node) sendRecovery(
 	running.Recover(request, recoverTimeout, respond)
 }
 
-func (n *Node) listUnreachableNames(cluster *directory.Directory) (names []string) {
+// canReach reports whether other runs, and has a link to n in both directions.
+func (n *Node) canReach(other *Node) bool {
 	network := n.cluster.Network
+	return other.GetRunning() != nil && !network.IsBlocked(n.Machine, other.Machine) && !network.IsBlocked(other.Machine, n.Machine)
+}
+
+func (n *Node) listUnreachableNames(cluster *directory.Directory) (names []string) {
 	for _, described := range cluster.Nodes {
-		isReachable := func(other *Node) bool {
-			return other.GetID() == described.ID && other.GetRunning() != nil &&
-				!network.IsBlocked(n.Machine, other.Machine) && !network.IsBlocked(other.Machine, n.Machine)
-		}
+		isReachable := func(other *Node) bool { return other.GetID() == described.ID && n.canReach(other) }
 		isAsked := !described.Retired || cluster.HasReplicaOn(described.ID)
 		if isAsked && !slices.ContainsFunc(n.cluster.Nodes, isReachable) {
 			names = append(names, described.Name)
@@ -77,7 +79,8 @@ func (c *Cluster) RecoverGroups(request *cutlinev1.RecoverRequest, gateways ...*
 
 // runRecovery is RecoverGroups. If isOptional is set, it returns nil when no group needs a recovery.
 func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool, gateways []*Node) *cutlinev1.RecoverResponse {
-	call := c.GetTimestamp()
+	call, calledAt := c.GetTimestamp(), c.Scheduler.GetTime()
+	survivors, wasLost := c.invariants.listSurvivingReplicas(gateways), c.invariants.getLostVersionSet()
 	isPending := func(group *cutlinev1.GroupRecovery) bool {
 		return group.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
 	}
@@ -99,6 +102,10 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 			pollDeadline = c.Scheduler.GetTime() + recoverTimeout
 		}
 		if err == nil && !slices.ContainsFunc(response.Groups, isPending) {
+			if !request.GetRoot() {
+				c.invariants.checkReportedIntervals(response, calledAt)
+				c.invariants.checkSourceIsNewest(survivors, wasLost)
+			}
 			c.History.RecordRecovery(response, request.GetRoot(), call)
 			return response
 		}

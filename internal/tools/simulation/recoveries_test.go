@@ -158,6 +158,7 @@ func TestRunningMajorityIsFencedWhenItReconnects(t *testing.T) {
 		s.Heal()
 		s.waitForHealth()
 		fencedAt := s.GetTimestamp()
+		s.requireLossOfLateWrites()
 		s.requireValue(write, isolated...)
 		s.require(s.hasFencedWrite(isolated[0], s.cell.ID, lostWrite), "the fenced replica lacks its last write")
 		s.StopLoad()

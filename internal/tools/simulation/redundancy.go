@@ -29,19 +29,20 @@ func (c *Cluster) checkSuccessors(group directory.GroupID, previous, next direct
 }
 
 type membershipID struct {
-	groupTerm
+	log        *referenceLog
+	term       uint64
 	generation uint32
 }
 
-func getMembershipID(group directory.GroupID, membership directory.Membership) membershipID {
-	return membershipID{groupTerm{group, membership.GetEpoch(), membership.Term}, membership.Generation}
+func getMembershipID(log *referenceLog, membership directory.Membership) membershipID {
+	return membershipID{log, membership.Term, membership.Generation}
 }
 
 // recordMembershipProposal reads the rules at the start of a change. By the time its first step commits, all nodes
 // may have a later rule.
-func (c *Cluster) recordMembershipProposal(group directory.GroupID, proposed directory.Membership) {
-	if log := c.invariants.groups[group]; log != nil && log.cell != nil {
-		c.invariants.proposalRegionCounts[getMembershipID(group, proposed)] = c.countRuleRegions(log)
+func (c *Cluster) recordMembershipProposal(leader *Node, group directory.GroupID, proposed directory.Membership) {
+	if log := c.invariants.findLineage(leader, group); log != nil && log.cell != nil {
+		c.invariants.proposalRegionCounts[getMembershipID(log, proposed)] = c.countRuleRegions(log)
 	}
 }
 
@@ -57,15 +58,15 @@ func (c *Cluster) countRuleRegions(log *referenceLog) int {
 	return minCount
 }
 
-// checkRegionCount requires that the change that ends with the last of memberships has not reduced the number of
+// checkRegionCount requires that the change that ends with the last membership of log has not reduced the number of
 // regions with a replica of cell below that of its rule. Any node's version of the rule may have caused the change.
-func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directory.Membership) {
+func (c *Cluster) checkRegionCount(cell directory.GroupID, log *referenceLog) {
+	memberships := log.memberships
 	next := memberships[len(memberships)-1]
 	settled := slices.DeleteFunc(slices.Clone(memberships), directory.Membership.IsChanging)
-	log := c.invariants.groups[cell]
 	minCount := c.countRuleRegions(log)
 	if !memberships[len(memberships)-2].IsChanging() {
-		log.ruleRegionCount = cmp.Or(c.invariants.proposalRegionCounts[getMembershipID(cell, next)], minCount)
+		log.ruleRegionCount = cmp.Or(c.invariants.proposalRegionCounts[getMembershipID(log, next)], minCount)
 	}
 	if next.IsChanging() || len(settled) < 2 {
 		return
@@ -81,7 +82,7 @@ func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directo
 // checkMergedRegionCount requires that merge, which left has just committed, does not reduce the number of regions with
 // a replica of the keys of right below that of their rule.
 func (c *Cluster) checkMergedRegionCount(merge *directory.Merge, left, right *referenceLog) {
-	kept, absorbed := left.memberships[len(left.memberships)-1], right.memberships[len(right.memberships)-1]
+	kept, absorbed := left.getMembership(), right.getMembership()
 	if minCount := min(c.countRuleRegions(right), c.countRegions(absorbed)); c.countRegions(kept) < minCount {
 		c.Failf("cell %d with %v absorbs cell %d with %v, whose keys need replicas in %d regions",
 			merge.Left, kept, merge.Right, absorbed, minCount)

@@ -88,6 +88,7 @@ func runSeeds(t *testing.T, options scenarioOptions, run func(s *scenario)) {
 			s.Scheduler.RunFor(time.Second + chooseDuration(s.random, 0, 250*time.Millisecond))
 			s.waitForFirstWrite(options.meanDelay)
 			run(s)
+			s.invariants.checkLostIntervals()
 		})
 	}
 }

@@ -17,6 +17,7 @@ type redundancyObserver struct {
 	discardingObserver
 	cluster *Cluster
 	group   directory.GroupID
+	log     *referenceLog
 	// lostThrough is below the revision of each entry of the epoch.
 	lostThrough int64
 	// resolvedLocks has the locks of the intents that the entry resolves. It may write their keys up to lostThrough.
@@ -25,14 +26,14 @@ type redundancyObserver struct {
 	isOnlyPurged map[string]bool
 }
 
-// newRedundancyObserver returns the observer for the next entry of group, which has term and data.
-func (i *invariants) newRedundancyObserver(group directory.GroupID, term uint64, data []byte) cell.Observer {
-	log := i.groups[group]
+// newRedundancyObserver returns the observer for applied, a new entry with data.
+func (i *invariants) newRedundancyObserver(applied appliedEntry, data []byte) cell.Observer {
+	log := applied.log
 	// The earlier epoch has proposed the entries of startTerm.
-	if term == log.startTerm || len(i.cluster.GetMembership(group).ListVoters()) >= min(2, i.cluster.config.ReplicaCount) {
+	if applied.term == log.startTerm || len(log.getMembership().ListVoters()) >= min(2, i.cluster.config.ReplicaCount) {
 		return discardingObserver{}
 	}
-	observer := redundancyObserver{cluster: i.cluster, group: group, isOnlyPurged: map[string]bool{}}
+	observer := redundancyObserver{cluster: i.cluster, group: applied.group, log: log, isOnlyPurged: map[string]bool{}}
 	if intervals := log.cell.ListLostIntervals(); len(intervals) > 0 {
 		observer.lostThrough = intervals[len(intervals)-1].Through
 	}
@@ -55,6 +56,6 @@ func (o redundancyObserver) HandleVersion(version *record.Record) {
 	permitsWrite := func(lock cutlinev1.TxnAccess) bool { return lock.IsWrite && lock.Contains(version.Key) }
 	isResolved := version.Revision <= o.lostThrough && slices.ContainsFunc(o.resolvedLocks, permitsWrite)
 	if !isResolved && !o.isOnlyPurged[string(keyspace.FindNamespacePrefix(version.Key))] {
-		o.cluster.Failf("cell %d commits a write of %q under membership %v", o.group, version.Key, o.cluster.GetMembership(o.group))
+		o.cluster.Failf("cell %d commits a write of %q under membership %v", o.group, version.Key, o.log.getMembership())
 	}
 }

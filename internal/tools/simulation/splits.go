@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -25,7 +24,8 @@ const (
 )
 
 // applySplitEntry applies a split entry to the reference of a cell, and adds that of its child.
-func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index uint64, data []byte) {
+func (i *invariants) applySplitEntry(applied appliedEntry, data []byte) {
+	parent, index := applied.log, applied.index
 	split, divided := i.divideCell(parent.cell, data)
 	if len(parent.cell.ListSplits()) > 0 {
 		if parent.purgedCell != nil {
@@ -38,25 +38,40 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 		child := &referenceLog{
 			cell: divided, origin: i.getOrigin(split.Parent), memberships: []directory.Membership{split.Membership},
 		}
-		if slices.Equal(directory.ListNodes(split.Membership.Voters), directory.ListNodes(parent.memberships[len(parent.memberships)-1].Voters)) {
+		if slices.Equal(directory.ListNodes(split.Membership.Voters), directory.ListNodes(parent.getMembership().Voters)) {
 			child.inheritedVoters = split.Membership.Voters
 		}
 		child.newCell = func() *cell.Cell {
 			_, replayed := i.divideCell(i.replayCell(parent, int(index-2)), parent.proposals[index-2])
 			return replayed
 		}
-		switch {
-		case i.groups[split.Child] == nil:
-			i.groups[split.Child] = child
-			i.children = append(i.children, split.Child)
-		case i.cluster.GetMembership(split.Parent).IsEpochStart():
-			i.repeatSplit(applier, split.Child, child)
-		default:
-			i.cluster.Failf("the child %d of cell %d exists already", split.Child, split.Parent)
-		}
+		child.inheritVersions(parent.versions, divided.GetRange(), 0)
+		i.addChild(applied, split, child)
 	}
-	if split.Key != nil && i.onSplit != nil {
-		i.onSplit(applier, split)
+	if split.Key != nil && i.onSplit != nil && !parent.isSuperseded {
+		i.onSplit(applied.holder, split)
+	}
+}
+
+// addChild adds child, the log that split has created in the entry applied.
+func (i *invariants) addChild(applied appliedEntry, split directory.Split, child *referenceLog) {
+	parent, existing := applied.log, i.groups[split.Child]
+	child.decidedAt = parent.decidedAt
+	// The source of a recovery repeats the splits that it has missed. If the child has its own source or a majority,
+	// that only drops its keys.
+	isRepeated := applied.term == parent.startTerm
+	if _, isRecovered := i.decisionTimes[newMembershipKey(split.Child, split.Membership)]; isRepeated && !isRecovered {
+		return
+	}
+	i.addLineage(split.Child, child)
+	switch {
+	case parent.isSuperseded:
+		child.runningTTLs = parent.runningTTLs
+		child.markLost()
+	case existing == nil || isRepeated:
+		i.replaceLineage(applied.holder, split.Child, child)
+	default:
+		i.cluster.Failf("the child %d of cell %d exists already", split.Child, split.Parent)
 	}
 }
 
@@ -72,13 +87,17 @@ func (i *invariants) divideCell(parent *cell.Cell, data []byte) (split directory
 
 // applyRootEntry requires that no cut gives a child a position that it has not committed, as a
 // report of its parent could.
-func (i *invariants) applyRootEntry(data []byte) {
-	outcome, err := i.root.Apply(data)
+func (i *invariants) applyRootEntry(log *referenceLog, data []byte) {
+	previous := log.root.Directory
+	outcome, err := log.root.Apply(data)
 	if err != nil && string(data) == string(i.injectedRootEntry) {
 		return
 	}
 	// A node with an injected disk fault is permitted to stop, which would hide an entry that it cannot apply.
 	i.cluster.requireSuccess(err)
+	if i.cluster.config.HasRecoveries && log.root.Directory != previous {
+		i.recordDecisions(log.root.Directory)
+	}
 	if outcome.Cut == nil {
 		return
 	}
@@ -86,16 +105,29 @@ func (i *invariants) applyRootEntry(data []byte) {
 		if i.groups[id].isLost || i.groups[id].isMerged {
 			continue
 		}
-		child := i.groups[id].cell
-		if position := outcome.Cut.Positions.GetPosition(child.GetRange().Start); position > child.GetRevision() {
-			i.cluster.Failf("cut %d has cell %d at position %d, above its committed revision %d", outcome.Cut.Number, id, position, child.GetRevision())
+		start, revision := i.groups[id].cell.GetRange().Start, i.groups[id].cell.GetRevision()
+		if log.isSuperseded {
+			revision = i.getHighestRevision(start)
+		}
+		if position := outcome.Cut.Positions.GetPosition(start); position > revision {
+			i.cluster.Failf("cut %d has cell %d at position %d, above its committed revision %d", outcome.Cut.Number, id, position, revision)
 		}
 	}
 }
 
+// getHighestRevision returns the highest revision that any lineage with key has committed.
+func (i *invariants) getHighestRevision(key []byte) (revision int64) {
+	for _, log := range i.listAllLineages() {
+		if log.cell != nil && log.cell.GetRange().Contains(key) {
+			revision = max(revision, log.cell.GetRevision())
+		}
+	}
+	return revision
+}
+
 // checkSavedChildren requires that a replica whose checkpoint is from after a split holds the child.
-func (i *invariants) checkSavedChildren(applier *Node, group directory.GroupID) {
-	log, running, replica := i.groups[group], applier.GetRunning(), applier.GetGroup(group)
+func (i *invariants) checkSavedChildren(applier *Node, group directory.GroupID, log *referenceLog) {
+	running, replica := applier.GetRunning(), applier.GetGroup(group)
 	if replica == nil {
 		return
 	}
@@ -114,20 +146,20 @@ func (i *invariants) getOrigin(group directory.GroupID) directory.GroupID {
 	return group
 }
 
-// getPositionLimit returns the highest position that is true for the range that report names.
-func getPositionLimit(log *referenceLog, report cut.Report) int64 {
-	if log.isLost || report.Generation < log.getEpoch().GetReportGeneration(0) {
-		// The root ignores the reports of earlier epochs, and of their children.
-		return math.MaxInt64
+// getPositionLimit returns the highest position that is true for the range that report names. Other nodes forward
+// reports, so only the generation tells their lineage. If several lineages share it, one of them must have the position.
+func (i *invariants) getPositionLimit(report cut.Report) (limit int64) {
+	for _, log := range i.lineages[report.Cell] {
+		splitCount := int(report.Generation) - int(log.memberships[0].GetEpoch().GetReportGeneration(0))
+		switch splits := log.cell.ListSplits(); {
+		case splitCount < 0:
+		case splitCount < len(splits):
+			limit = max(limit, splits[splitCount].Revision)
+		case splitCount == len(splits):
+			limit = max(limit, log.cell.GetRevision())
+		}
 	}
-	splitCount := int(report.Generation) - int(log.getEpoch().GetReportGeneration(0))
-	switch splits := log.cell.ListSplits(); {
-	case splitCount < len(splits):
-		return splits[splitCount].Revision
-	case splitCount == len(splits):
-		return log.cell.GetRevision()
-	}
-	return 0
+	return limit
 }
 
 // ObserveSplits calls observe as the first replica applies a split, or its announcement,

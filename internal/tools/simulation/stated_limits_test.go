@@ -15,7 +15,11 @@ import (
 // permitDivergence disables the invariants that a rollback of committed entries breaks before a client can observe it.
 func (s *scenario) permitDivergence() {
 	s.invariants.hasUnsupportedEntry = true
-	clear(s.invariants.termLeaders)
+	for _, log := range s.invariants.listAllLineages() {
+		for term := range log.termLeaders {
+			log.termLeaders[term] = ""
+		}
+	}
 }
 
 func TestRecoveryLosesOnlyWritesOfReportedInterval(t *testing.T) {
@@ -30,10 +34,11 @@ func TestRecoveryLosesOnlyWritesOfReportedInterval(t *testing.T) {
 }
 
 // requireFencedAfterHeal requires that lostWrite, which the earlier epoch on majority has acknowledged, is in no later read
-// and remains in a fenced replica.
+// and remains in a fenced replica. No write from before the last recovery may be lost outside its interval.
 func (s *scenario) requireFencedAfterHeal(lostWrite *checker.Operation, majority []*Node) {
 	s.Heal()
 	s.waitForHealth()
+	s.requireLossOfLateWrites()
 	for _, gateway := range s.Nodes {
 		s.requireAbsent(string(lostWrite.Key), gateway)
 	}

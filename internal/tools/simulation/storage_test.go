@@ -210,6 +210,7 @@ func truncateFile(disk *environment.Disk, file environment.FileEntry) error {
 
 // damageFiles applies damage to the files of victim whose paths match pattern.
 func (s *scenario) damageFiles(victim *Node, pattern string, damage fileDamage) {
+	victim.hasDamagedFiles = true
 	expression, damagedCount := regexp.MustCompile(pattern), 0
 	for _, file := range listFiles(victim, "") {
 		if expression.MatchString(file.Path) {

@@ -82,7 +82,7 @@ func (c *Cluster) mayHaveVoterRule(id directory.GroupID) bool {
 
 // checkVoterLayout requires that the voters of next, which follows previous in cell, are in distinct zones. They
 // must be as many as a rule can require, and either share one region or keep a majority without any one region.
-func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next directory.Membership) {
+func (c *Cluster) checkVoterLayout(cell directory.GroupID, log *referenceLog, previous, next directory.Membership) {
 	zones := make(map[[2]string]bool)
 	countsByRegion := make(map[string]int)
 	largestCount := 0
@@ -94,7 +94,7 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next direct
 	}
 	validCounts := []int{c.config.ReplicaCount}
 	// A child that a split has cut off at the end of a rule keeps the voters of that rule until it has moved.
-	isInherited := len(c.voterRuleRanges) > 0 && slices.Equal(next.Voters, c.invariants.groups[cell].inheritedVoters)
+	isInherited := len(c.voterRuleRanges) > 0 && slices.Equal(next.Voters, log.inheritedVoters)
 	mayHaveRule := c.mayHaveVoterRule(cell) || isInherited
 	if mayHaveRule {
 		validCounts = []int{directory.MinVoterCount, directory.MaxVoterCount}
@@ -102,7 +102,7 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, previous, next direct
 	voterCount := len(next.Voters)
 	isComplete := slices.Contains(validCounts, voterCount)
 	// A recovered cell grows from one voter.
-	isGrowing := next.GetEpoch() != 0 && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
+	isGrowing := log.decidedAt != 0 && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
 	isSpread := mayHaveRule && (largestCount <= voterCount/2 || !isComplete)
 	hasValidRegions := len(countsByRegion) == 1 || isSpread
 	if len(zones) != voterCount || !isComplete && !isGrowing || !hasValidRegions {

@@ -218,7 +218,7 @@ func TestUncommittedMoveKeepsCellMisplaced(t *testing.T) {
 		leader := s.FindLeader(s.cell.ID)
 		followers := excludeNodes(s.ListReplicaNodes(s.cell.ID), leader)
 		generation := s.GetMembership(s.cell.ID).Generation
-		firstStep := membershipID{groupTerm{group: s.cell.ID, term: s.GetTerm(s.cell.ID)}, generation + 1}
+		firstStep := membershipID{s.invariants.groups[s.cell.ID], s.GetTerm(s.cell.ID), generation + 1}
 		s.NewClient("operator", observer).SetVoters("r03", 3, nil, s.requireSuccess)
 		s.stepUntil(RecoveryTimeout, "the leader has proposed the move", func() bool {
 			return s.invariants.proposalRegionCounts[firstStep] != 0
