@@ -102,7 +102,7 @@ test-promises-plain: PROMISE_MODE := -seed 1 -restore -procs 1,2,4,8 -bench-rate
 test-promises-tls: PROMISE_MODE := -seed 2 -tls -nodes 6 -replicas 5 -replace-after 3s
 test-promises-mirrors: PROMISE_MODE := -seed 3 -mirrors -proxy -large-period 301 -flush-size 64KiB
 test-promises-recover: PROMISE_MODE := -seed 4 -recover -nodes 3 -fast-rate 500 \
-	-faults recover-disks,recover-region,crash-loop
+	-faults recover-disks,recover-region,recover-root,recover-two-regions,crash-loop
 
 test-promises-%: build build-promisecheck
 	bin/promisecheck -binary bin/cutline $(PROMISE_MODE) $(PROMISE_FLAGS)

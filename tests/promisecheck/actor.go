@@ -36,7 +36,7 @@ func (o *Observers) createActor(stream int, node *Node, space KeySpace) *Actor {
 func (o *Observers) startActors(ctx context.Context, running *sync.WaitGroup) {
 	for index := range 12 {
 		node := o.listRegionNodes(regionNames[index%3])[index/3%o.settings.nodesPerRegion]
-		for _, space := range o.listKeySpaces() {
+		for space := range keySpaceCount {
 			steps := listSteps(space, index)
 			if space != etcdSpace {
 				steps = append(steps, (*Actor).queryRange)
@@ -111,6 +111,10 @@ func (a *Actor) chooseKey() string {
 	key := formatKey(a.choosePrefix(), index)
 	if index%8 == 7 { // These lengths surround the limits of inline keys, and reach the maximum.
 		key += strings.Repeat("\x00\xff", 2048)[:[]int{128, 129, 255, 4096, 257, 2049}[index/8%6]-len(key)]
+	}
+	if a.space == etcdSpace && a.settings.usesRecovery {
+		// Client.History, the reference, refuses a key that exceeds the maximum with the prefix of its namespace.
+		return key[:min(len(key), 4096-len(a.getValuePrefix()))]
 	}
 	return key
 }

@@ -59,8 +59,7 @@ func (a *Actor) queryCut() {
 	case "FindCutSealedBy":
 		cut, err = a.store.FindCutSealedBy(ctx, query.Time, ranges)
 	case "GetCut":
-		latest := max(1, a.latestCut.Load())
-		query.RequestedCut = latest - a.random.Uint64N(min(latest, chooseElement(a.random, []uint64{1, 100, 1e6})))
+		query.RequestedCut = a.chooseCut(a.random, chooseElement(a.random, []int{1, 100, 1e6}))
 		cut, err = a.store.GetCut(ctx, query.RequestedCut, ranges)
 	case "GetLatestCut":
 		cut, err = a.store.GetLatestCut(ctx, ranges)

@@ -117,6 +117,9 @@ func (a *Actor) runEtcdWatch() {
 		for index, subscription := range subscriptions {
 			switch {
 			case response.WatchId != int64(index+1) && response.WatchId != -1:
+			case subscription.CompactedAt != 0: // The progress of the stream no longer concerns this watch.
+			case response.Canceled && response.CompactRevision != 0 && a.settings.usesRecovery:
+				subscription.CompactedAt = now
 			case response.Canceled:
 				a.recorder.addViolation("api", "%s from revision %d was canceled: {%v}", subscription.Name,
 					subscription.FromRevision, response)

@@ -17,14 +17,20 @@ type AuditRecord struct {
 type AuditHistory struct {
 	Records  []AuditRecord
 	PinNames []string
+	// PinTimes has the time at which each of those pins was acknowledged, and PinnedCuts their cuts.
+	PinTimes   map[string]int64
+	PinnedCuts []uint64
 	// HasGaps is set if the log has dropped records.
 	HasGaps bool
 }
 
 func (o *Observers) readAuditLog(ctx context.Context) error {
-	var audit AuditHistory
+	audit := AuditHistory{PinTimes: map[string]int64{}}
 	for _, pin := range o.listPins() {
 		audit.PinNames = append(audit.PinNames, pin.PinName)
+		createdAt, _ := o.pinTimes.Load(pin.PinName)
+		audit.PinTimes[pin.PinName] = createdAt.(int64)
+		audit.PinnedCuts = append(audit.PinnedCuts, pin.Cut)
 	}
 	for page, err := range o.store.ListAuditRecords(ctx, nil) {
 		if err != nil {

@@ -81,7 +81,9 @@ type Subscription struct {
 	IsEtcd, IsOrdered, HasPrevious bool
 	// FirstUpdateTime is set for a watch without a start.
 	FromRevision, ClosedRevision, FirstUpdateTime int64
-	Events                                        []Event
+	// CompactedAt is the time at which an etcd watch ended as compacted, or 0.
+	CompactedAt int64
+	Events      []Event
 }
 
 // CallHistory is the record of one KeySpace. Log is its change feed.

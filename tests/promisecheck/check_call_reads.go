@@ -143,6 +143,9 @@ func (e *CallChecker) checkHeaders() {
 			e.addViolation("namespace", "the header of %+v is too low after %+v", *call, *highest)
 		}
 	}
+}
+
+func (e *CallChecker) checkDenseRevisions() {
 	lastRevision := int64(1)
 	for _, version := range e.Log {
 		if version.Revision != lastRevision && version.Revision != lastRevision+1 {

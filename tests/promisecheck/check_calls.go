@@ -41,6 +41,10 @@ func (c *Checker) checkCalls(space KeySpace) {
 	}
 	e := c.createCallChecker(&c.Spaces[space])
 	e.space = space
+	if space == etcdSpace && c.UsesRecovery {
+		e.checkEtcdAcrossRecoveries()
+		return
+	}
 	e.checkPuts()
 	e.checkDeletes()
 	e.checkReads()
@@ -55,6 +59,7 @@ func (c *Checker) checkCalls(space KeySpace) {
 		e.checkMovedDeadlines()
 	case etcdSpace:
 		e.checkHeaders()
+		e.checkDenseRevisions()
 	case transferSpace:
 		e.checkSums()
 		e.checkConflictOrder()

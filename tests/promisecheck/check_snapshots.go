@@ -7,26 +7,40 @@ import (
 	"strings"
 )
 
-// getCut returns the cut with number. Cut 0 is empty, and any cut after the final one equals it.
-func (c *Checker) getCut(number uint64) *Cut {
-	if number == 0 || len(c.Cuts) == 0 {
+// getCut returns the cut with number, also a lost one. Cut 0 is empty, and any cut after the final one equals it.
+func (h *History) getCut(number uint64) *Cut {
+	if former, isLost := h.FormerCuts[number]; isLost {
+		return &former
+	}
+	if number == 0 || len(h.Cuts) == 0 {
 		return &Cut{}
 	}
-	return &c.Cuts[min(int(number), len(c.Cuts))-1]
+	index := number - 1
+	for _, lost := range h.LostCuts {
+		if lost.Through < number {
+			index -= lost.Through - lost.After
+		}
+	}
+	return &h.Cuts[min(index, uint64(len(h.Cuts)-1))]
 }
 
 func (c *Checker) isFirstCutOf(number uint64, write KeyRevision) bool {
 	return number > 0 && c.getCut(number).getPosition(write.Key) >= write.Revision &&
-		c.getCut(number-1).getPosition(write.Key) < write.Revision
+		c.getCut(c.getPreviousCutNumber(number)).getPosition(write.Key) < write.Revision
 }
 
-// checkCuts verifies that cuts are dense, monotonic and immutable, and that they name the first cut of each write.
+// checkCuts verifies that cuts are dense outside the lost intervals, monotonic and immutable, and that they name the
+// first cut of each write.
 func (c *Checker) checkCuts() {
-	hashes := make([]uint64, len(c.Cuts))
+	hashes, number := make(map[uint64]uint64, len(c.Cuts)), uint64(0)
+	for lostNumber, former := range c.FormerCuts {
+		hashes[lostNumber] = former.computeHash()
+	}
 	for index := range c.Cuts {
-		cut, previous := &c.Cuts[index], c.getCut(uint64(index))
-		hashes[index] = cut.computeHash()
-		if cut.Number != uint64(index+1) {
+		cut, previous := &c.Cuts[index], c.getCut(number)
+		number = c.getNextCutNumber(number)
+		hashes[number] = cut.computeHash()
+		if cut.Number != number {
 			c.addViolation("the cut at index %d has number %d", index, cut.Number)
 		}
 		if cut.Watermark < previous.Watermark || cut.Watermark > slices.Min(cut.Positions) {
@@ -41,12 +55,14 @@ func (c *Checker) checkCuts() {
 		}
 	}
 	for streamIndex, stream := range c.CutStreams {
-		for index, observation := range stream {
-			if observation.Number != uint64(index+1) {
-				c.addViolation("stream %d delivered cut %d, expected %d", streamIndex, observation.Number, index+1)
+		last := uint64(0)
+		for _, observation := range stream {
+			if observation.Number != last+1 && observation.Number != c.getNextCutNumber(last) {
+				c.addViolation("stream %d delivered cut %d, expected %d", streamIndex, observation.Number, last+1)
 				break
 			}
-			if index < len(hashes) && observation.Hash != hashes[index] {
+			last = observation.Number
+			if hash, isKnown := hashes[observation.Number]; isKnown && observation.Hash != hash {
 				c.addViolation("cut %d changed after stream %d received it", observation.Number, streamIndex)
 			}
 		}
@@ -141,13 +157,16 @@ func (c *Checker) checkCausality() {
 
 func (c *Checker) checkCutQueries() {
 	for _, query := range c.CutQueries {
-		cut := c.getCut(query.Cut)
+		cut, next := c.getCut(query.Cut), c.getCut(c.getNextCutNumber(query.Cut))
+		if c.isLostCut(query.Cut) {
+			next = c.getCut(query.Cut + 1)
+		}
 		var isCorrect bool
 		switch query.Method {
 		case "FindCut":
-			isCorrect = cut.Watermark >= query.Time && c.getCut(query.Cut-1).Watermark < query.Time
+			isCorrect = cut.Watermark >= query.Time && c.getCut(c.getPreviousCutNumber(query.Cut)).Watermark < query.Time
 		case "FindCutSealedBy":
-			isCorrect = cut.SealedAt <= query.Time && c.getCut(query.Cut+1).SealedAt > query.Time
+			isCorrect = cut.SealedAt <= query.Time && next.SealedAt > query.Time
 		case "GetCut":
 			isCorrect = query.Cut == query.RequestedCut
 		case "GetLatestCut":
@@ -161,7 +180,7 @@ func (c *Checker) checkCutQueries() {
 		}
 		if !isCorrect {
 			c.addViolation("%+v has seal time %d and watermark %d; the next cut has seal time %d", query, cut.SealedAt,
-				cut.Watermark, c.getCut(query.Cut+1).SealedAt)
+				cut.Watermark, next.SealedAt)
 		}
 	}
 }

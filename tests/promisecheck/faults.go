@@ -74,6 +74,8 @@ var faultsByName = map[string]func(*Injector){
 	"slow-disks":           (*Injector).slowDownDisks,
 	"recover-disks":        func(i *Injector) { i.loseMajority(false) },
 	"recover-region":       func(i *Injector) { i.loseMajority(true) },
+	"recover-root":         func(i *Injector) { i.loseRoot(false) },
+	"recover-two-regions":  func(i *Injector) { i.loseRoot(true) },
 	rollbackFault:          (*Injector).rollBackCluster,
 }
 

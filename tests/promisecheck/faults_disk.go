@@ -7,12 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // copyDisks copies the data directories of nodes while they are paused.
@@ -187,64 +184,4 @@ func (i *Injector) slowDownDisks() {
 		i.startNodes(slowNodes...)
 		i.sleepBetween(200, 1200)
 	}
-}
-
-// recoveryFaults need -recover.
-var recoveryFaults = []string{"recover-disks", "recover-region"}
-
-// loseMajority stops all or two of the three nodes of a region, recovers their cells, and starts them
-// again on their old or on empty disks.
-func (i *Injector) loseMajority(isWholeRegion bool) {
-	nodes := i.listRegionNodes(i.chooseRegion())
-	i.random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
-	isolatedName := nodes[0].region
-	if !isWholeRegion {
-		isolatedName, nodes = nodes[0].name, nodes[1:]
-	}
-	if i.random.IntN(3) > 0 {
-		i.isolateNodes(isolatedName) // The source now falls behind.
-	}
-	i.splitCells(2)
-	i.sleepBetween(0, 1500)
-	i.recorder.logEvent("  lose %v", listNames(nodes))
-	stopNodes(syscall.SIGKILL, nodes...)
-	i.isolateNodes()
-	store := createClient(
-		listEndpoints(slices.DeleteFunc(slices.Clone(i.nodes), func(node *Node) bool { return !node.isRunning() })), false)
-	defer func() { _ = store.Close() }()
-	time.Sleep(time.Second)
-	err := retryUntilSuccess(25*time.Second, func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
-		defer cancel()
-		request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}}
-		plan, err := store.Recover(ctx, request)
-		if err != nil {
-			return err
-		}
-		// A node that has returned with an empty disk is listed as silent while a group names its former disk.
-		request.StoppedNodes = slices.DeleteFunc(plan.SilentNodes, func(name string) bool {
-			return i.findNode(name).isRunning() && !i.findNode(name).hasReplacedDisk
-		})
-		request.AcceptDataLoss = true
-		response, err := store.Recover(ctx, request)
-		countByState := map[cutlinev1.RecoveryState]int{}
-		for _, group := range response.GetGroups() {
-			if countByState[group.State]++; group.State == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE {
-				i.recorder.logEvent("  {%v}", group)
-			}
-			i.recorder.updateHistory(func(history *History) { history.recordRecovery(group) })
-		}
-		i.recorder.logEvent("  recover: %v, error %v", countByState, err)
-		if err == nil && !isWholeRegion && countByState[cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE] == 0 &&
-			i.random.IntN(2) == 0 {
-			for _, node := range nodes {
-				resetDisk(node, false)
-			}
-		}
-		return err
-	})
-	if err != nil {
-		i.recorder.addViolation("recovery", "recover failed: %v", err)
-	}
-	i.sleepBetween(0, 3000)
 }

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,16 +40,12 @@ func (o *Observers) readFinalState(ctx context.Context) error {
 
 // readReference sets History.Cuts and History.Log by reading them again from the start.
 func (o *Observers) readReference(ctx context.Context, final client.Cut) error {
-	var cuts []Cut
-	for cut, err := range o.store.WatchCuts(ctx, 1, client.WithRanges(checkedKeys)) {
-		if err != nil {
-			return fmt.Errorf("read cut %d: %w", len(cuts)+1, err)
-		}
-		if cuts = append(cuts, convertCut(cut)); cut.Number >= final.Number {
-			break
-		}
+	cuts, err := o.readCuts(ctx, final.Number)
+	if err != nil {
+		return err
 	}
 	if o.settings.usesRecovery {
+		o.readLostCuts(ctx)
 		err := o.readKeyHistories(ctx, final)
 		if err == nil {
 			o.recorder.updateHistory(func(history *History) { history.Cuts = cuts })
@@ -60,6 +58,26 @@ func (o *Observers) readReference(ctx context.Context, final client.Cut) error {
 	}
 	o.recorder.updateHistory(func(history *History) { history.Cuts, history.Log = cuts, log })
 	return nil
+}
+
+// readCuts returns the cuts through lastNumber. Its stream must fail exactly at each lost interval.
+func (o *Observers) readCuts(ctx context.Context, lastNumber uint64) (cuts []Cut, _ error) {
+	for number := uint64(1); number <= lastNumber; {
+		number = o.skipLostCuts(number)
+		for cut, err := range o.store.WatchCuts(ctx, number, client.WithRanges(checkedKeys)) {
+			if errors.Is(err, client.ErrExpired) && o.skipLostCuts(number) != number {
+				break
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read cut %d: %w", number, err)
+			}
+			cuts = append(cuts, convertCut(cut))
+			if number = cut.Number + 1; number > lastNumber {
+				break
+			}
+		}
+	}
+	return cuts, nil
 }
 
 // useStreamsAsReference sets History.Cuts and History.Log from the finished streams, for a run
@@ -120,6 +138,9 @@ func (o *Observers) readKeyHistories(ctx context.Context, final client.Cut) (fir
 		for _, calls := range history.Spaces {
 			for _, call := range calls.Calls {
 				for _, put := range call.Puts {
+					if call.IsEtcd {
+						put.Key = o.getValuePrefix() + put.Key
+					}
 					keys[put.Key] = true
 				}
 			}
@@ -137,7 +158,8 @@ func (o *Observers) readKeyHistories(ctx context.Context, final client.Cut) (fir
 						case checkedKeys.Contains(key):
 							history.Log = append(history.Log, convertChange(change))
 						default:
-							calls := &history.Spaces[findKeySpace(key)]
+							change.Key = strings.TrimPrefix(change.Key, o.getValuePrefix())
+							calls := &history.Spaces[findKeySpace(change.Key)]
 							calls.Log = append(calls.Log, convertClientChange(change))
 							calls.FinalRevision = final.Watermark
 						}

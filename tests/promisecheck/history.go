@@ -162,28 +162,33 @@ type History struct {
 	CutQueries            []CutQuery
 	UsesRecovery          bool
 	LostIntervals         []LostInterval
-	InDoubtReports        []InDoubtReport
-	Spaces                [keySpaceCount]CallHistory
-	Revocations           []Revocation
-	Placements            map[string]Placement
-	Operations            []Operation
-	CutStreams            [][]CutObservation
-	CutLookups            []CutLookup
-	Snapshots             []Snapshot
-	Intervals             []Interval
-	Feeds                 []*Feed
-	Partitions            []*Feed
-	Pages                 []SnapshotPage
-	Counts                []SnapshotCount
-	Diffs                 []SnapshotDiff
-	Reverted              RevertHistory
-	Audit                 AuditHistory
-	KeyHistories          []KeyHistory
-	ExpiredScanCount      int
-	Episodes              []Episode
-	Violations            []Violation
-	Cuts                  []Cut
-	Log                   []Change
+	LostCuts              []LostCuts
+	// FormerCuts has the lost cuts that a stream has received.
+	FormerCuts map[uint64]Cut
+	// NamespacePrefix is the native prefix of etcdSpace.
+	NamespacePrefix  string
+	InDoubtReports   []InDoubtReport
+	Spaces           [keySpaceCount]CallHistory
+	Revocations      []Revocation
+	Placements       map[string]Placement
+	Operations       []Operation
+	CutStreams       [][]CutObservation
+	CutLookups       []CutLookup
+	Snapshots        []Snapshot
+	Intervals        []Interval
+	Feeds            []*Feed
+	Partitions       []*Feed
+	Pages            []SnapshotPage
+	Counts           []SnapshotCount
+	Diffs            []SnapshotDiff
+	Reverted         RevertHistory
+	Audit            AuditHistory
+	KeyHistories     []KeyHistory
+	ExpiredScanCount int
+	Episodes         []Episode
+	Violations       []Violation
+	Cuts             []Cut
+	Log              []Change
 }
 
 // Recorder collects a History from concurrent goroutines.

@@ -36,11 +36,3 @@ func findKeySpace(key string) KeySpace {
 }
 
 func formatKey(prefix string, index int) string { return fmt.Sprintf("%sk/%02d", prefix, index) }
-
-// listKeySpaces omits etcdSpace with -recover, because a recovery compacts the history that is its reference.
-func (c *Cluster) listKeySpaces() []KeySpace {
-	if c.settings.usesRecovery {
-		return []KeySpace{leaseSpace, transferSpace, openLoopSpace}
-	}
-	return []KeySpace{leaseSpace, etcdSpace, transferSpace, openLoopSpace}
-}

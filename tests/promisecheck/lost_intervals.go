@@ -54,10 +54,9 @@ func (h *History) excludeLostIntervals() {
 			operation.Outcome, operation.Reads = outcomeUnknown, nil
 		}
 	}
-	checker := &Checker{History: h}
 	isLost := func(snapshot Snapshot) bool {
-		return slices.ContainsFunc(h.LostIntervals, func(lost LostInterval) bool {
-			keys, cut := lost.Keys.Intersect(snapshot.Keys), checker.getCut(snapshot.Cut)
+		return h.isUnknownCut(snapshot.Cut) || slices.ContainsFunc(h.LostIntervals, func(lost LostInterval) bool {
+			keys, cut := lost.Keys.Intersect(snapshot.Keys), h.getCut(snapshot.Cut)
 			return slices.ContainsFunc(append([]string{keys.Start}, cut.Starts...), func(key string) bool {
 				position := max(snapshot.AsOf, cut.getPosition(key))
 				return keys.Contains(key) && lost.After < position && position <= lost.Through
@@ -68,8 +67,11 @@ func (h *History) excludeLostIntervals() {
 	h.Pages = slices.DeleteFunc(h.Pages, func(page SnapshotPage) bool { return isLost(page.Snapshot) })
 	h.Counts = slices.DeleteFunc(h.Counts, func(count SnapshotCount) bool { return isLost(count.Snapshot) })
 	h.Diffs = slices.DeleteFunc(h.Diffs, func(diff SnapshotDiff) bool { return isLost(diff.From) || isLost(diff.To) })
-	for index := range h.Spaces {
-		h.excludeLostCalls(&h.Spaces[index])
+	for space := range keySpaceCount {
+		// The revisions of a namespace are not those of its cell; see checkEtcdAcrossRecoveries.
+		if space != etcdSpace {
+			h.excludeLostCalls(&h.Spaces[space])
+		}
 	}
 }
 

@@ -68,7 +68,7 @@ func parseFlags() *Settings {
 	flag.BoolVar(&settings.useProxy, "proxy", false,
 		"relay all connections through "+proxyHost+", and disturb single connections throughout")
 	flag.BoolVar(&settings.usesRecovery, "recover", false,
-		"mirror all keys and omit the continuous feeds, as the faults "+strings.Join(recoveryFaults, " and ")+" need")
+		"mirror all keys and omit the continuous feeds, as the faults "+strings.Join(recoveryFaults, ", ")+" need")
 	flag.IntVar(&maxPrintedViolations, "max-printed", 12, "maximum number of printed violations of each check")
 	flag.BoolVar(&settings.usesRestore, "restore", false, "back up during the faults, and restore into a new cluster")
 	flag.IntVar(&roundTripMilliseconds, "round-trip-ms", 70, "shortest round trip between regions")
@@ -122,6 +122,8 @@ func runCommand(settings *Settings) (exitCode int, verdict string) {
 // checkHistory runs all checks, and then tests them on mutations of a valid history.
 func checkHistory(history *History, skipMutations bool) (exitCode int, verdict string) {
 	history.Violations = append(history.Violations, history.checkKeysInDoubt()...)
+	history.Violations = append(history.Violations, history.checkLostCuts()...)
+	history.excludeLostCuts()
 	history.excludeLostIntervals()
 	checker := createChecker(history)
 	printCounts(checker)

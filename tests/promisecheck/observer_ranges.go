@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -30,7 +31,7 @@ func (o *Observers) choosePastSnapshot(random *rand.Rand, source string, keys cl
 	snapshot := Snapshot{Cut: o.latestCut.Load()}
 	switch choice, pins := random.IntN(4), o.listPins(); {
 	case choice == 0:
-		snapshot.Cut = 1 + random.Uint64N(snapshot.Cut)
+		snapshot.Cut = o.chooseCut(random, math.MaxInt)
 	case choice == 1:
 		snapshot = Snapshot{AsOf: time.Now().UnixMicro() - random.Int64N(o.recorder.getElapsed().Microseconds()/2)}
 	case choice == 2 && len(pins) > 0:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,6 +29,7 @@ func (o *Observers) createPins(ctx context.Context) {
 			0,
 			client.PinKeys(checkedKeys),
 		); err == nil {
+			o.pinTimes.Store(pin.PinName, time.Now().UnixMicro())
 			o.pins.Store(new(append(o.listPins(), pin)))
 		}
 		select {
@@ -87,7 +89,7 @@ func (o *Observers) runRandomRead(random *rand.Rand, node *Node) {
 	case 0, 1:
 		snapshot.Cut = latestCut
 	case 2:
-		snapshot.Cut = 1 + random.Uint64N(latestCut)
+		snapshot.Cut = o.chooseCut(random, math.MaxInt)
 	case 3:
 		snapshot.AsOf = cause.Revision - random.Int64N(2)
 	case 4:
@@ -109,7 +111,7 @@ func (o *Observers) runRandomRead(random *rand.Rand, node *Node) {
 			o.scanReplicas(ctx, node.store, cell, snapshot)
 		}
 	case choice < 8:
-		o.readInterval(ctx, node.store, keys, latestCut-random.Uint64N(min(latestCut, 200)), latestCut)
+		o.readInterval(ctx, node.store, keys, min(latestCut, o.chooseCut(random, 200)), latestCut)
 	case choice < 9:
 		o.readKeyHistory(ctx, node.store, fmt.Sprintf("%sregister/%d", shard.prefix, random.IntN(registerCount)))
 	default:

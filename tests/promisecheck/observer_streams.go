@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,11 @@ type Observers struct {
 	finalCut atomic.Pointer[client.Cut]
 	// cutsByNumber maps a number to the Cut that a stream received first.
 	cutsByNumber sync.Map
+	// cutNumbers has the keys of cutsByNumber, in the order of their arrival. cutMutex guards it.
+	cutNumbers []uint64
+	cutMutex   sync.Mutex
+	// pinTimes maps the name of each of pins to the time of its acknowledgement, in Unix microseconds.
+	pinTimes sync.Map
 	// pins holds the cuts and times, without rows, that CreatePin has acknowledged.
 	pins atomic.Pointer[[]Snapshot]
 }
@@ -96,14 +102,22 @@ func (o *Observers) followCuts(ctx context.Context, random *rand.Rand, region st
 		region,
 		"cuts in "+region,
 		func(ctx context.Context, store *client.Client) (bool, error) {
-			for cut, err := range store.WatchCuts(ctx, nextNumber, client.WithRanges(checkedKeys)) {
+			for cut, err := range store.WatchCuts(ctx, o.skipLostCuts(nextNumber), client.WithRanges(checkedKeys)) {
+				if o.settings.usesRecovery && errors.Is(err, client.ErrExpired) && strings.Contains(err.Error(), "lost") {
+					// The stream continues once the recovery has reported the interval.
+					return false, errors.New(err.Error())
+				}
 				if err != nil {
 					return false, err
 				}
 				o.checkLaggingRanges(cut)
 				converted := convertCut(cut)
 				stream = append(stream, CutObservation{cut.Number, converted.computeHash()})
-				o.cutsByNumber.LoadOrStore(cut.Number, converted)
+				if _, isKnown := o.cutsByNumber.LoadOrStore(cut.Number, converted); !isKnown {
+					o.cutMutex.Lock()
+					o.cutNumbers = append(o.cutNumbers, cut.Number)
+					o.cutMutex.Unlock()
+				}
 				nextNumber = cut.Number + 1
 				o.latestCut.Store(max(o.latestCut.Load(), cut.Number))
 				if final := o.finalCut.Load(); final != nil && cut.Number >= final.Number {

@@ -49,8 +49,12 @@ func (c *Cluster) createRules() error {
 func (c *Cluster) loadNamespacePrefix() error {
 	namespace, err := c.store.GetNamespace(context.Background(), "default")
 	c.namespacePrefix = string(namespace.GetPrefix())
+	c.recorder.updateHistory(func(history *History) { history.NamespacePrefix = c.namespacePrefix })
 	return err
 }
+
+// getValuePrefix returns the native prefix of the rows with the values of the namespace.
+func (c *Cluster) getValuePrefix() string { return c.namespacePrefix + "keys/" }
 
 // createShardRules places shard in each native key space.
 func (c *Cluster) createShardRules(shard Shard) error {
