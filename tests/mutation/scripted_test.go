@@ -24,9 +24,11 @@ func runScriptedMutations(t *testing.T, scripted []mutation, selectPackage func(
 			}
 			binary.requirePassWithoutMutation(t, applied.scenario)
 			if applied.needsViolation {
-				if findAnyViolation(t, mutant{binary, applied.name}, applied.scenario) == nil {
+				found := findAnyViolation(t, mutant{binary, applied.name}, applied.scenario)
+				if found == nil {
 					t.Fatalf("%s found no safety violation", applied.scenario)
 				}
+				t.Logf("| %s | %s | %s |\n%s", applied.name, found.testName, found.checkName, found.message)
 				return
 			}
 			err := runCommand(mutant{binary, applied.name}.buildCommand(t.Context(), applied.scenario))
