@@ -42,10 +42,10 @@ type invariants struct {
 	groups               map[directory.GroupID]*referenceLog
 	lineages             map[directory.GroupID][]*referenceLog
 	lineagesByMembership map[membershipKey]*referenceLog
-	// newestLineages has the log of the latest recovery of which a node has applied an entry.
-	newestLineages map[replicaKey]*referenceLog
-	// decisionTimes has the results of getDecisionTime.
-	decisionTimes map[membershipKey]time.Duration
+	// newestDecisions has the time of the latest recovery of which a node has applied an entry.
+	newestDecisions map[replicaKey]time.Duration
+	// decisions has the results of getDecision.
+	decisions map[membershipKey]decision
 	// appliedEntries has the last entry of each replica, if Config.HasRecoveries is set.
 	appliedEntries map[replicaKey]appliedEntry
 	// derivedLogs holds the logs, without entries, with which the sources that have donors start.
@@ -120,8 +120,8 @@ func newInvariants(cluster *Cluster) invariants {
 		groups:               make(map[directory.GroupID]*referenceLog),
 		lineages:             make(map[directory.GroupID][]*referenceLog),
 		lineagesByMembership: make(map[membershipKey]*referenceLog),
-		newestLineages:       make(map[replicaKey]*referenceLog),
-		decisionTimes:        make(map[membershipKey]time.Duration),
+		newestDecisions:      make(map[replicaKey]time.Duration),
+		decisions:            make(map[membershipKey]decision),
 		appliedEntries:       make(map[replicaKey]appliedEntry),
 		mergeLogs:            make(map[mergeKey]*referenceLog),
 		expectedLosses:       make(map[versionID]bool),

@@ -23,6 +23,7 @@ import (
 //  2. A replica forks its lineage when it applies a membership in a term that no replica has led there. The new log
 //     starts with the entries that the replica has applied.
 //  3. The lineage of the recovery that was decided last prevails, and supersedes the others. invariants.groups holds it.
+//  4. A recovery of the root that has missed an earlier one also supersedes the recoveries of cells which that has decided.
 //
 // For example, replicas A and B have applied 10 and 12 entries, and each is recovered while the other is down. The group
 // then has three lineages: the original one, that of A with 10 of its entries, and that of B with 12. If B was recovered
@@ -39,13 +40,21 @@ type lineage struct {
 	source *referenceLog
 	// startTerm is the term in which the source of a recovery applies the entries that it had not known as committed.
 	startTerm uint64
-	// decidedAt is the time of the last recovery in the ancestry of the log, or 0.
-	decidedAt time.Duration
+	// decision is that of the last recovery in the ancestry of the log, or zero.
+	decision
+	// revivedCount is the number of entries that the log had when rule 4 let it prevail again, or 0.
+	revivedCount int
 	// isSuperseded is set once a recovery has given up the log, which then had supersededCount entries.
 	isSuperseded    bool
 	supersededCount int
 	// fencedTerms has the term in which the fenced replica of a node has applied its uncommitted entries.
 	fencedTerms map[*Node]uint64
+}
+
+// decision describes when a recovery was first seen, and which lineage of the root has recorded it.
+type decision struct {
+	decidedAt time.Duration
+	decidedBy *referenceLog
 }
 
 // membershipKey identifies a membership of a group by its encoding.
@@ -129,15 +138,14 @@ func (i *invariants) isFencedTail(applied appliedEntry, data []byte) bool {
 // checkLineageOrder requires that a node which has applied entries of a recovery does not follow a lineage that this
 // recovery has superseded. It may replay the entries that the superseded lineage had before.
 func (i *invariants) checkLineageOrder(applied appliedEntry) {
-	log, newest := applied.log, i.newestLineages[applied.replicaKey]
-	switch {
-	case newest == nil || log.decidedAt > newest.decidedAt:
-		if applied.term != log.startTerm {
-			i.newestLineages[applied.replicaKey] = log
-		}
-	case log.decidedAt < newest.decidedAt && int(applied.index)-2 >= log.supersededCount:
+	log, offset, newestTime := applied.log, int(applied.index)-2, i.newestDecisions[applied.replicaKey]
+	if log.decidedAt < newestTime && offset >= log.supersededCount {
 		i.cluster.Failf("%s returns from the lineage of group %d that began at %v to the superseded one that began at %v",
-			applied.holder.Identity.Name, applied.group, newest.decidedAt, log.decidedAt)
+			applied.holder.Identity.Name, applied.group, newestTime, log.decidedAt)
+	}
+	// A source can lose the entries of startTerm with its power.
+	if applied.term != log.startTerm && offset >= log.revivedCount {
+		i.newestDecisions[applied.replicaKey] = max(newestTime, log.decidedAt)
 	}
 }
 
@@ -155,23 +163,24 @@ func (i *invariants) checkEntryIsUnique(applied appliedEntry, entry referenceEnt
 	}
 }
 
-// recordDecisions notes the recoveries of cells in current, the directory of a root. Their sources may start much later.
-func (i *invariants) recordDecisions(current *directory.Directory) {
-	for index := range current.Cells {
-		if described := &current.Cells[index]; len(described.Membership.ListReplicas()) == 1 {
-			i.getDecisionTime(described.ID, described.Membership)
+// recordDecisions notes the recoveries of cells in the directory of root. Their sources may start much later.
+func (i *invariants) recordDecisions(root *referenceLog) {
+	for _, described := range root.root.Directory.Cells {
+		if len(described.Membership.ListReplicas()) == 1 {
+			i.getDecision(described.ID, described.Membership, root)
 		}
 	}
 }
 
-// getDecisionTime returns when first, the membership that starts a recovery of group, was first seen.
-func (i *invariants) getDecisionTime(group directory.GroupID, first directory.Membership) time.Duration {
+// getDecision returns the decision of first, the membership that starts a recovery of group. If there is none yet, it
+// records one by root at the current time.
+func (i *invariants) getDecision(group directory.GroupID, first directory.Membership, root *referenceLog) decision {
 	first.Term = 0
 	key := newMembershipKey(group, first)
-	if _, exists := i.decisionTimes[key]; !exists {
-		i.decisionTimes[key] = i.cluster.Scheduler.GetTime()
+	if _, exists := i.decisions[key]; !exists {
+		i.decisions[key] = decision{i.cluster.Scheduler.GetTime(), root}
 	}
-	return i.decisionTimes[key]
+	return i.decisions[key]
 }
 
 // forkLineage adds the lineage that starts with start, the entry of the membership first.
@@ -201,7 +210,8 @@ func (i *invariants) forkLineage(start appliedEntry, first directory.Membership)
 		entries: append(slices.Clone(source.entries[:keptCount]), referenceEntry{start.term, xxh3.Hash(nil)}),
 		lineage: lineage{
 			proposals: append(slices.Clone(source.proposals[:keptCount]), nil), versions: source.listVersions(start.index - 1),
-			newCell: source.newCell, source: source, startTerm: start.term, decidedAt: i.getDecisionTime(group, first),
+			newCell: source.newCell, source: source, startTerm: start.term,
+			decision: i.getDecision(group, first, i.groups[directory.RootGroupID]),
 		},
 	}
 	if group == directory.RootGroupID {
@@ -233,12 +243,14 @@ func (i *invariants) replaceLineage(source *Node, group directory.GroupID, log *
 		return false
 	}
 	i.groups[group] = log
-	if group == directory.RootGroupID {
-		i.root = log.root
-	} else if replaced == nil {
+	switch {
+	case replaced == nil:
 		i.children = append(i.children, group)
 		return true
-	} else {
+	case group == directory.RootGroupID:
+		i.root = log.root
+		i.revertMissedRecoveries(log)
+	default:
 		i.markLostChildren(source, replaced.cell.ListSplits(), log)
 		if described := source.started.GetDirectory().FindCellByID(group); replaced.isMerged && described != nil {
 			i.markChildrenOfLostMerge(source, described.Range)
@@ -246,6 +258,41 @@ func (i *invariants) replaceLineage(source *Node, group directory.GroupID, log *
 	}
 	replaced.supersede()
 	return true
+}
+
+// revertMissedRecoveries applies rule 4 for root, the new prevailing lineage of the root.
+func (i *invariants) revertMissedRecoveries(root *referenceLog) {
+	isMissed := func(log *referenceLog) bool {
+		ancestor := root
+		for ancestor != nil && ancestor != log.decidedBy {
+			ancestor = ancestor.source
+		}
+		return log.decidedBy != nil && ancestor == nil
+	}
+	for _, group := range slices.Sorted(maps.Keys(i.groups)) {
+		if group == directory.RootGroupID || !isMissed(i.groups[group]) {
+			continue
+		}
+		i.groups[group].markLost()
+		if remaining := slices.DeleteFunc(slices.Clone(i.lineages[group]), isMissed); len(remaining) > 0 {
+			i.reviveLineage(group, remaining[len(remaining)-1])
+		}
+	}
+}
+
+// reviveLineage lets log and the lost children of its splits prevail again.
+func (i *invariants) reviveLineage(group directory.GroupID, log *referenceLog) {
+	i.groups[group] = log
+	log.isSuperseded = false
+	log.isLost = false
+	log.runningTTLs = i.runningTTLs
+	log.revivedCount = len(log.entries)
+	log.decidedAt = i.cluster.Scheduler.GetTime()
+	for _, split := range log.cell.ListSplits() {
+		if child := i.groups[split.Child]; child != nil && child.isLost && child.decidedBy == log.decidedBy {
+			i.reviveLineage(split.Child, child)
+		}
+	}
 }
 
 // markLostChildren marks the children of splits that neither recovered nor the directory of source has, and

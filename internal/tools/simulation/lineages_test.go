@@ -35,7 +35,8 @@ func (s *scenario) expectUnreportedLoss(key string, revision int64) {
 	}
 }
 
-// requireViolation requires that run fails with a message that contains expected. The cluster cannot continue afterwards.
+// requireViolation requires that run fails with a message that contains expected.
+// If the failure was inside a node, the cluster cannot continue.
 func (s *scenario) requireViolation(expected string, run func()) {
 	reporter := s.reporter
 	s.reporter = panickingReporter{}

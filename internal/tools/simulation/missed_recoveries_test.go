@@ -162,6 +162,59 @@ func TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot(t *testing.T) {
 	})
 }
 
+// recoverCellOfUnawareRegion lets the earlier of two recoveries of the root start a cell of region r01 empty, and runs
+// continueEarlier. The later one keeps the voters of that cell. It returns once the nodes of the earlier one have run in
+// isolation and joined again, with a put that the voters have acknowledged before that.
+func (s *scenario) recoverCellOfUnawareRegion(continueEarlier func()) (later *checker.Operation, others []*Node) {
+	startOthers, others, _ := s.recoverRootTwice(0, func() {
+		request := newPrefixRecovery("r01!")
+		request.AllowEmpty = true
+		s.RecoverGroups(request, s.ListRegionNodes(2)...)
+		continueEarlier()
+	})
+	later = s.waitForPut(RecoveryTimeout, "r01!/-later", s.ListRegionNodes(1)...)
+	s.partitionNodes(others...)
+	startOthers()
+	s.Scheduler.RunFor(4 * failoverTimeout)
+	s.Heal()
+	s.Scheduler.RunFor(8 * failoverTimeout)
+	s.requireValue(later, s.Nodes...)
+	return later, others
+}
+
+// No command has reported an interval for the cell, because it has kept its majority on the prevailing side.
+func TestKnownBugWriteOfSupersededRootIsInNoLostInterval(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		var earlier *checker.Operation
+		s.recoverCellOfUnawareRegion(func() { earlier = s.waitForPut(RecoveryTimeout, "r01!/-earlier", s.ListRegionNodes(2)...) })
+		s.requireAbsent(string(earlier.Key), s.Nodes...)
+		s.requireUnreportedLosses(func(version committedVersion) bool { return version.key == string(earlier.Key) })
+	})
+}
+
+// The superseded lineage has run in isolation until its revision has exceeded that of the put of the prevailing one.
+func TestKnownBugSupersededSourceLosesPutBelowLostAfter(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		later, others := s.recoverCellOfUnawareRegion(func() {
+			// Once the cells of an abandoned disk are all replaced, a recovery from it reports all history as lost.
+			// Those of region r00 have no majority on the prevailing side, so they remain.
+			restartNodes(s.ListRegionNodes(0)...)
+			operator := s.NewClient("operator", s.ListRegionNodes(2)...)
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r01", "r00", done) }))
+			s.Scheduler.RunFor(2 * failoverTimeout)
+		})
+		cutPower(s.ListRegionNodes(1))
+		s.runRecovery(newRootRecovery(), true, others)
+		request := newPrefixRecovery(string(later.Key))
+		request.ReplaceSource = true
+		s.requireViolation(fmt.Sprintf("%q at revision %d is lost outside", later.Key, later.Revision), func() {
+			s.RecoverGroups(request, others...)
+		})
+		s.requireAbsent(string(later.Key), others...)
+		s.requireUnreportedLosses(func(version committedVersion) bool { return version.key == string(later.Key) })
+	})
+}
+
 func TestNodeThatOnlySupersededRootKnowsJoinsAgain(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		var joined *Node

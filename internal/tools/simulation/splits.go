@@ -56,11 +56,11 @@ func (i *invariants) applySplitEntry(applied appliedEntry, data []byte) {
 // addChild adds child, the log that split has created in the entry applied.
 func (i *invariants) addChild(applied appliedEntry, split directory.Split, child *referenceLog) {
 	parent, existing := applied.log, i.groups[split.Child]
-	child.decidedAt = parent.decidedAt
+	child.decision = parent.decision
 	// The source of a recovery repeats the splits that it has missed. If the child has its own source or a majority,
 	// that only drops its keys.
 	isRepeated := applied.term == parent.startTerm
-	if _, isRecovered := i.decisionTimes[newMembershipKey(split.Child, split.Membership)]; isRepeated && !isRecovered {
+	if _, isRecovered := i.decisions[newMembershipKey(split.Child, split.Membership)]; isRepeated && !isRecovered {
 		return
 	}
 	i.addLineage(split.Child, child)
@@ -96,7 +96,7 @@ func (i *invariants) applyRootEntry(log *referenceLog, data []byte) {
 	// A node with an injected disk fault is permitted to stop, which would hide an entry that it cannot apply.
 	i.cluster.requireSuccess(err)
 	if i.cluster.config.HasRecoveries && log.root.Directory != previous {
-		i.recordDecisions(log.root.Directory)
+		i.recordDecisions(log)
 	}
 	if outcome.Cut == nil {
 		return

@@ -102,7 +102,7 @@ func (c *Cluster) checkVoterLayout(cell directory.GroupID, log *referenceLog, pr
 	voterCount := len(next.Voters)
 	isComplete := slices.Contains(validCounts, voterCount)
 	// A recovered cell grows from one voter.
-	isGrowing := log.decidedAt != 0 && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
+	isGrowing := log.decidedBy != nil && voterCount < slices.Max(validCounts) && voterCount >= len(previous.Voters)
 	isSpread := mayHaveRule && (largestCount <= voterCount/2 || !isComplete)
 	hasValidRegions := len(countsByRegion) == 1 || isSpread
 	if len(zones) != voterCount || !isComplete && !isGrowing || !hasValidRegions {
