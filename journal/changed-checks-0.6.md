@@ -110,3 +110,16 @@ No independent review has read these changes.
 | `TestStatusNamesSlowNodeUntilItHasRecovered` | It expects "keeps 4/8" instead of "has regained 4/8". | A partial penalty need not follow a full one. |
 | The unit tests of `Demotion` | They drive `PenaltyController` and `ProgressJudge`, with the same cases and limits. `TestDifferentFaultsDemoteOneNodeOfThree` bounds the sum of the penalties. | The limit of a region now counts eighths. |
 | The unit tests of `Saturation`, `BacklogTrend`, `OverloadOnset` and `EvictsWideGroups` | Deleted with their types. | The simulation's tests of weak and starved nodes, slow links, hot cells and uniform overload check the behaviour, unchanged. `penalty_test.go` has new cases for a CPU shortage and for the eviction. |
+
+## Reference histories for lineages
+
+No independent review has read [these changes](lineage-checker.md).
+
+| Check | Change |
+| --- | --- |
+| The tests of `recoverRootTwice` | `hasRepeatedEpochs` is gone, so they run with all invariants. |
+| Entries, memberships and reports of superseded epochs | They were skipped, and are now checked. The uncommitted entries that a fenced replica applies remain exempt, now in any cell, if the replica is not admitted and the entry raises the term without a leader. |
+| Reports | If two lineages share an epoch, either may have the position. |
+| `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` | It requires the violation that precedes the loss of the put, instead of that loss. |
+| `TestRunningMajorityIsFencedWhenItReconnects`, `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, the tests of `requireFencedAfterHeal`, `TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning` | They lose writes outside the interval on purpose, and now name those writes for the new invariant. |
+| `make test-promises-recover` | It has two more faults and the etcd clients, so each earlier fault gets less of a run. Random cuts are chosen among those that streams have received. An etcd watch may end as compacted after a recovery. |
