@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -45,12 +46,18 @@ func (i *Injector) loseMajority(isWholeRegion bool) {
 // loseRoot stops all voters of the root outside one region, or with areRegionsLost all nodes outside it. It recovers
 // the root, and then the cells that need it.
 func (i *Injector) loseRoot(areRegionsLost bool) {
-	status, err := getStatus(i.store)
+	region := i.chooseRegion()
+	var status *cutlinev1.Status
+	err := retryUntilSuccess(recoveryTimeout, func() (err error) {
+		if status, err = getStatus(i.store); err != nil || !areRegionsLost {
+			return err
+		}
+		return i.checkCopiesInRegion(status, region)
+	})
 	if err != nil {
-		i.recorder.addViolation("recovery", "status of a healthy cluster: %v", err)
+		i.recorder.addViolation("recovery", "before the loss of the root: %v", err)
 		return
 	}
-	region := i.chooseRegion()
 	nodes := slices.DeleteFunc(slices.Clone(i.nodes), func(node *Node) bool {
 		return node.region == region || !areRegionsLost && !slices.Contains(status.Root.Voters, node.name)
 	})
@@ -67,6 +74,24 @@ func (i *Injector) loseRoot(areRegionsLost bool) {
 		i.recorder.addViolation("recovery", "recover failed: %v", err)
 	}
 	i.sleepBetween(0, 3000)
+}
+
+// checkCopiesInRegion requires that each cell of status has a voter or a following mirror in region. A cell gets its
+// mirrors back only some time after a recovery, and `recover` refuses to drop the whole epoch of a cell without one.
+func (i *Injector) checkCopiesInRegion(status *cutlinev1.Status, region string) error {
+	for _, cell := range status.Cells {
+		holders := slices.Clone(cell.Replicas)
+		for _, mirror := range cell.Mirrors {
+			if mirror.LagMs != nil {
+				holders = append(holders, mirror.Node)
+			}
+		}
+		isInRegion := func(name string) bool { return i.findNode(name).region == region }
+		if !slices.ContainsFunc(holders, isInRegion) {
+			return fmt.Errorf("the cell {%v} has no copy in region %s", cell, region)
+		}
+	}
+	return nil
 }
 
 // loseNodes kills nodes among splits, and ends all partitions.
