@@ -157,10 +157,7 @@ func (c *Checker) checkCausality() {
 
 func (c *Checker) checkCutQueries() {
 	for _, query := range c.CutQueries {
-		cut, next := c.getCut(query.Cut), c.getCut(c.getNextCutNumber(query.Cut))
-		if c.isLostCut(query.Cut) {
-			next = c.getCut(query.Cut + 1)
-		}
+		cut, next := c.getCut(query.Cut), c.findNextCut(query)
 		var isCorrect bool
 		switch query.Method {
 		case "FindCut":

@@ -61,6 +61,22 @@ func (h *History) getPreviousCutNumber(number uint64) uint64 {
 	return number - 1
 }
 
+// precedesLostCut reports whether the cut of query may have had a lost successor when query began.
+func (h *History) precedesLostCut(query CutQuery) bool {
+	lost, isLost := h.findLostCuts(query.Cut + 1)
+	return isLost && (query.Cut > lost.After || query.CallTime < lost.RecoveredAt)
+}
+
+// findNextCut returns the successor of the cut of query. The last cut before a lost interval has one in each history,
+// and the first cut of the new one can repeat its seal time. During the recovery, the later successor counts.
+func (h *History) findNextCut(query CutQuery) *Cut {
+	surviving, former := h.getCut(h.getNextCutNumber(query.Cut)), h.getCut(query.Cut+1)
+	if h.precedesLostCut(query) && (h.isLostCut(query.Cut) || former.SealedAt > surviving.SealedAt) {
+		return former
+	}
+	return surviving
+}
+
 // isUnknownCut reports whether number is lost, and no stream has received that cut.
 func (h *History) isUnknownCut(number uint64) bool {
 	_, isReceived := h.FormerCuts[number]
@@ -136,7 +152,7 @@ func (h *History) findEndOfEpisode(unixTime int64) int64 {
 // pins that a recovery of the root may have lost.
 func (h *History) excludeLostCuts() {
 	h.CutQueries = slices.DeleteFunc(h.CutQueries, func(query CutQuery) bool {
-		lacksNext := query.Method == "FindCutSealedBy" && h.isLostCut(query.Cut) && h.isUnknownCut(query.Cut+1)
+		lacksNext := query.Method == "FindCutSealedBy" && h.precedesLostCut(query) && h.isUnknownCut(query.Cut+1)
 		return lacksNext || h.isUnknownCut(query.Cut) || h.isUnknownCut(h.getPreviousCutNumber(query.Cut))
 	})
 	h.CutLookups = slices.DeleteFunc(h.CutLookups, func(lookup CutLookup) bool {
