@@ -15,4 +15,4 @@ They affected each recovery from a superseded disk:
 - The last entries were replayed as if the cell had been recovered already. An acknowledged etcd put got another revision, and the first put of a namespace became unreadable. Marking the history after that replay removed both symptoms in one run each.
 - A namespace without writes was closed as emptied, because `GetEmptiedThrough` takes an interval that starts at 0 for an empty start. From the code, a fenced source has that effect too.
 
-**Tests.** `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot`, `recovery.TestKnownBugCorruptDiskOfSupersededRootOutranksMember`.
+**Tests.** `TestKnownBugSupersededSourceLosesPutBelowLostAfter`, `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot`, `recovery.TestKnownBugCorruptDiskOfSupersededRootOutranksMember`.
