@@ -5,7 +5,7 @@ each second at 60% load, whatever its lag.
 
 Unless stated, three nodes of one core each serve 300,000 requests/s of `control-plane.json` (39,000 writes/s) in 96 cells. Their peak was 500,000 and 350,000 in two runs.
 Other work overloaded the machine throughout: the write p99 *without* a feed varied from 38 to 470 ms. **Each figure is one run, and CPU times vary twofold.** The p99 of real processes
-therefore shows nothing, and the simulation stands in for it.
+is only a rough guide.
 
 ```sh
 make bench-replay KEYS=1000000 RATE=300000 CELLS=96 CPUS_PER_NODE=1 WARMUP=2 DURATION=15 SCENARIO_FLAGS="-lag 65s -filter changes"
@@ -42,6 +42,25 @@ The last two idle figures ran the same code path, so their difference is the noi
 4. **Priority.** A busy node's event loop always runs, so the workers for scans get a tenth of the core. The first passes over 96 files took 5 s.
 5. **All first pages at once.** With a lag of 7 minutes and a starved machine, the feed failed as `UNAVAILABLE`. The throttle charges a page and not its pass, so it admitted all 96, and the last waited
    for a worker for over 2 s. At most eight are now in progress, and the others wait where they count as queued (`TestReplayOfManyCellsOnSlowNodeDoesNotFail`).
+
+## Result
+
+| Load; feed; lag | Version | Gain, s/s | Write p99 before; meanwhile, ms | Writes/s before; meanwhile |
+| --- | --- | --- | --- | --- |
+| 60%; `changes`; 70-75 s | c0fa896b | -0.94 | 47; 119 | Unchanged |
+| | New | 2.47 | 57; 182 | Unchanged |
+| 60%; `watch`; 95 s | c0fa896b | -0.95 | 47; 97 | Unchanged |
+| | New, ordered | 2.42 | 57; 102 | Unchanged |
+| 60%; `watch` of a narrow prefix; 70 s | New | 179 | 50; 58 | Unchanged |
+| 30%; `changes`; 305 s | New | 2.17, or 2.5 after its first 2 s | 28; 83 | Unchanged |
+| Saturated; `changes`; 50 s | c0fa896b | -0.97 | 55; 132 | 62,500; 44,000 |
+| | New | 1.44 | 115; 188 | 64,600; 46,800 |
+
+On the idle cluster, a change cost 3.7 µs at a lag of 343 s and 2.5 µs at 203 s, and 2.9 and 2.5 µs at 116 and 87 s. The older half runs first, so it includes the growth of the heap and the end of the throttle.
+A lag of 30 minutes was not run on a cluster.
+
+**The p99 misses its target.** On a node of one core, a wide replay doubles or triples it, as the old replay did while it fell behind. The windows include the start, when the node passes over a file of each cell and maps
+up to 256 MiB. The steady state was not measured apart, nor a node with spare cores.
 
 ## Revision order from files in key order
 
@@ -83,7 +102,7 @@ from revision 0 had none for its first 10 s. That is now 2 s.
 
 ## Other shapes
 
-The gains include the start, which takes 1 to 3 s. These runs precede the fifth fix, unless stated.
+The gains include the start, which takes 1 to 3 s. These runs precede the fifth fix.
 
 | Shape | Gain, s/s | Idle: changes/s; µs |
 | --- | --- | --- |
@@ -95,5 +114,6 @@ The gains include the start, which takes 1 to 3 s. These runs precede the fifth 
 An etcd watch reads events that its namespace keeps in memory by revision, and has no throttle, so it needed no change. During its 5 s, the puts, which shared the client and its core, fell to 4,000/s.
 
 **Previous rows.** Each change took a point read, which opened its files again: 46-89 µs, and a gain of -0.89 for the one cell. A page now reads its keys in sorted batches, at the position where it starts.
-That still decodes about one block for each change: 18-24 µs in `BenchmarkReplay`, whose chain has 30 deltas. Such a watch misses the target at high write rates. Joining the chain to the pass of a run would make it sequential,
+That still decodes about one block for each change: 18-24 µs in `BenchmarkReplay`, whose chain has 30 deltas, and 8.6-8.9 µs on the idle cluster of 96 cells. Beside 30% load, that watch needed 9 s to start,
+and then gained about 1.3 s/s. Such a watch misses the target at high write rates. Joining the chain to the pass of a run would make it sequential,
 but a base of 512 MiB would then delay the first page of each delta by about 200 ms.
