@@ -1,7 +1,7 @@
 # Packet loss
 
 With 5% loss on the links of one node in three, the p99 rose from 21 to 228 ms for reads, and from 33 to 234 ms for writes. The round trip was 2 ms, so the time was Linux's minimum retransmission timeout of 200 ms.
-Every peer and client socket now sets `TCP_RTO_MIN_US` to 20 ms, and `TCP_THIN_LINEAR_TIMEOUTS`. That meets the target of three times the normal p99 up to 5% loss, and misses it at 30%.
+Every peer and client socket now sets `TCP_RTO_MIN_US` to 20 ms, and `TCP_THIN_LINEAR_TIMEOUTS`. Together with penalties and hedges, that keeps the p99 within three times the normal one, except for writes beside one link that loses 30%.
 
 ## Where the 200 ms arise
 
@@ -20,7 +20,7 @@ The minimum is thus a margin above the round trip, not a floor, and one value su
 
 | Option | Result |
 | --- | --- |
-| `TCP_RTO_MIN_US` (Linux 6.15) | Chosen. It needs no privilege, and accepts two ticks to 200 ms, so 20 ms is the least that works with `CONFIG_HZ=100`. The handshake seeds the deviation with the minimum, and that decays by only a quarter in each round trip, so the dialer and the listener set it first. The listener is no longer a Multipath TCP socket, which is Go's default. |
+| `TCP_RTO_MIN_US` (Linux 6.15) | Chosen. It needs no privilege, and accepts two ticks to 200 ms, so 20 ms is the least that works with `CONFIG_HZ=100`. The handshake seeds the deviation with the minimum, and that decays by only a quarter in each round trip, so the dialer and the listener set it first. The listener is no longer a Multipath TCP socket, which is Go's default, because that accepts only some TCP options. The test machine has Multipath TCP disabled, so that case was not run. |
 | `TCP_THIN_LINEAR_TIMEOUTS` | Chosen. With under four packets in flight, six timeouts do not double. In one run each at 30% loss and 8 ms, it lowered the read p99 from 667 to 388 ms. At 5% it changed nothing. |
 | `TCP_DELACK_MAX_US` | Not needed, because the minimum timeout implies it. |
 | `TCP_RTO_MAX_MS` | Useless here: its least value is 1 s. It also shortens the time after which TCP gives up. |
@@ -72,6 +72,22 @@ Three alternating rounds at 20,000 requests/s and a round trip of 2 ms, on c0fa8
 At 1%, the read p99.9 fell from 120 to 41 ms. `none` was slower with the options in all three rounds, so four more rounds ran in the opposite order: 35 / 46 with them, and 33 / 47 without.
 
 At 30%, half of all round trips lose a packet, and TCP delivers in order, so no timeout can meet the target. The work must leave the lossy node or link.
+
+## With penalties, scores and hedges
+
+Three rounds of b49b350e with the same flags had no error.
+
+| Scenario | Median | Worst round | Times the median of `none` |
+| --- | --- | --- | --- |
+| `none` | 26 / 33 | 27 / 35 | |
+| `node-loss=5` | 37 / 49 | 38 / 50 | 1.4 / 1.5 |
+| `node-loss=30` | 24 / 37 | 24 / 39 | 0.9 / 1.1 |
+| `link-loss=30` | 23 / 143 | 25 / 172 | 0.9 / **4.3** |
+
+A node that loses 30% is demoted, so it then costs less than one that loses 5%. With penalties but no hedges, the write p99 of `node-loss=30` was still 443 ms, because recovery took 3 to 4 s.
+In that build, the minimum of 200 ms with linear timeouts, which is what a kernel before 6.15 gets, had 221 / 236 at `node-loss=5`, against 46 / 52.
+
+A lossy link earns neither node a penalty, and at most a few leaders moved. The likely cause of the slow writes is that they are still forwarded over that link; this was not traced.
 
 ## Naming the cause
 
