@@ -54,11 +54,21 @@ Each of these failed existing tests, and was a mistake of the checker unless not
 | --- | --- |
 | The response reports `lost_after` 100 ms late. | The lost intervals of the response, in seed 1 of `TestRandomDisasters` |
 | The cell starts its interval 100 ms late. | The lost intervals of the cell, in seed 1 |
-| The oldest replica is the source. | The outdated source, in seeds 2 and 4 of the first four |
+| The oldest replica is the source. | The outdated source, in seeds 2 and 4 of the first four. The earlier checks pass both. |
 | A node accepts the messages of another recovery of the root, or detects no divergence. | The return to a superseded lineage, about 4 s after the later recovery |
 | The earlier recovery of the root prevails. | An older invariant: an undamaged node abandons its disk |
 
 No fault has reached the check for an entry of another lineage, because an earlier one fails first. `TestEntryOfAnotherLineageFailsRun` calls it directly.
+
+## New seeds
+
+| Test | Seeds | Failures |
+| --- | --- | --- |
+| `TestRandomDisasters` | 13 to 212, and 300 to 399 | None |
+| `TestDisastersAmongChanges` | 13 to 59 | Seed 39 |
+
+In seed 39, a pinned snapshot is gone. A new node applied a split before it had copied the older history, and became the source of the child. That is the README's loss of older history, and package `checker` found it.
+The new planner should count a gap of history against a candidate, and fetch that history from the other survivors before it fences them.
 
 ## The recorded check
 
