@@ -155,3 +155,13 @@ func TestHedgedCallsUnderRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+// The search for late gets holds the mutex, so it must not visit the IDs of the whole period without a standby connection.
+func TestSearchForLateGetsSkipsAttemptsWithoutStandby(t *testing.T) {
+	m := newRegionModel(t, 1)
+	m.runGets(time.Second, 4, 1)
+	primary := m.nodes[0].connection
+	if count := primary.inFlight.lastID - primary.lateness.checkedID; count > 100 {
+		t.Errorf("the first search would visit %d IDs of %d", count, primary.inFlight.lastID)
+	}
+}

@@ -25,8 +25,11 @@ type modelNode struct {
 	// handleOperation may be nil, or return nil, to leave the result to the model.
 	handleOperation func(*cutlinev1.Operation) *cutlinev1.Result
 	received        []modelAttempt
-	isPinged        bool
 	attemptCount    int
+	// The answer to a ping takes pingLatency, and is due at pingDueAt.
+	isPinged               bool
+	pingLatency, pingDueAt time.Duration
+	pingCount              int
 }
 
 type modelAttempt struct {
@@ -138,7 +141,11 @@ func (m *regionModel) receiveRequests(node *modelNode) {
 		if err := request.UnmarshalVT(frame[frames.HeaderBytes:]); err != nil {
 			m.t.Fatal(err)
 		}
-		node.isPinged = node.isPinged || len(request.Operations) == 0
+		if len(request.Operations) == 0 {
+			node.isPinged = true
+			node.pingDueAt = m.now + node.pingLatency
+			node.pingCount++
+		}
 		for _, operation := range request.Operations {
 			node.attemptCount++
 			node.busyUntil = max(node.busyUntil, m.now) + node.serviceTime
@@ -158,7 +165,7 @@ func (m *regionModel) answerRequests(node *modelNode) {
 		}
 		return attempt.dueAt <= m.now
 	})
-	if len(response.Results) > 0 || node.isPinged {
+	if len(response.Results) > 0 || node.isPinged && node.pingDueAt <= m.now {
 		node.isPinged = false
 		m.client.handleResponse(node.connection, response)
 	}

@@ -35,11 +35,18 @@ type lateness struct {
 	inputBytes int64
 	// timer runs checkLateness while attempts are in flight.
 	timer connectionTimer
-	// hedgeLateGets has passed the attempts with IDs through checkedID.
+	// hedgeLateGets has passed the attempts with IDs through checkedID, or they were sent without timer.
 	checkedID uint64
 }
 
 func (l *lateness) isLate() bool { return l.isStalled || l.isLagging }
+
+// needsLagPing reports whether pings must show that checked still lags. A node of another region than the primary one
+// would lag forever, because of its distance.
+func (c *Client) needsLagPing(checked *connection) bool {
+	return checked.lateness.isLagging && !checked.isBusy() && c.outstandingCount > 0 &&
+		c.primary != nil && checked.region == c.primary.region
+}
 
 // getSilenceLimit allows for a whole round trip, which is longer than the gaps between the responses of a busy connection.
 func (c *Client) getSilenceLimit(checked *connection) time.Duration {
@@ -56,8 +63,12 @@ func (c *Client) scoreRequest(carrier *connection, firstID uint64, now time.Dura
 	if len(l.unanswered) < maxTrackedRequests {
 		l.unanswered = append(l.unanswered, sentRequest{firstID, now})
 	}
+	if l.timer.isSet {
+		return
+	}
+	l.checkedID = firstID - 1
 	// Without a second connection, nothing can be done about a late one.
-	if !l.timer.isSet && c.standby != nil {
+	if c.standby != nil {
 		c.setConnectionTimer(carrier, &l.timer, c.getSilenceLimit(carrier), now, (*Client).checkLateness)
 	}
 }

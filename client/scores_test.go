@@ -208,3 +208,23 @@ func TestOverloadedClientKeepsItsConnections(t *testing.T) {
 		t.Error("the client has closed a connection whose silence was three times the latency of the others")
 	}
 }
+
+func TestStandbyOfAnotherRegionGetsOnlyIdlePings(t *testing.T) {
+	m := newRegionModel(t, 2)
+	standby := m.nodes[1]
+	standby.connection.region = "other"
+	standby.pingLatency = 80 * time.Millisecond
+	m.runGets(time.Second, 1, 1)
+	// The client probes the standby node while the primary one is silent.
+	for range 3 {
+		m.nodes[0].stalledUntil = m.now + 300*time.Millisecond
+		m.runGets(400*time.Millisecond, 1, 1)
+	}
+	m.runGets(5*time.Second, 1, 1)
+	standby.pingCount = 0
+	const duration = 9 * time.Second
+	m.runGets(duration, 1, 1)
+	if expected := int(duration / idlePingInterval); standby.pingCount > expected {
+		t.Errorf("the standby node has %d pings in %v; expected at most %d", standby.pingCount, duration, expected)
+	}
+}

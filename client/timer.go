@@ -189,7 +189,7 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
-	case checked.lateness.isLagging && !checked.isBusy() && c.outstandingCount > 0:
+	case c.needsLagPing(checked):
 		// The node stays bypassed for as long as its answers are late.
 		c.sendPing(checked, now)
 	case checked.isSlow && checked.silence >= slowPingInterval && c.primary != nil && c.primary.isBusy():
