@@ -49,6 +49,7 @@ The longest write outage of the last row fell from 5.3 to 1.8 s. Three further r
 | No allowance for jitter | The model of 12 noisy machines had a penalty after 0.85 s. | Four times the jitter, as in TCP's timeout. Of nine combinations of that factor (4, 6, 8) and the factor of the noise (0, 4, 8), only 4 and 8 passed. That pair also passes eight other seeds. |
 | Pings had no margin for queues | With two of three nodes stopped for 85% of the time, one was demoted, and the outage was 3.7 s. | Pings use the usual wait of acknowledgements. |
 | Only lateness delays the return | A starved node is on time without its work, and took it back. | Its own CPU shortage still postpones the return. |
+| The region's usual wait was a median | On six real nodes, a zone with a quarter of its CPU got no penalty, and the p99 was 442-557 ms. Its two nodes, and one with most of its followers there, made half of the region look busy. | It is the value that two thirds of the nodes reach. The p99 after 2 s is then 47 ms, against 205 ms before this design. |
 | Every silent tick counts an eighth | A disk with syncs of seconds got no penalty before it counted as stalled. | Silence beyond 1 s counts fully. |
 
 Faster transfers exposed two older faults. A transfer to a node that then went silent refused writes for 2.3 s, so the loss of the successor now cancels it.
@@ -81,4 +82,20 @@ Each figure is one run of 8 s. Latencies are in ms. *Before* has quorum reads an
 At 360,000 requests/s, the p99 was 43 ms without a fault, and 90 ms after killing a zone. With the final version, a node with a quarter of its CPU lost its first work after 0.55 s and all after 0.8 s.
 The pausing node took 2.4 and 3.3 s, and 0.9 and 1.5 s in the first version. The margins against noise cost that time.
 
-**Leader changes on real machines are not measured.** Neither is a region of more than three real nodes.
+These runs precede the last correction of the region's usual wait, which also lowered the margin for short queues.
+
+**On six nodes that share eight CPUs, `pauses` gets no penalty.** At 100,000 requests/s, the p99 after 2 s was 70 ms before, and 74-90 ms after. Acknowledgements take 22 ms there, with a jitter that hides another 50 ms.
+
+| Three nodes; runs whose generators started late are missing | Before | The penalty | Also slices of apply |
+| --- | --- | --- | --- |
+| `saturation`, thousand requests/s | 625, 463, 433 | 529, 517, 409, 571 | 616, 455, 573 |
+| `two-slow` at 200,000/s: failed requests; write outage | 41,000; 1,112 | 177,000; 1,109 | 260,000; 1,773 |
+
+The saturated rates cannot be told apart. In one of the four runs, a node lost its leaderships without an injected fault, while other work used its CPU.
+
+**Leader changes on real machines are not measured.**
+
+## Acknowledging before applying
+
+A turn of the consensus loop already sends and logs before it applies. In one experiment, each turn also applied the entries of followers for at most 2 ms, from a queue of groups, and then read its sockets again.
+The last column above shows no gain in one run, so that code is not in the product. We infer that the client loops of the slow nodes use the CPU time that it frees. Try it again once clients leave two slow nodes. Flushes are not deferred either.

@@ -38,7 +38,7 @@ func newTestRegion(nodeCount int) *testRegion {
 
 func (r *testRegion) judgeNodes() {
 	observed := make([][]Lateness, len(r.reports))
-	regionWait := Comparison{Peers: r.reports}.GetMedianUsualWait()
+	regionWait := Comparison{Peers: r.reports}.GetRegionWait()
 	for observer, peers := range r.progress {
 		for index, peer := range peers {
 			target := (observer + 1 + index) % len(r.reports)
@@ -327,5 +327,14 @@ func TestHedgeBudgetAdmitsSmallShare(t *testing.T) {
 	}
 	if admittedCount < 5000 || admittedCount > 5000+hedgeBurst+1 {
 		t.Errorf("%d of %d reads were admitted; expected 5%% and one burst", admittedCount, readCount)
+	}
+}
+
+// Two of six nodes are slow, and a third has most of its followers on them.
+func TestSlowZoneDoesNotRaiseRegionWait(t *testing.T) {
+	healthy, delayed := NodeReport{UsualWait: time.Millisecond}, NodeReport{UsualWait: time.Second}
+	comparison := Comparison{Own: healthy, Peers: []NodeReport{healthy, healthy, delayed, delayed, delayed}}
+	if wait := comparison.GetRegionWait(); wait != healthy.UsualWait {
+		t.Errorf("the wait of the region is %v; expected %v", wait, healthy.UsualWait)
 	}
 }

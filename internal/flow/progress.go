@@ -38,10 +38,10 @@ const (
 )
 
 // GetMaxWait returns the wait above which a peer is late, in a region with roundTrip. The rest of usualWait is spent in
-// queues. Long queues differ widely between equal nodes, and leave no capacity for further work, so they count squared:
-// 10 ms add another 5 ms to the result, and 200 ms another 2 s.
+// queues. Long queues differ widely between equal nodes, and leave no capacity for further work, so their part beyond
+// lateMargin counts squared: 25 ms add another 5 ms to the result, and 215 ms another 2 s.
 func GetMaxWait(usualWait, roundTrip time.Duration) time.Duration {
-	queueDelay := min(max(usualWait-roundTrip, 0), time.Second)
+	queueDelay := min(max(usualWait-roundTrip-lateMargin, 0), time.Second)
 	return usualWait + lateMargin + queueDelay*queueDelay/queueDelayScale
 }
 

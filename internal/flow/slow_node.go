@@ -110,13 +110,19 @@ func (c Comparison) GetMedianLoopDelay() time.Duration {
 	return c.getMedian(func(report NodeReport) time.Duration { return report.LoopDelay })
 }
 
-// GetMedianUsualWait returns 0 if too few nodes report a UsualWait.
-func (c Comparison) GetMedianUsualWait() time.Duration {
-	return c.getMedian(func(report NodeReport) time.Duration { return report.UsualWait })
+// GetRegionWait returns the UsualWait that two thirds of the nodes reach, or 0 if too few report one. A median would follow
+// one slow zone, which also raises the UsualWait of each node that has most of its followers there.
+func (c Comparison) GetRegionWait() time.Duration {
+	return c.getQuantile(3, func(report NodeReport) time.Duration { return report.UsualWait })
 }
 
 // getMedian returns the upper median, which only a minority of the nodes can exceed.
 func (c Comparison) getMedian(getLatency func(NodeReport) time.Duration) time.Duration {
+	return c.getQuantile(2, getLatency)
+}
+
+// getQuantile returns the latency below which 1/divisor of the nodes lie.
+func (c Comparison) getQuantile(divisor int, getLatency func(NodeReport) time.Duration) time.Duration {
 	latencies := []time.Duration{getLatency(c.Own)}
 	for _, report := range c.Peers {
 		latencies = append(latencies, getLatency(report))
@@ -126,5 +132,5 @@ func (c Comparison) getMedian(getLatency func(NodeReport) time.Duration) time.Du
 		return 0
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
+	return latencies[len(latencies)/divisor]
 }

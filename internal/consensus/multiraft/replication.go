@@ -154,7 +154,7 @@ func (r *replication) isRequired(follower directory.ReplicaID) bool {
 		return false
 	}
 	// If all followers are slow, the bandwidth of a leader commits more entries when it goes to one follower first.
-	regionWait := min(2*g.host.config.Endpoint.GetSpeedStatus().MedianUsualWait, maxRegionWait)
+	regionWait := min(2*g.host.config.Endpoint.GetSpeedStatus().RegionWait, maxRegionWait)
 	now, maxWait := g.loop.getNow(), max(regionWait, g.loop.links.getLink(g.loop, follower.GetNode()).getUsualDelay())
 	var current []directory.ReplicaID
 	if g.loop.getSyncWait(now) <= maxWait {

@@ -57,7 +57,7 @@ type SpeedStatus struct {
 	MedianRoundTrip   time.Duration
 	MedianSyncLatency time.Duration
 	MedianLoopDelay   time.Duration
-	MedianUsualWait   time.Duration
+	RegionWait        time.Duration
 	// DemotionCount counts the demotions since the start of the process.
 	DemotionCount uint64
 	// Cause is empty while Penalty is 0.
@@ -255,8 +255,8 @@ func (e *Endpoint) judgePeers(peers []*peerState, now time.Duration) {
 		}
 		isSlowForAll := e.speed.controller.IsSlow(2*speed.lastPing.lateness) || speed.report.Penalty > 0
 		speed.mutex.Unlock()
-		speed.hasSlowLink.Store(isJudged && !isSlowForAll && status.MedianUsualWait > 0 &&
-			speed.acknowledgements.IsAnsweringAfter(flow.GetMaxWait(status.MedianUsualWait, status.MedianRoundTrip), now))
+		speed.hasSlowLink.Store(isJudged && !isSlowForAll && status.RegionWait > 0 &&
+			speed.acknowledgements.IsAnsweringAfter(flow.GetMaxWait(status.RegionWait, status.MedianRoundTrip), now))
 		if isJudged {
 			pongs = append(pongs, &speed.pongs)
 			acknowledgements = append(acknowledgements, &speed.acknowledgements)
@@ -265,8 +265,8 @@ func (e *Endpoint) judgePeers(peers []*peerState, now time.Duration) {
 			speed.acknowledgements.DiscardWaits()
 		}
 	}
-	e.speed.pongJudge.JudgePeers(pongs, status.MedianUsualWait, status.MedianRoundTrip, now)
-	e.speed.acknowledgementJudge.JudgePeers(acknowledgements, status.MedianUsualWait, status.MedianRoundTrip, now)
+	e.speed.pongJudge.JudgePeers(pongs, status.RegionWait, status.MedianRoundTrip, now)
+	e.speed.acknowledgementJudge.JudgePeers(acknowledgements, status.RegionWait, status.MedianRoundTrip, now)
 }
 
 func (e *Endpoint) isLiveInRegion(known *peerState) bool {
@@ -365,7 +365,7 @@ func (e *Endpoint) updateSpeedStatus(comparison flow.Comparison, now time.Durati
 	status.HasFailedChannels = status.Penalty > 0 && (previous.HasFailedChannels || comparison.HasFailedChannels())
 	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
 	status.MedianLoopDelay = comparison.GetMedianLoopDelay()
-	status.MedianUsualWait = comparison.GetMedianUsualWait()
+	status.RegionWait = comparison.GetRegionWait()
 	switch {
 	case status.Penalty == 0:
 	case status.HasFailedChannels:
