@@ -25,6 +25,9 @@ A trace of the credit of each link, in `disk-and-peers=35`, showed three causes.
 
 The longest write outage of the last row fell from 5.3 to 1.8 s. Three further runs with all three changes failed 444,000 to 990,000 requests, while other work took about half of the nodes' CPUs. In at least one of them, a node had a penalty for its CPU before the fault.
 
+**The scenario still fails at 250,000 requests/s:** two runs of 7 s with a round trip of 2 ms failed 709,000 and 853,000 requests, with write outages of 4.1 s. The errors start when the slow disk counts as stalled.
+In the traced run, no leader withheld an entry from the healthy follower, and that link was almost idle. The gateways refused the requests as overloaded, or as waiting for the node that serves the key. That cause is not traced.
+
 - **The last ping in place of the shortest** let the queue of a narrow link raise its own allowance. The backlog then sat in the link, and `TestLeadersLeaveNodeThatCannotReachMajorityAtTheirRate` refused 21 puts.
 - **A fixed delay made every follower required in an overload.** A leader then divides its bandwidth evenly, and commits less. The goodput with values of 256 KiB fell from 66 to 64 puts/s, as the mean of eight seeds. With twice the usual wait of the region it is 66 again.
 
@@ -83,6 +86,8 @@ At 360,000 requests/s, the p99 was 43 ms without a fault, and 90 ms after killin
 The pausing node took 2.4 and 3.3 s, and 0.9 and 1.5 s in the first version. The margins against noise cost that time.
 
 These runs precede the last correction of the region's usual wait, which also lowered the margin for short queues.
+
+With that correction, at 250,000 requests/s, the p99 after 2 s was 82 ms without a fault, 164 ms with `zone-cpu`, 49 ms with `zone-kill`, and 66 ms with `noise`, which moved no leader. `pauses` had 295 ms, and got no penalty in its 7 s.
 
 **On six nodes that share eight CPUs, `pauses` gets no penalty.** At 100,000 requests/s, the p99 after 2 s was 70 ms before, and 74-90 ms after. Acknowledgements take 22 ms there, with a jitter that hides another 50 ms.
 
