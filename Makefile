@@ -171,7 +171,8 @@ python-package:
 
 # Needs ruff, and mypy with types-protobuf.
 lint-python:
-	cd python && $(PYTHON) -m ruff check && $(PYTHON) -m ruff format --check && $(PYTHON) -m mypy
+	cd python && $(PYTHON) -m ruff check --config pyproject.toml . ../examples/python && \
+		$(PYTHON) -m ruff format --check --config pyproject.toml . ../examples/python && $(PYTHON) -m mypy
 
 # Needs protoc 3.21, as in Debian 12. The code of a later version does not load with the protobuf package of Debian 12.
 generate-python:

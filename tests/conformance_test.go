@@ -39,10 +39,12 @@ func (c *testCluster) listConformancePrograms() []*conformanceProgram {
 	if python, err := findPython(); err != nil {
 		c.t.Logf("skipping Python: %v", err)
 	} else {
-		for _, kind := range []string{"blocking", "asyncio"} {
-			script, err := filepath.Abs("../python/tests/conformance_" + kind + ".py")
+		for _, program := range []struct{ name, path string }{
+			{"python-blocking", "../examples/python/placement.py"}, {"python-asyncio", "../python/tests/conformance_asyncio.py"},
+		} {
+			script, err := filepath.Abs(program.path)
 			requireNoError(c.t, err)
-			programs = append(programs, c.newConformanceProgram("python-"+kind, []string{python, script}))
+			programs = append(programs, c.newConformanceProgram(program.name, []string{python, script}))
 		}
 	}
 	if script, err := findNodeScript("conformance.js"); err != nil {
