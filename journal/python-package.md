@@ -69,6 +69,22 @@ The first version took 74 to 116 s. There were three causes, and each guess expl
 - CI probed for its tools with `import pip, setuptools`, which fails in that order, and so skipped Python with only a line in its summary. It now skips only if it has no way to install them.
 - A request above the message limit of gRPC fails without a `cutline.v1.Error`, and so looks like a lost response. The package rejects requests above 3 MiB itself.
 
+## Two faults that depend on the version of grpcio
+
+A placement service that was written from the manual alone passed the conformance test at its first run. Tests with both Debian's grpcio 1.51 and conda-forge's 1.83 then found two bugs.
+
+**Reconnection.** The log of that run showed 8 to 10 s for the blocking client after each restart of the proxy. In 1.51, only a waiting call or a backup poller, once in 5 s, completes a new connection, and each attempt failed at once.
+
+| Time from the new proxy's socket to a result, in 12 restarts | 1.51 | 1.83 |
+| --- | --- | --- |
+| The backoff sleeps | 4.3-9.6 s | 0.21-0.33 s |
+| The backoff waits in an empty `Batch` with `wait_for_ready` | 0.16-0.37 s | 0.01-0.36 s |
+
+`wait_for_ready` on the attempts themselves was not built: a wrong socket path would end as "Deadline Exceeded", and more unsent writes would be unknown. The test disables the backup poller, so it needs no time limit, but it detects the bug only on the older version.
+
+**Fork.** With 1.83, every call in a forked child hung beyond its timeout once the parent had created a channel, even an unused or closed one, and also with `GRPC_ENABLE_FORK_SUPPORT=1`. An inherited client wrote to the connection of the parent,
+which the proxy closed for an illegal stream ID. With 1.51, all of those cases worked. The blocking client now opens its channel at the first call, and a child of a process that has made a call raises `RuntimeError` on every version.
+
 ## Left out
 
 The package has no change feed, history, pins or administration. The Node.js example asks for the time before each write, and a paused proxy stalls its scans until it continues.

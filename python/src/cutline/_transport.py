@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import os
 import queue
 import threading
 import time
@@ -87,6 +88,32 @@ def _convert_rpc_error(error: grpc.RpcError) -> Exception:
     return NoResponseError(f"{error.code().name}: {error.details()}")
 
 
+class _ForkGuard:
+    """Refuses calls in a process whose parent has used gRPC through this package before the fork.
+
+    gRPC does not survive a fork. With grpcio 1.83, each call of the child ignores its timeout and never returns, even
+    on a new channel. On an inherited channel, the child also writes to the connection of the parent.
+    """
+
+    def __init__(self) -> None:
+        self._process_id: int | None = None
+
+    def is_forked(self) -> bool:
+        return self._process_id not in (None, os.getpid())
+
+    def record_use(self) -> None:
+        """Precede each use of gRPC. Raise RuntimeError if an ancestor of this process has called it."""
+        if self.is_forked():
+            raise RuntimeError(
+                f"process {self._process_id} has called the proxy before its fork, which gRPC does not support; "
+                "make the first call after the fork, or use the start method 'spawn' of multiprocessing"
+            )
+        self._process_id = os.getpid()
+
+
+_fork_guard = _ForkGuard()
+
+
 def _create_closed_error() -> RefusedError:
     return RefusedError("the client is closed")
 
@@ -115,6 +142,7 @@ class _BlockingStream:
         self._results.put(NoResponseError("the call was canceled"))
 
     async def receive_message(self, timeout: float) -> bytes | None:
+        _fork_guard.record_use()
         self._demands.put(True)
         try:
             result = self._results.get(timeout=None if math.isinf(timeout) else max(timeout, 0))
@@ -125,21 +153,32 @@ class _BlockingStream:
         return result
 
     def cancel_call(self) -> None:
-        self._call.cancel()
-        self._demands.put(False)
+        if not _fork_guard.is_forked():
+            self._call.cancel()
+            self._demands.put(False)
 
 
 class BlockingTransport:
     """The Transport for any number of threads."""
 
     def __init__(self, address: str) -> None:
-        self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        self._get_unary_method = functools.cache(self._channel.unary_unary)
+        self._address = address
+        # The first call opens the channel, so a process can create its client and then fork.
+        self._channel: Any = None
         self._is_closed = False
+        self._channel_mutex = threading.Lock()
+        self._get_unary_method = functools.cache(lambda method: self._channel.unary_unary(method))
+
+    def _open_channel(self) -> None:
+        _fork_guard.record_use()
+        with self._channel_mutex:
+            if self._is_closed:
+                raise _create_closed_error()
+            if self._channel is None:
+                self._channel = grpc.insecure_channel(self._address, _CHANNEL_OPTIONS)
 
     async def call_method(self, method: str, request: bytes, timeout: float, metadata: Metadata) -> bytes:
-        if self._is_closed:
-            raise _create_closed_error()
+        self._open_channel()
         try:
             response: bytes = self._get_unary_method(method)(request, timeout=timeout, metadata=metadata)
         except grpc.RpcError as error:
@@ -149,19 +188,30 @@ class BlockingTransport:
         return response
 
     def open_stream(self, method: str, request: bytes) -> Stream:
-        if self._is_closed:
-            raise _create_closed_error()
+        self._open_channel()
         return _BlockingStream(self._channel.unary_stream(method)(request))
 
     async def sleep_for(self, duration: float) -> None:
-        time.sleep(duration)
+        """Sleep, and meanwhile let the channel connect.
+
+        In grpcio 1.51, a new connection progresses only while a call waits for it, and otherwise once in 5 s.
+        An attempt without a connection fails at once, so this waits with a request that has no effect.
+        """
+        end_time = time.monotonic() + duration
+        with contextlib.suppress(grpc.RpcError, ValueError):  # The next attempt reports the failure.
+            self._get_unary_method("/cutline.v1.Store/Batch")(b"", timeout=duration, wait_for_ready=True)
+        time.sleep(max(end_time - time.monotonic(), 0))
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         threading.Thread(target=run_blocking, args=(coroutine,), name="cutline-task", daemon=True).start()
 
     async def close_channel(self) -> None:
-        self._is_closed = True
-        self._channel.close()
+        if _fork_guard.is_forked():
+            return
+        with self._channel_mutex:
+            self._is_closed = True
+        if self._channel is not None:
+            self._channel.close()
 
 
 async def _await_call(awaitable: Awaitable[Result]) -> Result:
@@ -205,6 +255,7 @@ class AsyncioTransport:
         self._tasks: set[asyncio.Task[None]] = set()
 
     def _get_channel(self) -> Any:
+        _fork_guard.record_use()
         if self._is_closed:
             raise _create_closed_error()
         if self._channel is None:
