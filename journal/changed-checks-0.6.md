@@ -123,3 +123,18 @@ No independent review has read [these changes](lineage-checker.md).
 | `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` | It requires the violation that precedes the loss of the put, instead of that loss. |
 | `TestRunningMajorityIsFencedWhenItReconnects`, `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, the tests of `requireFencedAfterHeal`, `TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning` | They lose writes outside the interval on purpose, and now name those writes for the new invariant. |
 | `make test-promises-recover` | It has two more faults and the etcd clients, so each earlier fault gets less of a run. Random cuts are chosen among those that streams have received. An etcd watch may end as compacted after a recovery. |
+
+## The Node.js example and the conformance test
+
+An independent review read e64c3690, which moved `TestNodeExample` to the proxy. **It was looser.**
+
+| What the former test required | Now |
+| --- | --- |
+| Success with TLS while the first node is dead, conditional puts, and a scan that has an earlier increment | The same, through the proxy. A get, a fenced put and a watch are new. |
+| An increment that is sent twice with one request ID returns 1 twice. | Dropped. `TestClientConformance` repeats writes of Node.js after lost responses, but only through the proxy. |
+| A gRPC library other than that of Go completes mutual TLS with a node, and calls `Batch`, `Increment`, `GetCut` and `Scan` there. | Dropped, although `docs/api.md` still offers that. |
+
+`python/tests/test_node_api.py` requires both dropped parts again, with grpcio. No test calls a node directly with grpc-js.
+
+`examples/python/placement.py` replaced `conformance_blocking.py` in `TestClientConformance`, so the example is tested without a fifth program. The driver, its faults and its assertions are unchanged.
+The example makes the same calls, and adds a condition and a bound to `place`. No independent review has read this change.

@@ -52,7 +52,11 @@ func TestPythonPackage(t *testing.T) {
 	}
 	address, directory := "unix:"+launchProxy(t, c.ListEndpoints(), c.GetAdminFiles()).socketPath, t.TempDir()
 	requireNoError(t, os.CopyFS(directory, os.DirFS("../python/tests")))
-	runProgram(t, directory, []string{"CUTLINE_TEST_PROXY=" + address}, python, "-m", "unittest")
+	files := c.GetAdminFiles()
+	runProgram(t, directory, []string{
+		"CUTLINE_TEST_PROXY=" + address, "CUTLINE_TEST_NODE=" + c.ListEndpoints()[0],
+		"CUTLINE_TLS_CA=" + files.CAFile, "CUTLINE_TLS_CERT=" + files.CertFile, "CUTLINE_TLS_KEY=" + files.KeyFile,
+	}, python, "-m", "unittest")
 
 	// A block that is followed by its output continues the previous such blocks.
 	manual, err := os.ReadFile("../docs/python.md")
