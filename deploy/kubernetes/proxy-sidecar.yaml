@@ -27,6 +27,7 @@ spec:
             - name: CUTLINE_ENDPOINTS
               value: cutline-0.cutline.cutline.svc:7400,cutline-1.cutline.cutline.svc:7400,cutline-2.cutline.cutline.svc:7400
             - {name: CUTLINE_TLS_CA, value: /etc/cutline/ca.crt}
+            # The certificate must name the cluster: cutline certs client placement --cluster-id ID
             - {name: CUTLINE_TLS_CERT, value: /etc/cutline/client-placement.crt}
             - {name: CUTLINE_TLS_KEY, value: /etc/cutline/client-placement.key}
             # Near its limit, the proxy collects garbage more often.
