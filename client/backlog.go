@@ -114,6 +114,7 @@ func (c *Client) queueAttempt(pending *call, now time.Duration) {
 	pending.wasRouted = true
 	selected.queue = append(selected.queue, pending)
 	selected.queuedBytes += pending.windowBytes
+	selected.window.recordQueuedCall(pending.sendBy - now)
 	c.requestSend(selected, now)
 }
 

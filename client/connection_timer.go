@@ -13,7 +13,8 @@ type connectionTimer struct {
 	restartTimer func(delay time.Duration)
 }
 
-// setConnectionTimer runs task with the mutex after delay. target must not be set, and always gets the same task.
+// setConnectionTimer runs task with the mutex after delay. target always gets the same task. If target is set,
+// task may also run at the previous dueAt.
 func (c *Client) setConnectionTimer(
 	carrier *connection, target *connectionTimer, delay, now time.Duration, task func(*Client, *connection, time.Duration),
 ) {

@@ -30,6 +30,7 @@ type modelNode struct {
 	isPinged               bool
 	pingLatency, pingDueAt time.Duration
 	pingCount              int
+	requestInterval        time.Duration
 }
 
 type modelAttempt struct {
@@ -158,7 +159,7 @@ func (m *regionModel) answerRequests(node *modelNode) {
 	if m.now < node.stalledUntil {
 		return
 	}
-	response := &cutlinev1.BatchResponse{ClusterTime: fakeClusterTime}
+	response := &cutlinev1.BatchResponse{ClusterTime: fakeClusterTime, RequestIntervalUs: uint32(node.requestInterval.Microseconds())}
 	node.received = slices.DeleteFunc(node.received, func(attempt modelAttempt) bool {
 		if attempt.dueAt <= m.now {
 			response.Results = append(response.Results, m.executeOperation(node, attempt.operation))

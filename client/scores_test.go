@@ -33,7 +33,7 @@ func TestSlowNodeGetsOnlyWhatItServesInTime(t *testing.T) {
 	const slowRate = ratePerNode / 5
 	m.nodes[4].serviceTime = time.Second / slowRate
 	latencies, counts := runLoad(4 * time.Second)
-	if slowest := getQuantile(*latencies, 1); slowest > 4*latency || counts[4] == 0 {
+	if slowest := getQuantile(*latencies, 1); slowest > 4*latency || counts[4] < 4*slowRate*2/5 {
 		t.Errorf("a node that serves %d operations/s got %d in 4 s, and a get took %v", slowRate, counts[4], slowest)
 	}
 	if bypassCount := 4*ratePerNode - counts[4]; counts[1] < bypassCount*9/10 {
@@ -226,5 +226,23 @@ func TestStandbyOfAnotherRegionGetsOnlyIdlePings(t *testing.T) {
 	m.runGets(duration, 1, 1)
 	if expected := int(duration / idlePingInterval); standby.pingCount > expected {
 		t.Errorf("the standby node has %d pings in %v; expected at most %d", standby.pingCount, duration, expected)
+	}
+}
+
+func TestHotNodeIsNotBypassed(t *testing.T) {
+	m := newRoutedModel(t)
+	runLoad := func() []int {
+		for range 2000 {
+			for _, firstByte := range []byte{0, 0, 0, 0, 0, 0, 0, 0, 0, 1} {
+				get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte{firstByte}}
+				m.client.Submit(get, 0, func(*cutlinev1.Result) {})
+			}
+			m.runStep()
+		}
+		return m.takeAttemptCounts()
+	}
+	runLoad()
+	if counts := runLoad(); counts[1] != 0 || counts[0] < 17_900 || counts[2] < 1990 {
+		t.Errorf("the nodes have %v attempts; expected 18,000 on node 0, 2,000 on node 2, and none on the standby node", counts)
 	}
 }

@@ -54,7 +54,8 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 		return true
 	}
 	delay := carrier.lastSendAt + interval - now
-	if delay > 0 && !carrier.intervalTimer.isSet {
+	// A call with a short timeout may need a much earlier timer.
+	if delay > 0 && (!carrier.intervalTimer.isSet || now+delay < carrier.intervalTimer.dueAt-maxIntervalPerCall/2) {
 		c.setConnectionTimer(carrier, &carrier.intervalTimer, delay, now, (*Client).requestSend)
 	}
 	return delay <= 0

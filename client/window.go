@@ -18,6 +18,11 @@ const (
 	maxSendInterval = 4 * time.Millisecond
 	// maxRequestInterval bounds the interval that a node can request.
 	maxRequestInterval = executor.MaxClientInterval
+	// That interval counts as at most maxIntervalPerCall for each operation that the last request has left in flight, so
+	// a caller that forms no large batches does not wait for them.
+	maxIntervalPerCall = 20 * time.Millisecond
+	// Beyond maxIntervalPerCall, an interval takes at most 1/intervalTimeoutDivisor of the remaining time of a call.
+	intervalTimeoutDivisor = 4
 	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
 	// be sequential. An interval would delay it without forming a batch.
 	minSequentialCount = 8
@@ -36,15 +41,23 @@ type window struct {
 	requestInterval time.Duration
 	// sequentialCount is the number of requests since the last one that left several operations in flight.
 	sequentialCount uint64
+	// intervalLimit bounds requestInterval until the next request, but not below maxIntervalPerCall.
+	intervalLimit time.Duration
 }
 
 // recordRequest counts a request with operations, after which inFlightCount operations await their results.
 func (w *window) recordRequest(inFlightCount int) {
 	w.sentCount++
+	w.intervalLimit = time.Duration(inFlightCount) * maxIntervalPerCall
 	w.sequentialCount++
 	if inFlightCount > 1 {
 		w.sequentialCount = 0
 	}
+}
+
+// recordQueuedCall notes an operation of the next request, which must be sent within remainingTime.
+func (w *window) recordQueuedCall(remainingTime time.Duration) {
+	w.intervalLimit = min(w.intervalLimit, remainingTime/intervalTimeoutDivisor)
 }
 
 func (w *window) allowsRequest() bool { return w.sentCount < w.requestLimit }
@@ -72,5 +85,5 @@ func (c *Client) getRequestedInterval(carrier *connection) time.Duration {
 	if c.config.SendInterval != 0 || carrier.window.sequentialCount >= minSequentialCount {
 		return 0
 	}
-	return carrier.window.requestInterval
+	return min(carrier.window.requestInterval, max(carrier.window.intervalLimit, maxIntervalPerCall))
 }

@@ -172,3 +172,48 @@ func TestSequentialCallerIgnoresRequestedInterval(t *testing.T) {
 		r.checkRequests(t, time.Millisecond, "1/18", "1/18", "2/18")
 	})
 }
+
+// newSpacedModel returns a model whose busy client has followed the longest interval.
+func newSpacedModel(t *testing.T) *regionModel {
+	m := newRegionModel(t, 1)
+	m.nodes[0].requestInterval = maxRequestInterval
+	m.runGets(time.Second, 1, 1)
+	sentCount := m.client.primary.window.sentCount
+	m.runGets(8*maxRequestInterval, 1, 1)
+	if count := m.client.primary.window.sentCount - sentCount; count > 8 {
+		t.Fatalf("a busy client has sent %d requests in 8 intervals", count)
+	}
+	return m
+}
+
+// measureGet runs the model until one get with timeout has succeeded.
+func (m *regionModel) measureGet(timeout time.Duration) time.Duration {
+	startTime, isFinished := m.now, false
+	m.client.Submit(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte("k")}, timeout, func(result *cutlinev1.Result) {
+		isFinished = true
+		if result.Error != nil {
+			m.t.Errorf("a get with a timeout of %v has failed: %v", timeout, result.Error)
+		}
+	})
+	for !isFinished {
+		m.runStep()
+	}
+	return m.now - startTime
+}
+
+func TestLongIntervalDoesNotExpireCall(t *testing.T) {
+	m := newSpacedModel(t)
+	m.finishCalls()
+	// These calls set the timer for the whole interval.
+	m.runGets(2*modelStep, 1, 1)
+	m.measureGet(60 * time.Millisecond)
+}
+
+func TestLongIntervalSparesCallerWithoutBatches(t *testing.T) {
+	m := newSpacedModel(t)
+	m.finishCalls()
+	m.measureGet(0)
+	if latency := m.measureGet(0); latency > modelLatency+20*time.Millisecond {
+		t.Errorf("the second get in a row has taken %v; the node takes %v", latency, modelLatency)
+	}
+}
