@@ -76,10 +76,11 @@ It now requires that p99 of the writes, and no share of slow reads. An independe
 A second run with a round trip of 40 ms, in which every read is slow, now requires both figures again.
 
 `TestSlowMajorityKeepsOutageLimitInEachSeed` replaces `TestKnownBugSlowMajorityExceedsOutageLimit`, whose bug [is fixed](slow-nodes.md#most-nodes-slow). It allows none of the same 16 seeds above 2 s, instead of eight up to 3 s.
-A simulated `Link` now also fails under a lookup fault on its existing name. No independent review has read these three changes.
+A simulated `Link` now also fails under a lookup fault on its existing name. An independent review found them stricter. The loop starts at seed 2, and `TestFlowControlWithSlowMajority` has seed 1.
 
 `TestAlertsAndDashboardUseExportedMetrics` compares the active alerts with exact lists. It leaves the new `CutlineHighLatency` and `CutlineHighErrorRate` out of those, because a killed node may or may not raise them, and requires
-the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. The expected JSON of `status` in `internal/cli` has the new fields. No independent review has read these changes.
+the second once two nodes are down. `TestSlowLogKeepsSlowestOfEachPeriod` expects 129 periods instead of 128, because the current period no longer takes a slot of the ring. The expected JSON of `status` in `internal/cli` has the new fields.
+An independent review found the last two as strict, and the first as strict for the earlier alerts. No real cluster shows that the two new alerts stay off without a fault.
 
 ## Conditions that the random faults omitted
 
@@ -91,7 +92,7 @@ These are tests of their own, so the seeds of `TestRandomFaults` keep their work
 
 ## Replays
 
-No independent review has read these changes.
+An independent review found these as strict, and the first stricter. The start delay of the benchmarks precedes their measurement.
 
 | Check | Change |
 | --- | --- |
@@ -102,7 +103,12 @@ No independent review has read these changes.
 
 ## One penalty for slow nodes
 
-[The penalty](leadership-penalty.md) replaced the rules for demotion, saturation and starvation, and the guards of the rule for slow links. No limit, workload or seed of the simulation changed. No independent review has read these changes.
+[The penalty](leadership-penalty.md) replaced the rules for demotion, saturation and starvation, and the guards of the rule for slow links. No limit, workload or seed of the simulation changed.
+An independent review found the first two rows as strict, and the others looser in three places:
+
+- `TestDifferentFaultsDemoteOneNodeOfThree` allows two nodes of three with partial penalties, where it required exactly one. That is the new contract, so its name says too much.
+- `TestDemotionBackoffDoublesAndResets` waits one second longer before it expects the reset, and sets the lateness directly.
+- The unit tests cover `IsPersistent`, but no longer which penalties evict wide groups.
 
 | Check | Change | Reason |
 | --- | --- | --- |
@@ -113,7 +119,9 @@ No independent review has read these changes.
 
 ## Reference histories for lineages
 
-No independent review has read [these changes](lineage-checker.md).
+An independent review read [these changes](lineage-checker.md) in the tests, in `invariants.go` and in the checks of `tests/promisecheck`, but not the other files of the simulation's invariants.
+The first, second and fifth rows are stricter. The third is looser only where two lineages share an epoch, and those tests checked no report before. The fourth no longer shows that a client loses its put, only the step before it.
+The last row checks more, in a run of the same length.
 
 | Check | Change |
 | --- | --- |
@@ -138,3 +146,20 @@ An independent review read e64c3690, which moved `TestNodeExample` to the proxy.
 
 `examples/python/placement.py` replaced `conformance_blocking.py` in `TestClientConformance`, so the example is tested without a fifth program. The driver, its faults and its assertions are unchanged.
 The example makes the same calls, and adds a condition and a bound to `place`. No independent review has read this change.
+
+## Scores and hedges
+
+An independent review read these changes.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `newTestClient` | It sets `ignoresScores`. | The assertions are unchanged, but they no longer test the client that users get. With scores, the package passed twice in a row on a busy machine. Only the model and the real clusters run hedges, so no test of the package runs them on sockets. |
+| `TestSlowNodeGetsOnlyWhatItServesInTime` | It drives a whole client. The slow node had to get 90% of what it can serve, and then only one operation. | **Looser.** A lagging node gets 50%, and the test now requires 40%. The bound on the latency is the same, over 4 s instead of 1 s. |
+| `TestLatePrimaryNodeDoesNotLimitWindowOfRoutes` | It drives a whole client, and no longer names the connection that takes the calls. | As strict for the window. Other tests check the choice of that connection. |
+| `TestRoutedOperationPassesTwoOverloadedNodes`, `TestCallsThatWaitInClientKeepRoutesActive`, `TestIntervalTimerRunsOnLoop` | Moved or renamed fields. | As strict. |
+| `TestRoutedWriteKeepsItsRequestIDOnThePrimaryNode` | `runningCount` is gone, with its assertion. | As strict. `TestHedgedCallsUnderRandomFaults` checks for leaked attempts. |
+| `TestOverloadIsRelativeToShareOfOperations` | Deleted with its mechanism. | Its case of a hot node had no successor. `TestHotNodeIsNotBypassed` is one now. |
+| `TestPingTimeoutGrowsWhileAllConnectionsAreSlow` | It expects 3.6 s instead of 1.2 s beside a latency of 600 ms, and at most 10 s instead of 2 s. | As exact, for a **weaker contract**, which docs/protocol.md states. Calls that cannot be hedged wait that long for a paused node. |
+| `testdata/reads/term_polls.txt` | Each query also probes the leader. | As strict. All verdicts are unchanged, and a reply of the leader still does not count. |
+| `gateway.TestDirectRoutesPreferVoterOfOwnZone` | It also expects the other voters, so fewer ranges merge. | Stricter. |
+| `tests.TestNodeExample` | It runs the example on the proxy, and has no increment with a repeated request ID. | The example no longer retries by itself. `TestClientConformance` checks its increments. |
