@@ -104,11 +104,10 @@ An independent review found these as strict, and the first stricter. The start d
 ## One penalty for slow nodes
 
 [The penalty](leadership-penalty.md) replaced the rules for demotion, saturation and starvation, and the guards of the rule for slow links. No limit, workload or seed of the simulation changed.
-An independent review found the first two rows as strict, and the others looser in three places:
+An independent review found the first two rows as strict, and the others looser in two places:
 
 - `TestDifferentFaultsDemoteOneNodeOfThree` allows two nodes of three with partial penalties, where it required exactly one. That is the new contract, so its name says too much.
 - `TestDemotionBackoffDoublesAndResets` waits one second longer before it expects the reset, and sets the lateness directly.
-- The unit tests cover `IsPersistent`, but no longer which penalties evict wide groups.
 
 | Check | Change | Reason |
 | --- | --- | --- |
