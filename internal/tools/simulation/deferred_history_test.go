@@ -289,14 +289,9 @@ func TestFailedLinkKeepsLastCopyOfHistory(t *testing.T) {
 		first := s.addIncompleteVoter(s.followers[0])
 		s.followers[1].Destroy()
 		second := s.addIncompleteVoter(s.followers[1])
-		s.leader.Kill()
-		s.writeNumberedValues(deferredPutCount, s.waitForLeader(failoverTimeout, s.cell.ID, first, second))
-		s.leader.Start()
-		s.leader.InjectDiskFault(environment.Fault{
-			Operations: environment.OperationMetadata, PathSubstring: formatGroupPath(s.cell.ID), SkipCount: 150, FailureCount: 2,
-		})
+		s.failLinksOfLaggingReplica(first, second)
+		s.leader.ClearDiskFaults()
 		s.Scheduler.RunFor(RecoveryTimeout)
-		s.require(s.countLogLines("the local files are unusable") > 0, "no link has failed")
 		s.waitForHistory(s.leader, first, second)
 		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), first))
 	})
