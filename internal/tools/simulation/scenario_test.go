@@ -102,7 +102,7 @@ func (s *scenario) waitForFirstWrite(meanDelay time.Duration) {
 		}
 		for _, operation := range s.History.Operations {
 			isAnswered := operation.Revision > 0
-			isPending := operation.Return == 0 && time.Duration(s.GetTimestamp()-operation.Call) < time.Second
+			isPending := operation.Return == operation.Call && time.Duration(s.GetTimestamp()-operation.Call) < time.Second
 			s.require(isAnswered || isPending, "no write is acknowledged, and %s of %q is %s: %s", operation.Kind, operation.Key, operation.Outcome, operation.Error)
 		}
 		return false
