@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const (
@@ -54,6 +55,8 @@ type cutCache struct {
 	// newestLayout and numberedLayout are those of the last responses, or nil. The latter is for fetchNumber.
 	newestLayout, numberedLayout *cutLayout
 	hasExpiryTimer               bool
+	// source got the last call for the cuts after window, or is 0 for a root replica.
+	source directory.NodeID
 	// hasStandbyFetch is set while a call to the standby source is running or scheduled.
 	hasStandbyFetch bool
 }
@@ -122,6 +125,7 @@ func (c *cutCache) requestNextCuts() {
 	if window := c.window.Load(); window != nil {
 		key.number = window.getLast().Number + 1
 	}
+	c.source = c.client.tree.selectSource(0)
 	c.fetchBatch(key, maxSilence, func(result fetchResult) {
 		delay := startedAt + c.client.tree.getCallInterval() - c.getElapsed()
 		if result.err != nil || result.isProvisional {
@@ -142,7 +146,7 @@ func (c *cutCache) scheduleStandbyFetch() {
 	if c.hasStandbyFetch {
 		return
 	}
-	if _, hasStandby := c.client.tree.selectStandby(); !hasStandby {
+	if _, hasStandby := c.client.tree.selectStandby(c.source); !hasStandby {
 		return
 	}
 	c.hasStandbyFetch = true
@@ -154,7 +158,8 @@ func (c *cutCache) scheduleStandbyFetch() {
 			return
 		}
 		key := fetchKey{mode: fetchFrom, number: window.getLast().Number + 1}
-		c.client.tree.callStandby(c.prepareFetch(key, c.finishStandbyFetch))
+		argument, handleResponse := c.prepareFetch(key, c.finishStandbyFetch)
+		c.client.tree.callStandby(c.source, argument, handleResponse)
 	})
 }
 

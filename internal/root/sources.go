@@ -75,10 +75,10 @@ func (t *sourceTree) selectSource(skipped directory.NodeID) directory.NodeID {
 	return 0
 }
 
-// selectStandby returns the second usable source. 0 stands for a root replica, which is the standby only at the top of
-// the tree. A node that calls a root replica anyway has none.
-func (t *sourceTree) selectStandby() (_ directory.NodeID, hasStandby bool) {
-	source := t.selectSource(0)
+// selectStandby returns the first usable source other than source, which has the running call for cuts. Another call may
+// have excluded source since. 0 stands for a root replica, which is the standby only at the top of the tree. A node that
+// calls a root replica anyway has none.
+func (t *sourceTree) selectStandby(source directory.NodeID) (_ directory.NodeID, hasStandby bool) {
 	if source == 0 {
 		return 0, false
 	}
@@ -86,9 +86,9 @@ func (t *sourceTree) selectStandby() (_ directory.NodeID, hasStandby bool) {
 	return standby, standby != 0 || t.isTop
 }
 
-// callStandby sends a fetchRequest to the standby source, without a fallback. done runs on the TreeLoop.
-func (t *sourceTree) callStandby(argument []byte, done func(*response, *cutlinev1.Error)) {
-	switch standby, hasStandby := t.selectStandby(); {
+// callStandby sends a fetchRequest to the standby of source, without a fallback. done runs on the TreeLoop.
+func (t *sourceTree) callStandby(source directory.NodeID, argument []byte, done func(*response, *cutlinev1.Error)) {
+	switch standby, hasStandby := t.selectStandby(source); {
 	case !hasStandby:
 		done(nil, newUnavailable("the node has no standby source"))
 	case standby == 0:
