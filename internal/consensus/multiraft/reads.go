@@ -329,13 +329,14 @@ func (t *readTracker) watchAppliedIndex(index uint64, c *Confirmer) bool {
 	return index <= t.appliedIndex
 }
 
-// exchangeLogIfStalled follows a pass in which read still waits for an entry. If the leader's reply is overdue, it makes
-// the followers decide that entry.
+// exchangeLogIfStalled follows a pass in which read still waits for an entry. If the leader is silent, it makes the
+// followers decide that entry. A leader that still answers, however late, is sending the same entries, and a second copy
+// would further delay a follower whose own link is the slow one.
 func (t *readTracker) exchangeLogIfStalled(read *pendingRead, c *Confirmer) {
 	if t.isLeader || t.leaderNode == 0 || read.round <= t.leaderRound || c.now < t.nextExchangeAt {
 		return
 	}
-	if delay := c.prober.hedgeDelay; c.now-read.arrivedAt >= delay {
+	if delay := c.prober.hedgeDelay; c.now-read.arrivedAt >= delay && c.prober.getPeer(t.leaderNode).score.GetSilence(c.now) >= delay {
 		t.nextExchangeAt = c.now + 2*delay
 		g, awaitedIndex := t.group, read.index
 		g.loop.executor.Post(func() { g.startLogExchange(awaitedIndex) })
