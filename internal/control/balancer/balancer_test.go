@@ -6,6 +6,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/policy"
 )
 
@@ -14,7 +15,7 @@ func TestMoveMustMatchReportedRule(t *testing.T) {
 	previous := &directory.Directory{Rules: []directory.Rule{{Region: "r00"}}}
 	reported := &directory.Directory{Rules: []directory.Rule{{Region: "r01"}}}
 	service := Service{config: Config{
-		Replicas:           replica.NewManager(replica.Config{}),
+		Replicas:           replica.NewManager(replica.Config{Clock: clock.NewCluster(clock.System{}, 0)}),
 		GetDirectory:       func() *directory.Directory { return previous },
 		GetRoutedDirectory: func() *directory.Directory { return reported },
 	}}
