@@ -278,7 +278,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "local_feed_ignores_ownership", path: "internal/cell/replica/applied_changes.go",
-		original:    " || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) {",
+		original:    " || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) || !r.getServedRange().Includes(query.Range) {",
 		replacement: " {",
 	},
 	{

@@ -25,7 +25,7 @@ func (m *Manager) ReadAppliedChanges(cell directory.GroupID, query *history.Chan
 func (r *replica) captureRecent(query *history.ChangeQuery) (recent history.RecentVersions, position int64, _ bool) {
 	r.cellMutex.RLock()
 	defer r.cellMutex.RUnlock()
-	if r.isClosed.Load() || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) {
+	if r.isClosed.Load() || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) || !r.getServedRange().Includes(query.Range) {
 		return recent, 0, false
 	}
 	if _, isLost := directory.FindNextLostInterval(r.cell.ListLostIntervals(), query.After+1); isLost {

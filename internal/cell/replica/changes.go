@@ -134,7 +134,7 @@ func (c *changeRead) readPage() {
 		c.failRead(r.newClosedError())
 		return
 	}
-	if owned := r.cell.GetRange(); c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range) {
+	if owned := r.getServedRange(); c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range) {
 		c.failRead(newUnavailableError("cell %d does not own all of %v", r.id, c.Range))
 		return
 	}

@@ -188,12 +188,8 @@ func (r *replica) newFrozenError() *cutlinev1.Error {
 	return newUnavailableError("cell %d is merging into cell %d", r.id, r.cell.GetMergeState().Open.Left)
 }
 
-// hasLostMerge reports whether the cell has absorbed keys of a recovered one. It is safe for concurrent use.
-//
-// A list or a batch of rows continues to the end of the cell, so it would read outdated rows of that other cell, or
-// write rows that no get finds. Gets and reads of history stay within the routes of this node. Other writes are
-// refused too, so that the recovery of this cell loses none. That recovery also needs a cell that neither splits nor
-// reports positions.
+// hasLostMerge reports whether the cell has absorbed keys of a recovered one, and its own recovery is not yet decided.
+// That recovery needs a cell that neither splits nor reports positions. It is safe for concurrent use.
 func (r *replica) hasLostMerge() bool {
 	cluster := r.manager.cluster.Load()
 	if cluster == nil || cluster.RecoveryVersion == 0 {
@@ -203,9 +199,42 @@ func (r *replica) hasLostMerge() bool {
 	return cluster.HasLostMerge(r.id, epoch, described.keys, len(described.splits), described.splits)
 }
 
-func (r *replica) newLostMergeError() *cutlinev1.Error {
-	return newUnavailableError("cell %d has absorbed keys that a recovery has given to another cell; "+
-		"run `cutline recover` for its prefix", r.id)
+// getServedRange returns the keys whose history the replica may return. A request can exceed them, because it is routed
+// by its first key, and its origin may have chosen the range before it learned of a recovery. It is safe for concurrent use.
+func (r *replica) getServedRange() keyspace.Range {
+	cluster := r.manager.cluster.Load()
+	if cluster == nil || cluster.RecoveryVersion == 0 {
+		return r.descriptor.Load().keys
+	}
+	membership := r.group.GetMembership()
+	described := r.descriptor.Load()
+	return cluster.OmitRecoveredKeys(membership, described.keys, len(described.splits))
+}
+
+// checkRecoveredKeys returns an error from the moment at which the node learns that a merge of the replica is lost, or
+// that some of its keys belong to a recovered cell, until the replica has started its own epoch.
+// It is safe for concurrent use.
+//
+// A list or a batch of rows continues to the end of the cell, so it would read outdated rows of another cell, or write
+// rows that no get finds. Other writes are refused too, so that the recovery of this cell loses none. A get stays within
+// the routes of this node.
+func (r *replica) checkRecoveredKeys() *cutlinev1.Error {
+	cluster := r.manager.cluster.Load()
+	if cluster == nil || cluster.RecoveryVersion == 0 {
+		return nil
+	}
+	if r.hasLostMerge() {
+		return newUnavailableError("cell %d has absorbed keys that a recovery has given to another cell; "+
+			"run `cutline recover` for its prefix", r.id)
+	}
+	// This follows hasLostMerge, which becomes false with the directory that has the recovery of this cell.
+	cluster = r.manager.cluster.Load()
+	epoch := r.group.GetMembership().GetEpoch()
+	described := r.descriptor.Load()
+	if cluster.IsRecoveredAfterLostSplit(epoch, described.keys, described.splits) || !r.getServedRange().Includes(described.keys) {
+		return newUnavailableError("the replica of cell %d has not yet applied a recovery of its keys", r.id)
+	}
+	return nil
 }
 
 // hasUnsavedMerge reports whether a merge is open, and the last checkpoint precedes that.

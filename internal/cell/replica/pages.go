@@ -168,7 +168,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			return
 		}
 		// The cell may have split since the check, or since the caller chose it.
-		owned := target.cell.GetRange()
+		owned := target.getServedRange()
 		if err := target.checkPageStart(&request, owned); err != nil {
 			finish(nil, err)
 			return
@@ -220,7 +220,7 @@ func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) err
 
 // checkPageRequest is safe for concurrent use.
 func (r *replica) checkPageRequest(request *PageRequest) error {
-	owned := r.descriptor.Load().keys
+	owned := r.getServedRange()
 	if err := r.checkPageStart(request, owned); err != nil {
 		return err
 	}

@@ -195,8 +195,10 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		operation = &r.getOperation
 		operation.Key = read.Key
 		r.results.KeyHint = read.keyHint
-	case target.hasLostMerge():
-		return &cutlinev1.Result{Error: target.newLostMergeError()}
+	default:
+		if err := target.checkRecoveredKeys(); err != nil {
+			return &cutlinev1.Result{Error: err}
+		}
 	}
 	result := queue.cell.Read(operation, r.manager.config.PageBytes, &r.results)
 	if isPaced(operation) {

@@ -113,7 +113,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 		return
 	}
 	entryTime, isValid := r.config.Clock.GetClusterTime()
-	if !isValid || !r.group.CanSplit() || r.cell.GetMergeState().Open != nil || r.hasLostMerge() {
+	if !isValid || !r.group.CanSplit() || r.cell.GetMergeState().Open != nil || r.checkRecoveredKeys() != nil {
 		s.requestedKey = nil
 		return
 	}

@@ -118,8 +118,8 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
-	if r.hasLostMerge() {
-		return r.newLostMergeError()
+	if err := r.checkRecoveredKeys(); err != nil {
+		return err
 	}
 	if operation.Type.IsCommitStep() {
 		return r.checkCommitStep(operation)

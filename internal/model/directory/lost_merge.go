@@ -86,3 +86,23 @@ func (d *Directory) HasLostMerge(id GroupID, epoch Epoch, keys keyspace.Range, s
 	return slices.ContainsFunc(d.ListCellsInside(keys), hasLaterEpoch) ||
 		splitCount > int(recorded.Generation) && slices.ContainsFunc(splits, isLost)
 }
+
+// OmitRecoveredKeys returns keys, those of a replica with membership and splitCount splits and merges, up to the first
+// following cell whose rows a recovery has replaced. The source of a recovery keeps such keys until it has applied the
+// last entry that starts its epoch.
+func (d *Directory) OmitRecoveredKeys(membership Membership, keys keyspace.Range, splitCount int) keyspace.Range {
+	isStarting := membership.IsEpochStart() && splitCount < int(d.Cells[d.FindCellIndex(keys.Start)].Generation)
+	following := d.ListCellsInside(keys)
+	for index := range following {
+		if isStarting || following[index].Membership.GetEpoch() > membership.GetEpoch() {
+			return keyspace.Range{Start: keys.Start, End: following[index].Range.Start}
+		}
+	}
+	return keys
+}
+
+// IsRecoveredAfterLostSplit reports whether d has a later epoch for a replica in epoch with keys, and lacks one of its
+// splits or merges. Such a replica may still have a majority, and HasLostMerge no longer holds for it.
+func (d *Directory) IsRecoveredAfterLostSplit(epoch Epoch, keys keyspace.Range, splits []Split) bool {
+	return d.Cells[d.FindCellIndex(keys.Start)].Membership.GetEpoch() > epoch && slices.ContainsFunc(splits, d.hasLostSplit)
+}

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/storage/history"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -63,6 +66,67 @@ func TestCellWithLostMergeListsNoOutdatedRowAndIsRecovered(t *testing.T) {
 		s.require(len(rows) == 2 && rows[0].Revision == writes[0].Revision && rows[1].Revision == writes[1].Revision,
 			"the list has the rows %v; expected the revisions %d and %d", rows, writes[0].Revision, writes[1].Revision)
 		s.waitForContainingCut(s.waitForPut(RecoveryTimeout, leftKey, s.Nodes...), s.Nodes...)
+	})
+}
+
+// The source of the left cell has the absorbed rows from the decision of its recovery until the start of its epoch.
+func TestCellWithLostMergeListsNoOutdatedRowDuringItsRecovery(t *testing.T) {
+	options := newLostMergeOptions()
+	options.seedCount = 3
+	runSeeds(t, options, func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		s.StopLoad()
+		s.recoverWithoutMerge(boundary, func([]*Node) {})
+		owners, listedCount := s.ListRegionNodes(2), 0
+		checkList := func(result *cutlinev1.Result) {
+			for _, row := range result.Rows {
+				s.require(string(row.Key) < boundary, "a list has the outdated row %q", row.Key)
+				listedCount++
+			}
+		}
+		var sendLists func()
+		sendLists = func() {
+			s.Scheduler.Schedule(10*time.Millisecond, sendLists)
+			for _, owner := range owners {
+				// A list with a staleness bound needs no quorum, so it does not depend on when the other voters are fenced.
+				for _, maxStalenessMs := range []uint32{0, 60_000} {
+					startUnrecorded(owner, &cutlinev1.Operation{
+						Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(writes[0].Key), End: getScenarioRange(s.cell).End,
+						MaxStalenessMs: maxStalenessMs,
+					}, 100*time.Millisecond, checkList)
+				}
+			}
+		}
+		sendLists()
+		s.RecoverGroups(newPrefixRecovery(string(writes[0].Key)), s.Nodes...)
+		s.WaitUntil(RecoveryTimeout, "a list has returned a row", func() bool { return listedCount > 0 })
+	})
+}
+
+// A node that has just restarted routes by its saved directory, so it asks the left cell for the keys of both.
+func TestCellWithLostMergeServesNoHistoryOfAbsorbedKeys(t *testing.T) {
+	runSeeds(t, newLostMergeOptions(), func(s *scenario) {
+		boundary, writes := s.splitWithWrites()
+		s.StopLoad()
+		s.recoverWithoutMerge(boundary, func([]*Node) {})
+		keys := keyspace.Range{Start: []byte(writes[0].Key), End: getScenarioRange(s.cell).End}
+		replicas := s.FindLeader(s.cell.ID).GetRunning().Replicas
+
+		page := Await(s.Cluster, func(done func(*replica.Page)) {
+			request := replica.PageRequest{Cell: s.cell.ID, Range: keys, Position: replicas.GetPosition(s.cell.ID)}
+			replicas.ReadPage(request, func(page *replica.Page, err error) {
+				s.requireSuccess(err)
+				done(page)
+			})
+		})
+		s.require(len(page.Rows) == 1 && string(page.NextKey) == boundary,
+			"the page has the rows %v and the next key %q; expected one row and %q", page.Rows, page.NextKey, boundary)
+
+		err := Await(s.Cluster, func(done func(error)) {
+			query := history.ChangeQuery{Range: keys, After: writes[0].Revision, MaxBytes: cutlinev1.PageBytes}
+			replicas.ReadChanges(replica.ChangeRequest{Cell: s.cell.ID, ChangeQuery: query}, func(_ history.ChangePage, err error) { done(err) })
+		})
+		s.require(err != nil && strings.Contains(err.Error(), "does not own all"), "the read of changes has the error %v; expected a refusal", err)
 	})
 }
 
