@@ -120,16 +120,24 @@ An independent review found the first two rows as strict, and the others looser 
 
 An independent review read [these changes](lineage-checker.md) in the tests, in `invariants.go` and in the checks of `tests/promisecheck`, but not the other files of the simulation's invariants.
 The first, second and fifth rows are stricter. The third is looser only where two lineages share an epoch, and those tests checked no report before. The fourth no longer shows that a client loses its put, only the step before it.
-The last row checks more, in a run of the same length.
+The sixth row checks more, in a run of the same length.
 
-| Check | Change |
-| --- | --- |
-| The tests of `recoverRootTwice` | `hasRepeatedEpochs` is gone, so they run with all invariants. |
-| Entries, memberships and reports of superseded epochs | They were skipped, and are now checked. The uncommitted entries that a fenced replica applies remain exempt, now in any cell, if the replica is not admitted and the entry raises the term without a leader. |
-| Reports | If two lineages share an epoch, either may have the position. |
-| `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` | It requires the violation that precedes the loss of the put, instead of that loss. |
-| `TestRunningMajorityIsFencedWhenItReconnects`, `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, the tests of `requireFencedAfterHeal`, `TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning` | They lose writes outside the interval on purpose, and now name those writes for the new invariant. |
-| `make test-promises-recover` | It has two more faults and the etcd clients, so each earlier fault gets less of a run. Random cuts are chosen among those that streams have received. An etcd watch may end as compacted after a recovery. |
+A second one read the removed and edited lines of all those files, from c0659df9 to 351aa23d. It added the verdicts and the last four rows.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| The tests of `recoverRootTwice` | `hasRepeatedEpochs` is gone, so they run with all invariants. | Stricter. |
+| Entries, memberships and reports of superseded epochs | They were skipped, and are now checked. The uncommitted entries that a fenced replica applies remain exempt, now in any cell, if the replica is not admitted and the entry raises the term without a leader. | Stricter for superseded epochs. **Looser** for that exemption, which no longer needs a merge and a recovery of the keys. It applies only with `HasRecoveries`, and a diverged log still fails at the empty entry of its leader. |
+| Reports | If two lineages share an epoch, either may have the position. | Stricter: the only tests with such lineages checked no report. |
+| `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` | It requires the violation that precedes the loss of the put, instead of that loss. | **Looser.** It still fails once the bug is fixed, but no longer shows that a client loses the put. |
+| `TestRunningMajorityIsFencedWhenItReconnects`, `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, the tests of `requireFencedAfterHeal`, `TestKnownBugLostRevisionAboveIntervalGetsSecondMeaning` | They lose writes outside the interval on purpose, and now name those writes for the new invariant. | Stricter. Each former assertion remains, and any other unreported loss fails. |
+| `make test-promises-recover` | It has two more faults and the etcd clients, so each earlier fault gets less of a run. Random cuts are chosen among those that streams have received. An etcd watch may end as compacted after a recovery. | As strict without a recovery of the root: each new exclusion of cuts and pins needs lost cuts, and etcd was not checked in this mode. **Looser** in coverage, with five kinds of fault instead of three in the same time. |
+| Two sources that start one epoch of a group | The invariant was deleted, so they passed as two lineages unless a write was lost outside an interval. | **Looser, and restored** in `forkLineage`. Only the tests of `recoverRootTwice` are exempt, as before. No deliberate fault tests it. |
+| The memberships that a fenced replica applies | They are skipped, like its entries. They were compared until the source had started the new epoch. | **Looser** in that interval. |
+| `checkLeadership`, `checkVoterLayout`, `checkRegionCount`, `redundancyObserver`, `permitDivergence` | They use the lineage instead of the epoch. | As strict. |
+| `mutation.safetyChecks` | The messages of three more invariants count as a catch. | Each names a broken invariant. "no lineage" would also match a mistake of the checker, but the unmodified build must pass first. |
+
+The deliberate fault `local_feed_ignores_ownership` quotes a line that [a fix](bugs/lost-merge-serves-absorbed-keys-around-recoveries.md) has extended, and still removes its whole check of ownership. No independent review has read that.
 
 ## The Node.js example and the conformance test
 

@@ -75,6 +75,8 @@ type invariants struct {
 	mergedStarts []string
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
+	// hasMissedRecoveries is set by a test in which two recoveries of the root miss each other.
+	hasMissedRecoveries bool
 	// hasCompressedEntry is set once a cell has applied such an entry.
 	hasCompressedEntry bool
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.

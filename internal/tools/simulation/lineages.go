@@ -189,6 +189,11 @@ func (i *invariants) forkLineage(start appliedEntry, first directory.Membership)
 	if len(first.ListReplicas()) != 1 {
 		i.cluster.Failf("%s applies membership %v of group %d in a term without a leader", applier.Identity.Name, first, group)
 	}
+	for _, other := range i.lineages[group] {
+		if started := other.memberships[0]; started.Generation == first.Generation && !slices.Equal(started.Voters, first.Voters) && !i.hasMissedRecoveries {
+			i.cluster.Failf("group %d starts %v and %v", group, started, first)
+		}
+	}
 	if earlier := i.lineagesByMembership[newMembershipKey(group, first)]; earlier != nil {
 		// The source has restarted. If that was before its first election, it may start from another index.
 		if earlier.entries[len(earlier.entries)-1].term != start.term {

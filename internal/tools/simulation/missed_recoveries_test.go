@@ -86,6 +86,7 @@ func (s *scenario) recoverRootTwice(
 		other.MayLoseData = true
 	}
 	startOthers = cutPower(others)
+	s.invariants.hasMissedRecoveries = true
 	startUnaware()
 	s.Scheduler.RunFor(failoverTimeout)
 	s.RecoverGroups(newRootRecovery(), unaware...)
