@@ -372,6 +372,10 @@ func (e *Endpoint) updateSpeedStatus(comparison flow.Comparison, now time.Durati
 		status.Cause = flow.SlowLink
 	case controller.IsSlow(own.Lateness) && (previous.Cause == "" || own.Lateness >= previous.Lateness):
 		status.Cause = comparison.FindSlowCause()
+		// Lateness is constant between two pings, also while it decays after the node's own resources have recovered.
+		if status.Cause == flow.SlowLink && previous.Cause != "" && own.Lateness == previous.Lateness {
+			status.Cause = previous.Cause
+		}
 	default:
 		status.Cause = previous.Cause
 	}

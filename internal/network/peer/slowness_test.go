@@ -60,3 +60,26 @@ func TestPingOfEarlierReleaseHasUnknownCPUShortage(t *testing.T) {
 		t.Fatalf("sentAt is %v, the shortage %v and the error %v", sentAt, shortage, err)
 	}
 }
+
+// The Lateness that the peers report outlasts its cause, and is constant between their pings.
+func TestSlowCauseRemainsWhileLatenessDecays(t *testing.T) {
+	_, _, slow, _ := startPair()
+	var now time.Duration
+	requireCause := func(expected flow.SlowCause, cpuShortage time.Duration, latenessByTick ...flow.Lateness) {
+		t.Helper()
+		for _, lateness := range latenessByTick {
+			now += 50 * time.Millisecond
+			slow.updateSpeedStatus(flow.Comparison{
+				Own:   flow.NodeReport{ID: 1, Lateness: lateness, CPUShortage: cpuShortage},
+				Peers: []flow.NodeReport{{ID: 2, CPUShortage: 1}, {ID: 3, CPUShortage: 1}},
+			}, now)
+			if cause := slow.GetSpeedStatus().Cause; cause != expected {
+				t.Fatalf("the cause is %q at %v, with a lateness of %v; expected %q", cause, now, lateness, expected)
+			}
+		}
+	}
+	requireCause(flow.SlowCPU, time.Second/2, 0.5, 0.6)
+	requireCause(flow.SlowCPU, 1, 0.5, 0.5, 0.4, 0.4)
+	requireCause(flow.SlowLink, 1, 0.5, 0.5)
+	requireCause(flow.SlowCPU, time.Second/2, 0.5)
+}
