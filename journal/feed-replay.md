@@ -117,3 +117,26 @@ An etcd watch reads events that its namespace keeps in memory by revision, and h
 That still decodes about one block for each change: 18-24 µs in `BenchmarkReplay`, whose chain has 30 deltas, and 8.6-8.9 µs on the idle cluster of 96 cells. Beside 30% load, that watch needed 9 s to start,
 and then gained about 1.3 s/s. Such a watch misses the target at high write rates. Joining the chain to the pass of a run would make it sequential,
 but a base of 512 MiB would then delay the first page of each delta by about 200 ms.
+
+## An independent test
+
+64 writers recorded each put and delete with its acknowledged revision. Consumers replayed random ranges from random earlier positions with `changes`, `watch`, an ordered watch and `with_previous`, and resumed
+from their tokens at random. Each change was compared with that record, for its value, its previous row, its order and the writes before it. An etcd watch had to return each revision once.
+Each row is a run of 1 to 3 minutes on real processes with splits and merges, mostly with deltas of 128 to 512 KiB. **None had a violation.** With a planted gap in `copyPage`, a run of 20 s had 8,332.
+
+| Conditions | Checked changes, millions |
+| --- | --- |
+| Kills and pauses | 3.0 |
+| The same with the race detector, which reported nothing | 0.8 |
+| The same with six nodes, whose moves left replicas without their older history | 1.7 |
+| The same with a retention of 20 s. No feed expired within it. | 3.5 |
+| The same with transactions across cells, and starts at revision 0 | 2.6 |
+| Such transactions with values of up to 900 KB | 0.2 |
+| Four emptied disks, and copies at 1 MiB/s | 2.6 |
+| Seven overwrites of 8 bytes in the files of cells. Three paused some writes for 1.6 s. | 2.1 |
+| 200 consumers, and a memory budget of 128 MiB | 10.2 |
+| 40 consumers, values of up to 900 KB, deltas of 16 MiB, and a budget of 256 MiB | 0.4 |
+| An upgrade from 0.5, a rollback, a second upgrade and its finalization | 2.7 |
+
+With those 40 consumers, the resident size peaked at 484 to 593 MiB in two runs, against a limit of 512 MiB for the process. Release 0.5 reached 592 to 629 MiB in one. About 36 MiB of each is the executable.
+In one heap profile, 67 MiB were buffers of `slices.Grow`, probably those of `runCollectorPool`, which the limit of the replay buffer does not cover.

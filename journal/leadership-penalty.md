@@ -100,6 +100,22 @@ The saturated rates cannot be told apart. In one of the four runs, a node lost i
 
 **Leader changes on real machines are not measured.**
 
+## Beside release 0.5
+
+One of three real nodes was stopped for 90 ms of every 100 ms, for 12 s, beside 1,500 writes/s. Unless stated, a row is one run. No write failed.
+
+| Release of that node; of its peers | Its leaderships before; after |
+| --- | --- |
+| 0.6; 0.6 and 0.6 | 9; 0, in both of two runs |
+| 0.5; 0.6 and 0.6 | 5; 0 |
+| 0.5; 0.5 and 0.6 | 4; 0 |
+| **0.6; 0.5 and 0.5** | **2; 4** |
+
+**Open.** A penalty needs the lateness from two peers, and release 0.5 reports only a round trip. Deriving a lateness from that would restore a second rule, for the duration of an upgrade.
+
+These runs also showed `link_delay` as the cause, 4 s after the stops had ended. The decaying lateness is constant between two pings, which counted as a rise, and the node's own measurements were normal again.
+That cause now replaces another only if the lateness rises (`TestSlowCauseRemainsWhileLatenessDecays`).
+
 ## Acknowledging before applying
 
 A turn of the consensus loop already sends and logs before it applies. In one experiment, each turn also applied the entries of followers for at most 2 ms, from a queue of groups, and then read its sockets again.
