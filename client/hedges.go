@@ -15,34 +15,24 @@ import (
 // connection.hedges or connection.inFlight. The original owns the memory of the operation, so a hedge whose original
 // is nil must not be sent.
 
-// More than 1/maxLateShareDivisor of late gets count against the score of their node.
-const maxLateShareDivisor = 5
-
 // hedgeLateGets hedges the old gets of source that need no other region. The age of other calls says nothing, because
 // they may wait for another region or for a leader. It returns the time until the next get can be late.
-func (c *Client) hedgeLateGets(source *connection, now time.Duration) (nextDelay time.Duration) {
-	l, hedgeDelay := &source.lateness, c.baseline.GetHedgeDelay()
-	nextDelay = hedgeDelay
-	var passedCount, lateCount int
+func (c *Client) hedgeLateGets(source *connection, now time.Duration) time.Duration {
+	hedgeDelay := c.baseline.GetHedgeDelay()
 	// The IDs of attempts rise with their send times.
-	for ; l.checkedID < source.inFlight.lastID; l.checkedID++ {
-		pending := source.inFlight.findCall(l.checkedID + 1)
-		if pending != nil && pending.attemptSentAt+hedgeDelay > now {
-			nextDelay = pending.attemptSentAt + hedgeDelay - now
-			break
+	for checkedID := &source.lateness.checkedID; *checkedID < source.inFlight.lastID; *checkedID++ {
+		pending := source.inFlight.findCall(*checkedID + 1)
+		if pending == nil {
+			continue
 		}
-		passedCount++
-		if pending != nil && pending.isRegional && pending.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
-			lateCount++
+		if remaining := pending.attemptSentAt + hedgeDelay - now; remaining > 0 {
+			return remaining
+		}
+		if pending.isRegional && pending.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
 			c.hedgeCall(pending, now)
 		}
 	}
-	// A node with many lagging replicas still answers some operation of each request in time.
-	if lateCount*maxLateShareDivisor > passedCount && !l.isStalled {
-		c.baseline.RecordLateRequests(&l.score, now)
-		c.checkRecentLatency(source, now)
-	}
-	return nextDelay
+	return hedgeDelay
 }
 
 func (c *Client) hedgeStalledCalls(stalled *connection, now time.Duration) {

@@ -22,8 +22,6 @@ type modelNode struct {
 	latency, serviceTime time.Duration
 	// The node neither executes nor answers before stalledUntil.
 	stalledUntil, busyUntil time.Duration
-	// If latePeriod is set, one operation in that many takes 2 s longer.
-	latePeriod int
 	// handleOperation may be nil, or return nil, to leave the result to the model.
 	handleOperation func(*cutlinev1.Operation) *cutlinev1.Result
 	received        []modelAttempt
@@ -152,11 +150,7 @@ func (m *regionModel) receiveRequests(node *modelNode) {
 		for _, operation := range request.Operations {
 			node.attemptCount++
 			node.busyUntil = max(node.busyUntil, m.now) + node.serviceTime
-			dueAt := node.busyUntil + node.latency
-			if node.latePeriod != 0 && node.attemptCount%node.latePeriod == 0 {
-				dueAt += 2 * time.Second
-			}
-			node.received = append(node.received, modelAttempt{operation, dueAt})
+			node.received = append(node.received, modelAttempt{operation, node.busyUntil + node.latency})
 		}
 	}
 }

@@ -246,16 +246,3 @@ func TestHotNodeIsNotBypassed(t *testing.T) {
 		t.Errorf("the nodes have %v attempts; expected 18,000 on node 0, 2,000 on node 2, and none on the standby node", counts)
 	}
 }
-
-// The node answers a third of its operations after seconds, and the others in time.
-func TestNodeWithManyLateGetsIsBypassed(t *testing.T) {
-	m := newRoutedModel(t)
-	m.runGets(2*time.Second, 4, 4)
-	m.nodes[4].latePeriod = 3
-	m.runGets(time.Second, 4, 4)
-	m.takeAttemptCounts()
-	m.runGets(4*time.Second, 4, 4)
-	if counts := m.takeAttemptCounts(); counts[4] > counts[3]/5 {
-		t.Errorf("the nodes have %v attempts; expected at most a fifth of the usual number on the last one", counts)
-	}
-}

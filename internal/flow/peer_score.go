@@ -1,9 +1,6 @@
 package flow
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // journal/scores-and-hedging.md has the measurements behind these values.
 const (
@@ -100,11 +97,6 @@ func (b *PeerBaseline) RecordResponse(score *PeerScore, latency time.Duration, i
 	}
 	score.RecordProgress(isAwaiting, now)
 	score.RecordLatency(latency, b.getLagLimit(), now)
-}
-
-// RecordLateRequests raises score as far as one response can. The latency of those requests may never become known.
-func (b *PeerBaseline) RecordLateRequests(score *PeerScore, now time.Duration) {
-	score.RecordLatency(math.MaxInt64, b.getLagLimit(), now)
 }
 
 // GetMedianLatency returns 0 before the first result.
