@@ -170,3 +170,14 @@ An independent review read these changes.
 | `testdata/reads/term_polls.txt` | Each query also probes the leader. | As strict. All verdicts are unchanged, and a reply of the leader still does not count. |
 | `gateway.TestDirectRoutesPreferVoterOfOwnZone` | It also expects the other voters, so fewer ranges merge. | Stricter. |
 | `tests.TestNodeExample` | It runs the example on the proxy, and has no increment with a repeated request ID. | The example no longer retries by itself. `TestClientConformance` checks its increments. |
+
+## Preconditions that depended on timing
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `TestFailedLinkKeepsLastCopyOfHistory` | It fails the links from the start of the copy until the first failure is logged, instead of the 151st and 152nd metadata operation. | In 9 of 12 seeds, those operations were no links, and the test failed its own precondition. All 16 seeds that were tried now pass. |
+| `scenario.waitForFirstWrite` | An operation is pending while `Return` equals `Call`, instead of 0. | `History` never records 0, so any poll that met an operation in flight failed the scenario, however young that operation was. The limit of 1 s is unchanged. |
+| `balancer.TestMoveMustMatchReportedRule` | Its manager gets a clock. | The replay buffer reads one. |
+
+`TestSlowSourceDoesNotDelayTheCutsOfItsChildren` is unchanged. It failed in 2-3 of 12 seeds, because a node lost its standby source of cuts when another call excluded the source that its running call had.
+That is fixed in the product. The first guess, that a failed call ended the calls to the standby, changed no seed.
