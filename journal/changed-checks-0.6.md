@@ -137,7 +137,11 @@ A second one read the removed and edited lines of all those files, from c0659df9
 | `checkLeadership`, `checkVoterLayout`, `checkRegionCount`, `redundancyObserver`, `permitDivergence` | They use the lineage instead of the epoch. | As strict. |
 | `mutation.safetyChecks` | The messages of three more invariants count as a catch. | Each names a broken invariant. "no lineage" would also match a mistake of the checker, but the unmodified build must pass first. |
 
-The deliberate fault `local_feed_ignores_ownership` quotes a line that [a fix](bugs/lost-merge-serves-absorbed-keys-around-recoveries.md) has extended, and still removes its whole check of ownership. No independent review has read that.
+The deliberate fault `local_feed_ignores_ownership` quotes a line that [a fix](bugs/lost-merge-serves-absorbed-keys-around-recoveries.md) has extended, and still removes its whole check of ownership.
+An independent review found it as strict. It must remove the new clause too, which would otherwise mask the fault. No deliberate fault removes only that clause.
+
+That review also found the restored invariant as strict as in 0.5. It compares a new lineage with all earlier ones of its group, instead of only the current one. Equal first generations mean equal epochs,
+and `hasMissedRecoveries` is set at the step that set `hasRepeatedEpochs`.
 
 ## The Node.js example and the conformance test
 
@@ -152,7 +156,8 @@ An independent review read e64c3690, which moved `TestNodeExample` to the proxy.
 `python/tests/test_node_api.py` requires both dropped parts again, with grpcio. No test calls a node directly with grpc-js.
 
 `examples/python/placement.py` replaced `conformance_blocking.py` in `TestClientConformance`, so the example is tested without a fifth program. The driver, its faults and its assertions are unchanged.
-The example makes the same calls, and adds a condition and a bound to `place`. No independent review has read this change.
+The example makes the same calls, and adds a condition and a bound to `place`. An independent review found it as strict: it prints `rejected` if either fails, and the driver fails on any answer but two integers.
+A transaction that is evaluated twice therefore fails at once, instead of in the final count. The example catches no other new error, and its timeout and TTL are the same.
 
 ## Scores and hedges
 
@@ -178,6 +183,14 @@ An independent review read these changes.
 | `TestFailedLinkKeepsLastCopyOfHistory` | It fails the links from the start of the copy until the first failure is logged, instead of the 151st and 152nd metadata operation. | In 9 of 12 seeds, those operations were no links, and the test failed its own precondition. All 16 seeds that were tried now pass. |
 | `scenario.waitForFirstWrite` | An operation is pending while `Return` equals `Call`, instead of 0. | `History` never records 0, so any poll that met an operation in flight failed the scenario, however young that operation was. The limit of 1 s is unchanged. |
 | `balancer.TestMoveMustMatchReportedRule` | Its manager gets a clock. | The replay buffer reads one. |
+
+An independent review read these three changes, but did not repeat the runs of seeds.
+
+| Check | Verdict |
+| --- | --- |
+| `TestFailedLinkKeepsLastCopyOfHistory` | As strict for links. Its final assertions are the same, and its precondition names `ErrLinkFailed` instead of any `ErrLocalFiles`. It no longer fails another metadata operation by accident, and now differs from `TestLastingLinkFailureKeepsLastCopyOfHistory` only in the duration of the fault. |
+| `scenario.waitForFirstWrite` | **Looser** than the former code, which allowed no pending operation, and as strict as its stated rule. An operation that fails in zero simulated time also counts as pending for 1 s. With a mean delay of at most 500 ms the timeout is 0, so the outcome is unchanged. |
+| `balancer.TestMoveMustMatchReportedRule` | As strict. No assertion has changed. |
 
 `TestSlowSourceDoesNotDelayTheCutsOfItsChildren` is unchanged. It failed in 2-3 of 12 seeds, because a node lost its standby source of cuts when another call excluded the source that its running call had.
 That is fixed in the product. The first guess, that a failed call ended the calls to the standby, changed no seed.
