@@ -8,7 +8,7 @@ The client left a silent node after 350 ms, by closing the connection. A gateway
 ## Design
 
 `flow.PeerScore` holds two observations of one peer: the time for which it has owed a response, and a recent latency that rises quickly and decays. The Go client has one for each connection, and each client loop of a node one for each peer, fed by its read probes.
-[The protocol page](../docs/protocol.md#slow-nodes) has the rules. They replace `client/route_load.go` and the prober's own timing. 02cb22c8 has the variants, behind environment variables.
+[The protocol page](../docs/protocol.md#slow-nodes) has the rules. They replace `client/route_load.go` and the prober's own timing. c5c947a2 has the variants, behind environment variables.
 
 | Question | Options | Choice and reason |
 | --- | --- | --- |

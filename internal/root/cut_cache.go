@@ -126,6 +126,9 @@ func (c *cutCache) requestNextCuts() {
 		key.number = window.getLast().Number + 1
 	}
 	c.source = c.client.tree.selectSource(0)
+	if key.number != 0 {
+		c.scheduleStandbyFetch()
+	}
 	c.fetchBatch(key, maxSilence, func(result fetchResult) {
 		delay := startedAt + c.client.tree.getCallInterval() - c.getElapsed()
 		if result.err != nil || result.isProvisional {
@@ -134,7 +137,6 @@ func (c *cutCache) requestNextCuts() {
 			c.resumeWaiters(nil, func(*cacheWaiter) bool { return true })
 		} else {
 			c.extendWindow(result.batch)
-			c.scheduleStandbyFetch()
 		}
 		c.client.config.TreeLoop.PostAfter(max(delay, 0), c.requestNextCuts)
 	})

@@ -336,7 +336,13 @@ func (t *readTracker) exchangeLogIfStalled(read *pendingRead, c *Confirmer) {
 	if t.isLeader || t.leaderNode == 0 || read.round <= t.leaderRound || c.now < t.nextExchangeAt {
 		return
 	}
-	if delay := c.prober.hedgeDelay; c.now-read.arrivedAt >= delay && c.prober.getPeer(t.leaderNode).score.GetSilence(c.now) >= delay {
+	delay := c.prober.hedgeDelay
+	// A node that has restarted or stepped down answers without a read index, and sends no entries.
+	hasResigned := slices.ContainsFunc(t.voters, func(voter probedVoter) bool {
+		return voter.recipient == t.status.leader && voter.answeredRound >= read.round
+	})
+	isSilent := c.prober.getPeer(t.leaderNode).score.GetSilence(c.now) >= delay
+	if c.now-read.arrivedAt >= delay && (isSilent || hasResigned) {
 		t.nextExchangeAt = c.now + 2*delay
 		g, awaitedIndex := t.group, read.index
 		g.loop.executor.Post(func() { g.startLogExchange(awaitedIndex) })
