@@ -15,7 +15,7 @@ const (
 	// A round trip counts as a queue delay of at most maxQueueDelay.
 	maxQueueDelay = 16 * time.Millisecond
 	// The interval of clients is the queue delay for up to unscaledClientCount busy ones, and at most MaxClientInterval.
-	unscaledClientCount = 32
+	unscaledClientCount = 16
 	// MaxClientInterval is far below the timeouts of clients.
 	MaxClientInterval = 128 * time.Millisecond
 	// A request crosses the links between peers about four times, and passes about sixteen turns of loops.

@@ -51,9 +51,9 @@ func TestIntervalOfClientsGrowsWithTheirNumber(t *testing.T) {
 		expected  time.Duration
 	}{
 		{11 * millisecond, 1, 8 * millisecond},
-		{11 * millisecond, 32, 8 * millisecond},
-		{11 * millisecond, 128, 16 * millisecond},
-		{time.Second, 512, 64 * millisecond},
+		{11 * millisecond, 16, 8 * millisecond},
+		{11 * millisecond, 64, 16 * millisecond},
+		{time.Second, 256, 64 * millisecond},
 		{time.Second, 100_000, MaxClientInterval},
 		{3 * millisecond, 100_000, 0},
 	} {
