@@ -27,7 +27,9 @@ const (
 	// apart, because routes shorten the queues of the network, and with them that interval.
 	startBatchSize = 8
 	stopBatchSize  = 2
-	ratePeriod     = 500 * time.Millisecond
+	// A node asks for more than maxRoutedInterval because it has too many connections, and routes would multiply those.
+	maxRoutedInterval = 20 * time.Millisecond
+	ratePeriod        = 500 * time.Millisecond
 	// A small scan costs a node as much as operationsPerScan operations, and is in no batch that routes could divide.
 	operationsPerScan = 30
 	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
@@ -102,7 +104,7 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 
 // getMaxNodeCount returns among how many nodes the Client should divide rate operations per second.
 func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Duration) int {
-	batchSize := rate * requestInterval.Seconds()
+	batchSize := rate * min(requestInterval, maxRoutedInterval).Seconds()
 	if d.isActive {
 		return int(max(rate/stopRatePerNode, batchSize/stopBatchSize))
 	}

@@ -164,6 +164,7 @@ func TestRequestIntervalLowersRateForRoutes(t *testing.T) {
 		{5000, 2 * time.Millisecond, true},
 		{5000, time.Millisecond, false},
 		{400, 16 * time.Millisecond, false},
+		{600, 100 * time.Millisecond, false},
 		{8000, 0, true},
 		{6000, 0, true},
 	} {
