@@ -26,7 +26,16 @@ The longest intervals are computed, not measured. In the last row, batches becom
 
 **A wrong guess:** the third row was meant to have no bound, but the typical round trip itself stops at 24 ms.
 
-FINALINTERVAL
+The reference count is 16, because it gave the [highest saturated rate](scores-and-hedging.md#the-final-version) with 667 connections.
+
+**A second, noisier cluster failed all six runs with 6,667 connections,** and 0.5 did not run on it.
+
+| Variant | Three runs |
+| --- | --- |
+| With routes, which the long interval started | Two or three generators did not finish each run, and had failed up to 1.4M requests. Each had over 2,000 connections. The others failed 0-210,000. |
+| Routes count at most 20 ms of an interval, as before | 0.8% failed in the one complete run, at a read p99 of 2.6 s. One to four generators did not finish the other two. |
+
+The second rule stays, because it keeps the number of connections. These runs do not show that it is better.
 
 An [independent test](scores-and-hedging.md#an-independent-test) found that such intervals made light callers time out. The client therefore limits an interval above 20 ms by its operations in flight and by their timeouts.
 

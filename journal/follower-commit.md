@@ -76,7 +76,7 @@ The new builds also have the memory accounts, and from the second cluster on the
 **At the peak, the gap between a write and a read falls from 11-13 ms to 6-9 ms, and the tails do not change. The saturated rate is 8-13% lower, which misses the target of no loss.** Nodes of one core do not show that:
 six emulated ones served 1.06, 0.97 and 1.18M requests/s, against 1.01, 0.98 and 1.12M on 0.5.
 
-The cause is not established. The third cluster shows that the loss remains without samples and without follower commit. No build without the memory accounts and the deferred history was run.
+[A later cluster](scores-and-hedging.md#the-loss-of-the-earlier-design) ruled out the ring of keys as the main cause. The cause is not established. The third cluster shows that the loss remains without samples and without follower commit. No build without the memory accounts and the deferred history was run.
 These are the profiles of the fourth cluster, in seconds of about 870 s for each version, although the new one served fewer requests.
 
 | Function | 0.5 | This design |

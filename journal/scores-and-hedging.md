@@ -39,7 +39,7 @@ Each cluster had 12 servers and 12 generators of eight cores, with TLS, 400 cell
 **The hosts withheld 0.5-2.2 cores from the average server, and up to 5.4 from one. That changed from run to run, and moved the results more than most variants did.** No answer was wrong.
 
 The p99 of a run is mostly that of its slowest generator, which lost up to six of its eight cores. The tables therefore give the *median generator's* p99. *Steal* is the mean of the servers, in cores.
-Runs whose load ended too late, or whose generators did not all finish, have no result and are left out. Three of the latter had requests that were stuck for seconds; see "What remains".
+Runs whose load ended too late, or whose generators did not all finish, have no result and are left out. Three of the latter had requests that were stuck for seconds; see [What remains](#what-remains).
 
 ### The loss of the earlier design
 
@@ -88,12 +88,53 @@ Forwarding costs bytes, and further connections cost packets. At the peak, a cli
   Without any penalty, the saturated rate and the tails were no better (7.85, 6.53, 7.66 and 6.31M/s, against 7.81, 8.48, 8.96 and 7.41). Letting routes ignore the `slow` flag showed no clear gain either, and was not kept.
 - **The [shorter retransmission timeout](packet-loss.md)** about doubles the retransmissions, which remain under 0.03% of the segments.
 
-FINALSECTION
+### The final version
+
+A second cluster was noisier. It ran 9a5bf903 with the reference count of 16 clients, alternating with 0.5. [The manual](../docs/performance.md#slow-machines) has its table.
+With a count of 32, the saturated rate was 6.18, 7.57 and 6.56M/s, at a steal of 1.3, 1.3 and 1.9. That decided for 16. The peak had 33, 46 and 0 changes of leader in 12 s, against 0, 43 and 18 on 0.5.
+
+| Fault at the peak, for about 11 s | Failed requests of about 46M | Median generator's read; write p99, ms | Longest write outage, s |
+| --- | --- | --- | --- |
+| One zone is cut off | 1, 58 | 148, 169; 174, 173 | 1.7, 4.7 |
+| One disk is limited to 15 MiB/s | 15,442, 0 | 117, 112; 183, 154 | 2.8, 1.9 |
+| Two servers stop for 30 of every 42 ms | 0, 915,363 | 187, 160; 283, 199 | 1.6, 6.3 |
+
+Both large counts are from one generator alone, on a host that withheld over five of its cores. The outages include that generator's view. A third round was lost to a late start, and 0.5 did not run beside these.
+
+## On emulated links
+
+`make bench-region` with a round trip of 2 ms, and single runs of 8 s. Latencies are read; write p99 in ms.
+
+| Scenario | Result | Target | Met |
+| --- | --- | --- | --- |
+| No fault, 6 nodes | 25; 31, against 23; 31 on 0.5. 0.144 packets for each request, against 0.149. | At most 5% more packets | Yes |
+| `saturation`, 6 nodes, three alternating runs on a busy host | 1.78, 1.52, 1.79M/s, against 1.78, 1.45, 1.65 | No lower | Yes |
+| `stalls`†: reads of a stall above 50 ms, on 3, 6 and 12 nodes | 4.1%, 0.7%, 4.5%. Without a fault, the twelve nodes had about as many slow reads. | Under 2% | On 6 nodes |
+| `pauses`†, 3 and 12 nodes | 35; 84 and 73; 97, against 29; 44 and 47; 65 without a fault | 1.5 times | Reads on 3 nodes, writes on 12 |
+| `zone-cpu=25`, 6 nodes | 32; 61, and no error. `zone-kill` had 30; 37. | No worse than a kill | Nearly, for reads |
+| `zone-cpu=5` | 20,732 errors, and a write outage of 3.6 s | No error | No |
+| `two-slow` | No error, an outage of 0.9 s | 1 s | Yes |
+| `slow-disk` | 26; 34, and no error | | |
+| `disk-and-link` | No error, an outage of 2.2 s | 1 s | No |
+| `disk-and-peers=35` | 729,912 errors, an outage of 6.1 s | 1 s | No |
+| `node-loss=30` | 28 ms for all requests after 2 s | 3 times | Yes |
+
+† Before the penalty and the final parameters. All other rows except `saturation` ran at 900,000 requests/s on 40f8db43, which had the rule for late gets that was then removed.
+An attempt to repeat the table on the final version met an overloaded host.
+
+## What remains
+
+- **Writes still wait for a stalled leader.** Only a transfer helps them.
+- **A saturated region has requests that are stuck for seconds** in about a third of the runs. A demoted node's replicas are then far behind, and its queue of replies overflows. Release 0.5 had one such run in about 15. The cause is not established.
+- **The bytes of a request set the saturated rate** on these machines, and each bypass by forwarding adds to them.
+- **The median is about three round trips of a ping,** which itself takes 10-20 ms there. One round trip is spent waiting for frames. Reads that a client confirms itself would save another, but double its packets.
+- `disk-and-peers=35` fails requests although replication has no backlog. It is not traced.
+- No test covers the condition that limits the log exchange.
 
 ## Clients that are short of CPU time
 
 In two runs, one generator lost six of its eight cores, and failed 555,000 and 721,000 requests. It could carry about half of its rate, so an open loop must fail some. It also closed connections after 0.9-2 s without an answer to a ping, and so paid for new handshakes and repeated attempts.
-A busy client now waits for six times the median latency of its calls, up to 10 s, and a timer that fires late declares no stall. Only the model has tested that. A generator with a tenth of its CPU time still fails the arrivals that it cannot send.
+A busy client now waits for six times the median latency of its calls, up to 10 s, and a timer that fires late declares no stall. Only the model shows a gain: later runs still had generators that failed up to 915,000 requests, against at most 53,000 with the client of 0.5. Whether the new client fails more there is open. A generator with a tenth of its CPU time still fails the arrivals that it cannot send.
 
 One client for each generator, at 320,000 requests/s, had a read p50 of 17 ms. One of twelve generators left requests unsent. The generator runs each client on one thread, so that limit is its own.
 

@@ -21,6 +21,17 @@ The percentages refer to the eight cores of the median server, so they do not ad
 A server sent 156 MB/s in 22,500 packets/s, and forwarded 78,000 operations/s. Saturated, the cluster served 31M requests/s, which is 1.36 times the peak.
 [`make bench-region`](region-benchmark.md) reproduces the slow machines on one host.
 
+## One region, with scores and hedges
+
+One region of 12 such servers ran its peak for 12 s, in the first run of [the table for slow machines](../docs/performance.md#slow-machines). The full size has not run again.
+
+| | Requests: 3.83M/s |
+| --- | --- |
+| Time | Writes 44 / 256 ms; reads 37 / 262 ms. For the median generator, the p99 was 113 and 101 ms. |
+| Limit | Two round trips at the 8.9 ms of the nodes' pings are 18 ms, so the medians are 2.4 and 2.1 times that. |
+| A server's eight cores | 3.0 in the process, and 1.1 withheld by the host. In such runs about 2.2 are idle, and the tunnels and the kernel have the rest. |
+| Why the last were last | The slowest generator lost 4.9 cores, and the slowest server 3.3. Two servers' worth of work was moved by penalties. |
+
 ## At 8% of that size, on one machine
 
 The machine had 32 virtual CPUs and one disk. It ran three nodes of four cores, each in the
