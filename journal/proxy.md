@@ -81,3 +81,14 @@ and raised the resident size from 46 to 81 MiB. A higher `GOGC` would multiply t
 
 400,000 rows of 160 bytes took 0.45-1.3 s to scan through the proxy and 0.22-0.37 s with the Go client, and 1.1-1.4 s against 0.84-1.0 s to catch up in a watch. Batches of 4,000 puts ran at 97,000 puts/s,
 against 98,000-113,000 to a node, but the first 100,000 into a new cluster at 29,000.
+
+## On a quiet machine
+
+One run of `make bench-proxy DURATION=8` at 67e00399, on 32 otherwise idle cores and with the client's hedges:
+
+| Figure | Result | Target |
+| --- | --- | --- |
+| CPU time of the nodes for a call, over that with the Go client at the same rate | 0.94-1.00 | 1.2 |
+| Added latency of an idle get; of an idle put | 0.303; 0.375 ms | 0.3 ms, narrowly missed |
+| Memory of the idle proxy | 30 MiB, and 50 MiB after the floods | 40 MiB |
+| The longest call while one node is paused | 0.32 s | 1 s |

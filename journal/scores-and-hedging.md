@@ -120,7 +120,18 @@ Both large counts are from one generator alone, on a host that withheld over fiv
 | `node-loss=30` | 28 ms for all requests after 2 s | 3 times | Yes |
 
 † Before the penalty and the final parameters. All other rows except `saturation` ran at 900,000 requests/s on 40f8db43, which had the rule for late gets that was then removed.
-An attempt to repeat the table on the final version met an overloaded host.
+
+The final version (67e00399) then alternated with 0.5, once for each row. No request failed. Three nodes had 1M requests/s, and the others 900,000.
+
+| Scenario | 0.5 | Now | Target |
+| --- | --- | --- | --- |
+| `stalls`: slow reads on 3, 6 and 12 nodes | 59%, 27%, 10% | 2.0%, 1.6%, 0.6% | Under 2% |
+| `stalls`: write p99 on the same, ms | 266, 240, 101 | 229, 208, 93 | |
+| No fault, 6 nodes: read; write p99 | 30; 43 | 27; 35 | |
+| No fault, 12 nodes | 30; 41 | 36; 46 | |
+| `pauses`, 6 nodes | 75; 84 | 25; 36 | 1.5 times those without a fault |
+| `zone-cpu=25`, 6 nodes | 502; 497 | 35; 62 | Those of a kill, which were 30; 37 above |
+| Packets for each request without a fault, on 6 and 12 nodes | 0.138, 0.245 | 0.141, 0.223 | At most 5% more |
 
 ## What remains
 
