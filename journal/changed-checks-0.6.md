@@ -194,3 +194,8 @@ An independent review read these three changes, but did not repeat the runs of s
 
 `TestSlowSourceDoesNotDelayTheCutsOfItsChildren` is unchanged. It failed in 2-3 of 12 seeds, because a node lost its standby source of cuts when another call excluded the source that its running call had.
 That is fixed in the product. The first guess, that a failed call ended the calls to the standby, changed no seed.
+
+## A deliberate fault behind two guards
+
+63e257c6 refuses the lists of a replica that lacks a recovered split, which `mayLackRecoveredSplit` already did for bounded reads. The fault `read_before_recovered_split` removed only the latter, so its scenario passed.
+It now also returns that list check to its form before 63e257c6. The scenario is unchanged. No test fails if only one of the two guards is removed for this case, and no independent review has read this change.

@@ -53,6 +53,11 @@ func TestBoundedReadMutations(t *testing.T) {
 			scenario:    "TestBoundedReadsBeforeRecoveryRepeatsSplit",
 			original:    "len(r.cell.ListLostIntervals()) == 0",
 			replacement: "r.id != 0",
+			secondGuard: &mutation{
+				path:        "internal/cell/replica/read_evaluation.go",
+				original:    "err := target.checkRecoveredKeys(); err != nil",
+				replacement: "err := target.checkRecoveredKeys(); err != nil && target.hasLostMerge()",
+			},
 		},
 	}, func(string) string { return simulationPackage })
 }

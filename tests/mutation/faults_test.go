@@ -8,6 +8,8 @@ type mutation struct {
 	scenario string
 	// needsViolation makes runScriptedMutations accept only one of safetyChecks as a failure.
 	needsViolation bool
+	// secondGuard, if set, is a further edit that runScriptedMutations makes, because either guard prevents the fault.
+	secondGuard *mutation
 }
 
 var mutations = []mutation{

@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -9,7 +10,16 @@ import (
 // returns. Without -mutations, it only requires that each still applies.
 func runScriptedMutations(t *testing.T, scripted []mutation, selectPackage func(scenario string) string) {
 	t.Parallel()
-	overlayPath, binaries := writeOverlay(t, scripted), map[string]*mutantBinary{}
+	edits := slices.Clone(scripted)
+	for _, applied := range scripted {
+		if applied.secondGuard != nil {
+			edit := *applied.secondGuard
+			edit.name = applied.name
+			requireApplicable(t, edit)
+			edits = append(edits, edit)
+		}
+	}
+	overlayPath, binaries := writeOverlay(t, edits), map[string]*mutantBinary{}
 	for _, applied := range scripted {
 		packagePath := selectPackage(applied.scenario)
 		if *isEnabled && binaries[packagePath] == nil {
