@@ -37,6 +37,8 @@ type Settings struct {
 	Interval time.Duration
 	// ReplacementDelay is how long a node must be down until its replicas are replaced.
 	ReplacementDelay time.Duration
+	// PoolSize is the number of nodes that a pool should have. Only tests set it.
+	PoolSize int
 }
 
 // Config holds the dependencies of a Service. Its functions are safe for concurrent use.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // setsPerNode is the number of node sets that a node belongs to. Few sets give a
@@ -36,10 +37,37 @@ type assignment struct {
 	membership *directory.Membership
 }
 
-// allocator assigns consecutive cells of one region and replica count to nodes.
+// regionAllocator assigns consecutive cells of one region and replica count to pools. It interleaves the pools, so
+// that a busy range of keys loads all of them.
+type regionAllocator []*allocator
+
+// newRegionAllocator requires that each pool of nodes covers at least replicaCount zones.
+func newRegionAllocator(nodes []directory.Node, replicaCount int) (created regionAllocator) {
+	sizes := make(policy.PoolSizes)
+	for _, node := range nodes {
+		sizes.AddNodes(node.Pool, node.Zone, 1)
+	}
+	for _, pool := range sizes.ListPools() {
+		members := slices.DeleteFunc(slices.Clone(nodes), func(node directory.Node) bool { return node.Pool != pool })
+		added := newAllocator(members, replicaCount)
+		added.capacity = computeCapacity(sizes[pool], replicaCount)
+		created = append(created, added)
+	}
+	return created
+}
+
+// addCell gives the next cell to the pool that then has the fewest cells for its capacity.
+func (r regionAllocator) addCell(membership *directory.Membership) {
+	getFill := func(pool *allocator) float64 { return float64(len(pool.assignments)+1) / pool.capacity }
+	slices.MinFunc(r, func(left, right *allocator) int { return cmp.Compare(getFill(left), getFill(right)) }).addCell(membership)
+}
+
+// allocator assigns the cells of one pool to nodes.
 type allocator struct {
 	candidates  []*candidate
 	assignments []*assignment
+	// capacity is the result of computeCapacity for the pool.
+	capacity float64
 }
 
 // newAllocator requires that nodes cover at least replicaCount zones.

@@ -24,6 +24,8 @@ type Layout struct {
 	// SplitKeys are cell boundaries in addition to those that Rules need.
 	SplitKeys [][]byte
 	Retention time.Duration
+	// PoolSize replaces DefaultPoolSize in tests, unless it is 0.
+	PoolSize int
 }
 
 // BuildDirectory returns the initial directory of a cluster. The result does not
@@ -42,15 +44,18 @@ func BuildDirectory(clusterID string, nodes []*cutlinev1.NodeIdentity, layout La
 	if err := policy.ValidateRules(layout.Rules, members); err != nil {
 		return nil, err
 	}
-	cells, err := buildCells(layout, members)
-	if err != nil {
-		return nil, err
-	}
 	initial := &directory.Directory{
-		ClusterID: clusterID, Version: directory.InitialVersion, Nodes: members, Cells: cells,
+		ClusterID: clusterID, Version: directory.InitialVersion, Nodes: members,
 		Root: placeRoot(members), Rules: slices.Clone(layout.Rules), Retention: layout.Retention,
 	}
 	initial.FeatureLevel = initial.FindCommonFeatureLevel()
+	if initial.FeatureLevel >= directory.FeatureLevelNodePools {
+		assignInitialPools(members, layout.Rules, cmp.Or(layout.PoolSize, DefaultPoolSize))
+	}
+	initial.Cells, err = buildCells(layout, members)
+	if err != nil {
+		return nil, err
+	}
 	return initial, nil
 }
 
@@ -105,13 +110,13 @@ func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error)
 		region       string
 		replicaCount int
 	}
-	allocators := make(map[allocationTarget]*allocator)
+	allocators := make(map[allocationTarget]regionAllocator)
 	cells := make([]directory.Cell, len(starts))
 	for index, start := range starts {
 		rule := directory.ResolveRule(layout.Rules, start)
 		target := allocationTarget{region: rule.Region, replicaCount: rule.ReplicaCount}
 		if allocators[target] == nil {
-			allocators[target] = newAllocator(filterByRegion(nodes, target.region), target.replicaCount)
+			allocators[target] = newRegionAllocator(filterByRegion(nodes, target.region), target.replicaCount)
 		}
 		cells[index] = directory.Cell{
 			ID: directory.FirstCellID + directory.GroupID(index), Range: keyspace.Range{Start: start},
@@ -123,8 +128,10 @@ func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error)
 		}
 	}
 	// Allocators share no state, so their order does not matter.
-	for _, finished := range allocators {
-		finished.finishCells()
+	for _, pools := range allocators {
+		for _, pool := range pools {
+			pool.finishCells()
+		}
 	}
 	return cells, nil
 }

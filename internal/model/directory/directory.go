@@ -33,6 +33,8 @@ type Node struct {
 	ClientAddress string `json:"client_address"`
 	// AddressVersion is the Address.Version of the two addresses. It needs FeatureLevelChangedAddresses.
 	AddressVersion uint64 `json:"address_version,omitempty"`
+	// Pool is 0 while the region of the node is one pool. It needs FeatureLevelNodePools.
+	Pool PoolID `json:"pool,omitempty"`
 	// Decommissioning is set while the replicas of the node move to others, and stays set afterwards.
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// Retired is set once a node with the same name and another disk has joined, or its

@@ -113,6 +113,9 @@ const (
 	// FeatureLevelPackedCutLists adds the root call that lists old cuts for a change feed without repeating their bounds.
 	FeatureLevelPackedCutLists
 
+	// FeatureLevelNodePools adds the pool of a node, and the root change that sets it.
+	FeatureLevelNodePools
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 const maxPinResultCount = 1024
@@ -45,6 +46,8 @@ type Change struct {
 	FinalizeUpgrade directory.FeatureLevel `json:"finalize_upgrade,omitempty"`
 	// Addresses needs directory.FeatureLevelChangedAddresses.
 	Addresses []directory.Address `json:"addresses,omitempty"`
+	// Pools needs directory.FeatureLevelNodePools.
+	Pools []directory.PoolChange `json:"pools,omitempty"`
 	// Namespace needs directory.FeatureLevelNamespaces.
 	Namespace *NamespaceChange `json:"namespace,omitempty"`
 
@@ -119,6 +122,8 @@ func (s *State) applyChange(change *Change) *Result {
 	case len(change.Addresses) > 0:
 		s.updateAddresses(change.Addresses)
 		return &Result{ID: change.ID}
+	case len(change.Pools) > 0:
+		return &Result{ID: change.ID, Error: s.changePools(change.Pools)}
 	case len(change.RecoverCells) > 0:
 		return &Result{ID: change.ID, Error: s.recoverCells(change.RecoverCells)}
 	case change.RecoverRoot != nil:
@@ -194,6 +199,7 @@ func (s *State) joinNode(node directory.Node, certificateIssuedAt int64) *cutlin
 	}
 	next := s.Directory.Clone()
 	node.Decommissioning = false
+	node.Pool = policy.SelectJoinPool(next, &node)
 	if replaced := next.FindNodeByName(node.Name); replaced != nil {
 		if replaced.Region != node.Region || replaced.Zone != node.Zone {
 			return newInvalid("node %q is registered in region %q, zone %q; it cannot join in region %q, zone %q",

@@ -121,7 +121,7 @@ func StartCluster(reporter Reporter, config Config) *Cluster {
 func formatRegion(index int) string { return fmt.Sprintf("r%02d", index) }
 
 func (c *Cluster) createNodes() {
-	layout := placement.Layout{Retention: c.config.Retention}
+	layout := placement.Layout{Retention: c.config.Retention, PoolSize: c.config.Tuning.Balancer.PoolSize}
 	var identities []*cutlinev1.NodeIdentity
 	var disks []*node.Disk
 	for regionIndex := range c.config.RegionCount {
