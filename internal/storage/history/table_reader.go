@@ -76,6 +76,8 @@ type fileSource struct {
 	version   *checkpoint.Version
 	file      *tableFile
 	staysOpen bool
+	// exported, if set, replaces version.
+	exported *ExportedReader
 	// bypassesCache is set for the input of a merge, which is read once and then deleted.
 	bypassesCache bool
 	handle        *checkpoint.FileReader
@@ -89,6 +91,9 @@ type fileSource struct {
 }
 
 func (s *fileSource) readAt(buffer []byte, offset int64) (err error) {
+	if s.exported != nil {
+		return s.exported.readAt(buffer, offset)
+	}
 	if s.handle == nil {
 		if s.handle, err = s.version.OpenFile(s.file.number); err != nil {
 			return err
@@ -104,6 +109,9 @@ func (s *fileSource) readAt(buffer []byte, offset int64) (err error) {
 }
 
 func (s *fileSource) newCorruptionError(format string, arguments ...any) error {
+	if s.exported != nil {
+		return fmt.Errorf("%w: %s: %s", codec.ErrCorrupt, s.exported.name, fmt.Sprintf(format, arguments...))
+	}
 	return fmt.Errorf("%w: history file %d: %s", codec.ErrCorrupt, s.file.number, fmt.Sprintf(format, arguments...))
 }
 

@@ -40,16 +40,12 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 func (h *History) writeTable(file io.Writer, content description, parts ...filePart) (_ description, err error) {
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
-	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
-	writer.savedBytes, writer.skipsCompression = 0, h.config.SkipsCompression
-	writer.backoff = compressionBackoff{}
+	writer.startTable(h.config.SkipsCompression)
 	writeEntry := func(current *entry) (bool, error) {
 		if current.revision <= content.getLowerBound() || content.isBase && record.IsTombstone(current.body) {
 			return true, nil
 		}
-		if isNewKey := writer.appendEntry(current); !content.isBase && (isNewKey || len(writer.keyHashes) == 0) {
-			writer.keyHashes = append(writer.keyHashes, xxh3.Hash(current.key))
-		}
+		writer.addEntry(current, content.isBase)
 		if len(writer.block) < h.config.BlockBytes {
 			return true, nil
 		}
@@ -62,12 +58,7 @@ func (h *History) writeTable(file io.Writer, content description, parts ...fileP
 		err = mergeSources(parts[index].sources, selection{keys: parts[index].keys, position: content.revision, isNewestOnly: content.isBase}, writeEntry)
 	}
 	if err == nil {
-		err = writer.writeBlock(file)
-	}
-	if err == nil {
-		writer.filter = buildFilter(writer.filter, writer.keyHashes)
-		writer.index = append(codec.AppendBytes(writer.index[:0], writer.filter), writer.blockEntries...)
-		_, err = file.Write(writer.index)
+		err = writer.finishTable(file)
 	}
 	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
 	content.savedBytes = writer.savedBytes
@@ -98,6 +89,30 @@ type tableWriter struct {
 }
 
 var tableWriterPool = sync.Pool{New: func() any { return new(tableWriter) }}
+
+func (w *tableWriter) startTable(skipsCompression bool) {
+	w.block, w.blockEntries, w.keyHashes = w.block[:0], w.blockEntries[:0], w.keyHashes[:0]
+	w.savedBytes, w.skipsCompression = 0, skipsCompression
+	w.backoff = compressionBackoff{}
+}
+
+// addEntry adds an entry to the block and, in a delta, its key to the filter.
+func (w *tableWriter) addEntry(added *entry, isBase bool) {
+	if isNewKey := w.appendEntry(added); !isBase && (isNewKey || len(w.keyHashes) == 0) {
+		w.keyHashes = append(w.keyHashes, xxh3.Hash(added.key))
+	}
+}
+
+// finishTable writes the last block and the index.
+func (w *tableWriter) finishTable(file io.Writer) error {
+	if err := w.writeBlock(file); err != nil {
+		return err
+	}
+	w.filter = buildFilter(w.filter, w.keyHashes)
+	w.index = append(codec.AppendBytes(w.index[:0], w.filter), w.blockEntries...)
+	_, err := file.Write(w.index)
+	return err
+}
 
 // appendEntry reports whether the key of added is above that of the previous entry.
 func (w *tableWriter) appendEntry(added *entry) (isNewKey bool) {
