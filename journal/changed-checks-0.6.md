@@ -199,3 +199,10 @@ That is fixed in the product. The first guess, that a failed call ended the call
 
 63e257c6 refuses the lists of a replica that lacks a recovered split, which `mayLackRecoveredSplit` already did for bounded reads. The fault `read_before_recovered_split` removed only the latter, so its scenario passed.
 It now also returns that list check to its form before 63e257c6. The scenario is unchanged. No test fails if only one of the two guards is removed for this case, and no independent review has read this change.
+
+## Known bugs that became ordinary tests
+
+| Former test | Replacement | Change |
+| --- | --- | --- |
+| `TestKnownBugDisjointGapsLoseHistory` | `TestReplicasWithDisjointGapsFillEachOther` | It requires three snapshots on all three replicas. A disk fault keeps the gaps open until the leader is lost. |
+| `TestKnownBugBurstLiftsDiskShareBesideOtherData` | `TestFollowerKeepsDiskShareAfterBurstBesideOtherData` | It still requires that the prefix resumes, and adds that it cannot fill the follower. `TestLogOfBurstDoesNotLiftDiskShare` shares its setup, and is otherwise unchanged. |

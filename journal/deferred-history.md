@@ -26,7 +26,7 @@ the history of a key, and the search of a restoring write. They check the gap fi
 | --- | --- | --- |
 | Who counts the copies | The leader, from heartbeat replies, before the step that removes a replica | The balancer. Rules, replacements of disks and the root leader also change memberships. |
 | A removed replica that is silent | It does not count after 10 s | Waiting would delay each repair of a cell with one incomplete voter by a whole history. |
-| When history is lost | Every member has a gap or is retired, for 10 s. The voter with the most history gives up first. | A timeout. A node that is down may have the only copy. |
+| When history is lost | Every member is retired or [lacks the whole interval](bugs/disjoint-gaps-lose-history.md), for 10 s. The voter with the most history gives up first. | A timeout. A node that is down may have the only copy. |
 | An incomplete leader | It leads, and transfers the leadership for a restoring write | Never leading. New nodes would then take no load until their history had arrived. |
 
 ## Failures and wrong guesses

@@ -1,7 +1,7 @@
 # Replicas with disjoint gaps lose history
 
-A replica fills its [gap](../deferred-history.md) only from a peer without one. A cell without such a peer gives up the gap of one voter, and the others
-then replace their files with those of that voter, even if they had the missing interval.
+A replica filled its [gap](../deferred-history.md) only from a peer without one. A cell without such a peer gave up the gap of one voter, and the others
+then replaced their files with those of that voter, even if they had the missing interval.
 
 ## Fixed: the last whole history was discarded
 
@@ -12,17 +12,34 @@ then replace their files with those of that voter, even if they had the missing 
 
 The first sequence lost a pin on three processes, with `--memory-budget 48MiB`, `--move-bandwidth 1MiB` and 80 MiB of writes during each outage.
 
-## Open: the last whole history is lost
+## Fixed: the last whole history is lost
 
 1. Follower B misses interval 1, and returns with that gap.
 2. Follower C misses interval 2, and returns before B has filled its gap. Only the leader A has the whole history.
 3. The disk of A is lost, and its replica is replaced.
-4. C has the later gap, so it gives up interval 2. B then takes the files of C, and deletes its own copy of interval 2.
+4. C had the later gap, so it gave up interval 2. B then took the files of C, and deleted its own copy of interval 2.
 
-`TestKnownBugDisjointGapsLoseHistory` shows that. One corrupt file on A also loses the older history, because A then discards all its files.
+Three rules replace the refusal of every source with a gap.
 
-C could fill its gap from B, whose gap ends before that of C starts, and `planGapCopy` already plans such a copy. The source would have to accept it, and the
-leader would have to delay `AbandonGap` while it runs or waits for space.
+| Rule | Reason |
+| --- | --- |
+| After eight failed attempts, a replica accepts a source with a gap. | C keeps its files before its gap, and takes the later ones from B. A source without a gap stays preferred, because it needs no second copy. |
+| A copy must narrow the gap, and the new gap must contain no file of the receiver. | The copy replaces the own files, which may be the last. The plan is checked before any file is fetched, and again before the manifest changes. |
+| The leader gives up its gap only if that of every other replica includes it. | All gaps converge on their intersection, and only that is lost. A heartbeat reply has both ends of the gap for that. |
+
+A manifest has one gap, which spans all missed intervals. If B misses intervals 1 and 3, and C misses 2, the gap of B includes that of C although B has interval 2.
+A replica therefore reports only the part of its gap after its last file in it. In that case no copy narrows a gap, so both stay open until the retention has passed them. Each read goes to the replica that has
+its interval, `status` warns, and nothing is given up. The same holds if the receiver has collected the chain at the start of its gap. A planned move counts only whole histories, so it could remove such a replica.
+
+| Other option | Why not |
+| --- | --- |
+| Never give up a gap while the gaps differ, and copy nothing | No loss either, but each interval would keep a single copy for as long as a pin needs it. |
+| Insert only the missing files between the own ones | It repairs the case above too, and copies less. It needs a peer's progress and late versions at an earlier head, which no manifest has. |
+
+Tests: `TestReplicasWithDisjointGapsFillEachOther` and `TestReplicaKeepsHistoryBetweenTwoMissedIntervals`. Both ended with `EXPIRED` before the fix.
+
+An interval is now given up only if no replica has it. A majority had it once, so that takes a second lost disk before the successor of the first has the history. One corrupt file counts as a lost
+disk here, because its replica discards all its files.
 
 ## Input and output errors
 

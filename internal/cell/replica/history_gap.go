@@ -12,8 +12,8 @@ import (
 // These methods implement multiraft.HistoryMachine. The end of a gap replaces files, so it runs between two runs of maintenance.
 
 func (r *replica) GetHistoryGap() multiraft.HistoryGap {
-	gap := r.history.GetGap()
-	return multiraft.HistoryGap{IsOpen: gap.IsOpen(), CompleteThrough: gap.After}
+	gap := r.history.GetLastMissingInterval()
+	return multiraft.HistoryGap{IsOpen: gap.IsOpen(), After: gap.After, Before: gap.Before}
 }
 
 func (r *replica) PrepareFill(complete *checkpoint.Manifest) { r.history.PrepareFill(complete) }

@@ -27,6 +27,8 @@ import (
 // For example, a replica that has started at index 100 copies a checkpoint at index 150. Its own next checkpoint is at
 // index 170. The files of the copy replace its own through index 150, and the own files supply the rest.
 //
+// A replica that finds no such peer accepts one whose gap differs from its own, and so narrows or closes its gap.
+//
 // Nothing changes before step 3, so any failure only repeats the copy. history_copies.go has the part of the leader.
 
 const (
@@ -34,6 +36,9 @@ const (
 	maxBackfillRetryInterval = 5 * time.Second
 	// A replica that is still joining after awaitedHistoryDelay waits for its own history to become a voter.
 	awaitedHistoryDelay = 2 * time.Second
+	// A source with a gap may need a second copy, so it is accepted only after minFailureCountForGap attempts, which
+	// include one for each other replica of a usual cell.
+	minFailureCountForGap = 8
 	// backfillSeparator lies between the name of a checkpoint and the node from which it copies older history.
 	backfillSeparator = "-from-"
 )
@@ -41,8 +46,8 @@ const (
 // HistoryGap describes the older history that a Machine lacks. Its zero value stands for none.
 type HistoryGap struct {
 	IsOpen bool
-	// CompleteThrough is the position at which the gap starts.
-	CompleteThrough int64
+	// The Machine can read no position between After and Before. It may lack earlier ones too.
+	After, Before int64
 }
 
 // HistoryMachine is a Machine that can run before it has its older history.
@@ -154,7 +159,7 @@ func (b *backfill) startCopy(now time.Duration) {
 		Source: source, Group: g.id, Minimum: transfer.Minimum{Index: b.minIndex},
 		Path: filepath.Join(g.host.config.Directory, name), IsResumed: name == b.directoryName, Interrupted: b.lastCopy,
 		Local: g.recovery.store.Acquire(), Scope: checkpoint.ScopeGap, Class: transfer.ClassHistory, IsAwaited: isJoining,
-		IsCancelled: isCancelled.Load, CopiedBytes: &g.copiedBytes,
+		RefusesGap: b.failureCount < minFailureCountForGap, IsCancelled: isCancelled.Load, CopiedBytes: &g.copiedBytes,
 		CheckSpace: func(writtenBytes, remainingBytes int64) error {
 			return g.host.config.CheckHistorySpace(g.id, writtenBytes, remainingBytes)
 		},

@@ -121,7 +121,7 @@ func (m heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = appendUints(buffer, m.term, uint64(m.generation))
 	buffer = codec.AppendBool(codec.AppendBool(buffer, m.isReadyToLead), m.isCongested)
 	if m.gap.IsOpen {
-		return codec.AppendInt(codec.AppendBool(buffer, m.lacksQuorum), m.gap.CompleteThrough)
+		return codec.AppendInt(codec.AppendInt(codec.AppendBool(buffer, m.lacksQuorum), m.gap.After), m.gap.Before)
 	}
 	if m.lacksQuorum {
 		return codec.AppendBool(buffer, true)
@@ -251,7 +251,7 @@ func readHistoryGap(reader *codec.Reader) HistoryGap {
 	if !reader.HasMore() {
 		return HistoryGap{}
 	}
-	return HistoryGap{IsOpen: true, CompleteThrough: reader.ReadInt()}
+	return HistoryGap{IsOpen: true, After: reader.ReadInt(), Before: reader.ReadInt()}
 }
 
 // readTerm rejects term 0, with which the library would take a message for a local one, and skip its term checks.

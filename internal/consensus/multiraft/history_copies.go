@@ -14,9 +14,10 @@ import (
 // It removes a replica that has the history only if two others have it, or a new one. Without this rule, a decommission
 // of the nodes A, B and C could replace one after the other, each as soon as its successor votes, and delete every copy.
 //
-// It gives up the history once every replica has a gap or is on a retired node. It then counts as complete, and the
-// others copy from it, so all give the same answers. A replica that is merely down may have the history, so reads of
-// that stay unavailable until the replica returns or is replaced.
+// It gives up its gap once every other replica lacks that whole interval too, or is on a retired node. It then counts as
+// complete, and the others copy from it, so all give the same answers. If the gaps differ, the replicas first narrow them
+// from each other: (100, 300) and (200, 400) both become (200, 300). A replica that is merely down may have the history,
+// so reads of that stay unavailable until the replica returns or is replaced.
 
 const (
 	// MinHistoryCopyCount is the number of whole histories that planned work leaves.
@@ -81,19 +82,24 @@ func (b *backfill) settleLostHistory(now time.Duration) {
 	hasMore := func(member directory.ReplicaID) bool {
 		return membership.IsVoter(member) && l.readiness[member].gap.hasMoreThan(g.getHistoryGap())
 	}
+	hasPartOfGap := func(member directory.ReplicaID) bool { return !l.readiness[member].gap.includesGap(g.getHistoryGap()) }
 	switch {
 	case now-b.unavailableSince < lostHistoryDelay:
 	case slices.ContainsFunc(members, hasMore):
 		// A voter that had fallen behind the log has the history before its gap, which the others then copy.
 		g.TransferToFullerHistory()
-	default:
+	case !slices.ContainsFunc(members, hasPartOfGap):
 		b.unavailableSince = 0
 		g.machine.(HistoryMachine).AbandonGap()
 	}
 }
 
 func (h HistoryGap) hasMoreThan(other HistoryGap) bool {
-	return other.IsOpen && (!h.IsOpen || h.CompleteThrough > other.CompleteThrough)
+	return other.IsOpen && (!h.IsOpen || cmp.Or(cmp.Compare(h.After, other.After), cmp.Compare(other.Before, h.Before)) > 0)
+}
+
+func (h HistoryGap) includesGap(other HistoryGap) bool {
+	return h.After <= other.After && other.Before <= h.Before
 }
 
 // TransferToFullerHistory gives the leadership to a voter that has more history than this replica, if one is ready. This

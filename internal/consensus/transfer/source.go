@@ -118,11 +118,6 @@ func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respon
 		}
 		opened := &lease{holder: holder, replica: replica, version: version}
 		opened.queuedReads = make(map[checkpointCall]func([]byte, error))
-		if call.isHistory && s.config.Planner.HasGap(version.Manifest) {
-			s.config.Workers.Post(version.Release)
-			respond(nil, fmt.Errorf("the replica of group %d lacks older history too", call.group))
-			return
-		}
 		if call.isHistory {
 			opened.class = ClassHistory
 		} else if call.isMove {

@@ -8,7 +8,7 @@ const (
 	ScopeWhole CopyScope = iota
 	// ScopeCurrent may omit the files that the current state does not need. The result then has a gap.
 	ScopeCurrent
-	// ScopeGap copies a checkpoint without a gap, from which the local checkpoint, a later one, can fill its own.
+	// ScopeGap copies a checkpoint from which the local checkpoint, a later one, can fill or narrow its gap.
 	ScopeGap
 )
 

@@ -94,7 +94,7 @@ func (CopyPlanner) PlanCopy(local, remote *checkpoint.Manifest, scope checkpoint
 		return checkpoint.CopyPlan{}, err
 	}
 	if scope == checkpoint.ScopeGap {
-		return planGapCopy(own, peer), nil
+		return planGapCopy(own, peer)
 	}
 	selected, err := selectMissedFiles(own, peer)
 	if err != nil {
@@ -215,7 +215,7 @@ func (s copySelection) buildPlan() checkpoint.CopyPlan {
 
 // planGapCopy plans a checkpoint with the files of own before its gap, and those of peer after them. If the former were
 // partly collected, it has only files of peer. Those that own has from its first copy are not fetched again.
-func planGapCopy(own, peer *layout) checkpoint.CopyPlan {
+func planGapCopy(own, peer *layout) (checkpoint.CopyPlan, error) {
 	before := &layout{progress: progress{headRevision: own.gap.After, absorbed: own.absorbed}, manifest: own.manifest}
 	before.deltas = own.deltas[:countThrough(own.deltas, own.gap.After)]
 	before.bases = own.bases[:countThrough(own.bases, own.gap.After)]
@@ -224,9 +224,12 @@ func planGapCopy(own, peer *layout) checkpoint.CopyPlan {
 	if err != nil || !isComplete || own.gap.After == 0 {
 		selected, _ = selectMissedFiles(&layout{}, peer)
 	}
+	if selected.gap.IsOpen() {
+		selected.gap.After = max(selected.gap.After, peer.gap.After)
+	}
 	plan := selected.buildPlan()
-	if own.manifest == nil {
-		return plan
+	if err := own.checkReplacement(selected.gap); err != nil || own.manifest == nil {
+		return plan, err
 	}
 	ownFiles := make(map[uint64]checkpoint.File, len(own.manifest.Files))
 	for _, listed := range own.manifest.Files {
@@ -243,7 +246,7 @@ func planGapCopy(own, peer *layout) checkpoint.CopyPlan {
 		}
 		return isOwned
 	})
-	return plan
+	return plan, nil
 }
 
 // startAfter returns d, a delta, without the versions that were applied through head.

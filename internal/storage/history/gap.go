@@ -16,7 +16,7 @@ import (
 //
 // A gap ends in one of three ways:
 //
-//   - FillGap takes the files of a peer that has no gap.
+//   - FillGap takes the files of a peer that has those versions. If the peer has only some, it narrows the gap.
 //   - Maintain finds that the floors have passed it, and that no pin needs it.
 //   - AbandonGap records that no replica has its versions. Reads of them fail with ErrExpired from then on.
 //
@@ -55,6 +55,35 @@ func (g Gap) addInterval(after, before int64) Gap {
 
 // GetGap returns the gap in the last durable manifest.
 func (h *History) GetGap() Gap { return h.layout.Load().gap }
+
+// GetLastMissingInterval returns the part of the gap that follows each file in it. A gap spans all omitted intervals,
+// so a replica that has missed (100, 200) and (300, 400) has the gap (100, 400), and files for 200 to 300.
+func (h *History) GetLastMissingInterval() Gap {
+	files := h.layout.Load()
+	gap := files.gap
+	gap.After = max(gap.After, files.findLastRevisionIn(gap))
+	return gap
+}
+
+// findLastRevisionIn returns the highest revision of a file that ends in gap, or 0.
+func (l *layout) findLastRevisionIn(gap Gap) (revision int64) {
+	for _, files := range [][]*tableFile{l.bases, l.deltas} {
+		if count := countThrough(files, gap.Before-1); count > 0 && gap.Includes(files[count-1].revision) {
+			revision = max(revision, files[count-1].revision)
+		}
+	}
+	return revision
+}
+
+// checkReplacement fails unless files with the gap remaining may replace those of l. They must lack less than l, and
+// nothing that l has, because l may be the last copy.
+func (l *layout) checkReplacement(remaining Gap) error {
+	isNarrower := remaining.Before < l.gap.Before || (remaining.Before == l.gap.Before && remaining.After > l.gap.After)
+	if remaining.IsOpen() && (!isNarrower || l.findLastRevisionIn(remaining) != 0) {
+		return fmt.Errorf("a history with the gap %+v cannot replace one with the gap %+v", remaining, l.gap)
+	}
+	return nil
+}
 
 // explainExpiry replaces an ErrExpired with ErrIncomplete if l has an open gap.
 func (l *layout) explainExpiry(err error) error {
@@ -138,8 +167,11 @@ func (h *History) FillGap(complete *checkpoint.Version) error {
 	if err := errors.Join(ownErr, peerErr); err != nil || !own.gap.IsOpen() {
 		return err
 	}
-	if peer.gap.IsOpen() || peer.headRevision < own.gap.Before {
-		return fmt.Errorf("a history with head %d and gap %+v cannot fill the gap %+v", peer.headRevision, peer.gap, own.gap)
+	if peer.headRevision < own.gap.Before {
+		return fmt.Errorf("a history with head %d cannot fill the gap %+v", peer.headRevision, own.gap)
+	}
+	if err := own.checkReplacement(peer.gap); err != nil {
+		return err
 	}
 	deltas, bases, err := own.listFilesAfter(peer)
 	if err != nil {

@@ -333,21 +333,54 @@ func TestReplicaThatCannotLinkItsFilesCopiesWholeHistory(t *testing.T) {
 	})
 }
 
+// missInterval lets follower return with a gap, and returns a snapshot in that gap.
+func (s *deferredScenario) missInterval(follower *Node) Target {
+	follower.Kill()
+	copyCount := s.countInstalledCheckpoints(follower, s.cell.ID)
+	missed := s.writeNumberedValues(deferredPutCount, s.leader)
+	follower.Start()
+	// The gap stays open until replaceLostLeader.
+	follower.InjectDiskFault(environment.Fault{Operations: environment.OperationWrite, PathSubstring: "-from-"})
+	s.WaitUntil(RecoveryTimeout, "the copy is installed", func() bool { return s.countInstalledCheckpoints(follower, s.cell.ID) > copyCount })
+	s.require(follower.lacksHistory(s.cell.ID), "%s has not deferred the missed history", follower.Identity.Name)
+	return missed
+}
+
+// replaceLostLeader destroys s.leader, the only replica with the whole history, and returns its successor.
+func (s *deferredScenario) replaceLostLeader() *Node {
+	s.Scheduler.RunFor(time.Second)
+	s.leader.Destroy()
+	for _, follower := range s.followers {
+		follower.ClearDiskFaults()
+	}
+	s.waitForLeader(failoverTimeout, s.cell.ID, s.followers...)
+	return s.replaceVoter(s.leader, RecoveryTimeout)
+}
+
 // The followers miss different intervals, so together they have the whole history when the disk of the leader is lost.
-func TestKnownBugDisjointGapsLoseHistory(t *testing.T) {
+func TestReplicasWithDisjointGapsFillEachOther(t *testing.T) {
 	runDeferredScenario(t, func(s *deferredScenario) {
-		for _, follower := range s.followers {
-			follower.Kill()
-			s.old = s.writeNumberedValues(deferredPutCount, s.leader)
-			follower.Start()
-			s.waitForCopy(follower, s.cell.ID)
+		targets := []Target{s.old, s.missInterval(s.followers[0]), s.missInterval(s.followers[1])}
+		holders := []*Node{s.followers[0], s.followers[1], s.replaceLostLeader()}
+		s.waitForHistory(holders[1])
+		s.waitForHistory(holders[0])
+		s.waitForHistory(holders[2])
+		for _, s.old = range targets {
+			for _, holder := range holders {
+				s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), holder))
+			}
 		}
-		s.Scheduler.RunFor(time.Second)
-		s.requireOldRows(s.scanReplica(s.old, getScenarioRange(s.cell), s.followers[0]))
-		s.leader.Destroy()
-		s.waitForLeader(failoverTimeout, s.cell.ID, s.followers...)
-		s.waitForHistory(s.followers[0], s.followers[1], s.replaceVoter(s.leader, RecoveryTimeout))
-		read := s.scanOld(s.followers[0])
-		s.require(read.Outcome == checker.OutcomeExpired, "the scan ended as %s, so the bug is fixed", read.Outcome)
+	})
+}
+
+// The gap of the first follower spans both its outages, and so includes the interval that only that follower still has.
+func TestReplicaKeepsHistoryBetweenTwoMissedIntervals(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		targets := []Target{s.missInterval(s.followers[0]), s.missInterval(s.followers[1]), s.missInterval(s.followers[0])}
+		s.replaceLostLeader()
+		s.Scheduler.RunFor(backfillTimeout)
+		for _, s.old = range targets {
+			s.requireOldRows(s.scanOld(s.followers[0]))
+		}
 	})
 }

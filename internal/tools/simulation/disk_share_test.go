@@ -286,40 +286,64 @@ func TestPausedFollowerKeepsDiskShareAfterFailover(t *testing.T) {
 	})
 }
 
-// runBurst stops a prefix at the share of a follower with otherBytes of other data, and then leaves that follower freeBytes,
-// which stands for the flushes of a burst. It checks whether the prefix then accepts a put.
-func runBurst(t *testing.T, otherBytes, freeBytes int64, isRestarted, isPutExpected bool) {
+// runBurst stops a prefix at the share of followers[0], which has otherBytes of other data, and then leaves that follower
+// freeBytes, which stands for the flushes of a burst.
+func (s *scenario) runBurst(otherBytes, freeBytes int64, isRestarted bool) (prefix string, leader *Node, followers []*Node) {
+	s.StopLoad()
+	prefix = s.startLimitedPrefix(0)
+	s.setQuota(prefix, 2*shareValueBytes)
+	leader, followers = s.getRoles(s.FindCell([]byte(prefix)).ID)
+	if otherBytes > 0 {
+		s.fillDiskWithOtherData(followers[0], otherBytes/20)
+	}
+	followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
+	s.overwriteKey(prefix, shareFreeBytes, leader)
+	s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put beyond its share")
+	followers[0].SetDiskCapacity(freeBytes)
+	if isRestarted {
+		followers[0].Kill()
+		followers[0].Start()
+	}
+	s.Scheduler.RunFor(5 * time.Second)
+	return prefix, leader, followers
+}
+
+func newBurstOptions() scenarioOptions {
 	options := newDiskShareOptions()
 	options.Tuning.LogSegmentBytes, options.Tuning.LogTargetBytes = 4<<20, 32<<20
-	runSeeds(t, options, func(s *scenario) {
-		s.StopLoad()
-		prefix := s.startLimitedPrefix(0)
-		s.setQuota(prefix, 2*shareValueBytes)
-		leader, followers := s.getRoles(s.FindCell([]byte(prefix)).ID)
-		if otherBytes > 0 {
-			s.fillDiskWithOtherData(followers[0], otherBytes/20)
-		}
-		followers[0].SetDiskCapacity(shareReserveBytes + shareFreeBytes)
-		s.overwriteKey(prefix, shareFreeBytes, leader)
-		s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put beyond its share")
-		followers[0].SetDiskCapacity(freeBytes)
-		if isRestarted {
-			followers[0].Kill()
-			followers[0].Start()
-		}
-		s.Scheduler.RunFor(5 * time.Second)
-		isAccepted := s.overwriteKey(prefix, shareValueBytes, leader) > 0
-		s.require(isAccepted == isPutExpected, "whether the prefix accepts a put is %t; expected %t", isAccepted, isPutExpected)
-	})
+	return options
 }
 
 func TestLogOfBurstDoesNotLiftDiskShare(t *testing.T) {
-	t.Run("restart", func(t *testing.T) { runBurst(t, 0, shareReserveBytes+shareFreeBytes/16, true, false) })
-	t.Run("reserve", func(t *testing.T) { runBurst(t, 0, 3*shareReserveBytes/4, false, false) })
+	runCase := func(t *testing.T, freeBytes int64, isRestarted bool) {
+		runSeeds(t, newBurstOptions(), func(s *scenario) {
+			prefix, leader, _ := s.runBurst(0, freeBytes, isRestarted)
+			s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put after the burst")
+		})
+	}
+	t.Run("restart", func(t *testing.T) { runCase(t, shareReserveBytes+shareFreeBytes/16, true) })
+	t.Run("reserve", func(t *testing.T) { runCase(t, 3*shareReserveBytes/4, false) })
 }
 
-func TestKnownBugBurstLiftsDiskShareBesideOtherData(t *testing.T) {
-	runBurst(t, shareFreeBytes, shareReserveBytes+shareFreeBytes/16, true, true)
+// After this burst the follower counts as filled by other data, so the prefix resumes, and the follower pauses instead.
+func TestFollowerKeepsDiskShareAfterBurstBesideOtherData(t *testing.T) {
+	runSeeds(t, newBurstOptions(), func(s *scenario) {
+		prefix, leader, followers := s.runBurst(shareFreeBytes, shareReserveBytes+shareFreeBytes/16, true)
+		requireSpace := func() {
+			freeBytes := followers[0].GetRunning().GetUsage().DiskFreeBytes
+			s.require(freeBytes > shareReserveBytes, "the follower has %d free bytes; expected over its reserve of %d", freeBytes, shareReserveBytes)
+		}
+		for range 8 {
+			s.require(s.overwriteKey(prefix, shareFreeBytes/4, leader) > 0, "the prefix has not resumed")
+			requireSpace()
+		}
+		followers[1].Kill()
+		s.Scheduler.RunFor(RecoveryTimeout)
+		requireSpace()
+		s.require(s.overwriteKey(prefix, shareValueBytes, leader) == 0, "the prefix accepts a put that needs the follower")
+		s.requireAcknowledged(s.deleteKey(prefix+"key", leader))
+		s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "other"), shareValueBytes, leader))
+	})
 }
 
 func TestReturningFollowerKeepsDiskShare(t *testing.T) {
