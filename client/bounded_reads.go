@@ -57,7 +57,7 @@ func (s *readSettings) applyBounds(operation *cutlinev1.Operation) error {
 		return newInvalidError("a List, or a Get with bounds, takes only MaxStaleness, MinRevision and ReportRevision")
 	case s.limit != 0:
 		return newRangeOptionError()
-	case bounds.hasMaxStaleness && bounds.maxStaleness < time.Millisecond:
+	case bounds.hasMaxStaleness && bounds.maxStaleness < minStaleness:
 		return newInvalidError("the bound of MaxStaleness is %v; it must be at least 1ms", bounds.maxStaleness)
 	}
 	operation.MaxStalenessMs = uint32(min(bounds.maxStaleness.Milliseconds(), math.MaxUint32))

@@ -208,6 +208,7 @@ func (p *call) endAttempt(isDefinite bool) {
 // handleResult finishes or retries pending, whose attempt has ended with result.
 func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
 	source, failure := pending.connection.endpoint, result.Error
+	mayBeStale := pending.mayBeFromBeforeFreeze(source)
 	pending.connection.roundTrip = min(pending.connection.roundTrip, now-pending.attemptSentAt)
 	code, window := failure.GetCode(), &pending.backlog.window
 	// Only these results come from the log of the cell, which deduplicates attempts.
@@ -234,6 +235,8 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		}
 	}
 	switch {
+	case isApplied && mayBeStale:
+		c.repeatWithMinStaleness(pending, now)
 	case isApplied:
 		window.RecordService(pending.windowBytes)
 		source.recordSuccess(now)

@@ -244,4 +244,5 @@ func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.
 	n.isDraining = n.isDraining || response.Draining
 	n.isSlow = response.Slow
 	n.clock.addSample(response.ClusterTime, now)
+	n.endpoint.timeFloor.addSample(response.ClusterTime, now)
 }

@@ -49,6 +49,7 @@ type endpoint struct {
 	isPinned bool
 	// lastOverloadAt is when the node last refused an attempt as overloaded, or 0.
 	lastOverloadAt time.Duration
+	timeFloor      timeFloor
 }
 
 func (e *endpoint) recordSuccess(now time.Duration) {

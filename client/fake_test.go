@@ -57,6 +57,8 @@ type fakeNode struct {
 	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
 	isSlow                          atomic.Bool
+	// addedTime advances fakeClusterTime.
+	addedTime atomic.Int64
 	// omitsClusterID makes the stream behave like that of release 0.2.
 	omitsClusterID bool
 	// clusterID replaces fakeClusterID.
@@ -171,7 +173,7 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 		}
 		var clusterTime int64
 		if !f.hasNoTime.Load() {
-			clusterTime = fakeClusterTime
+			clusterTime = fakeClusterTime + f.addedTime.Load()
 		}
 		if f.isSilent.Load() {
 			return nil

@@ -4,7 +4,6 @@
 
 **Symptom.** A mirror is frozen for 20 s with its monotonic clock and its wall clock. It then answers a read with a bound of 3 s without a write that was acknowledged during the freeze.
 
-**Why no fix is possible.** The node has the same state and the same clock readings as if it had never been frozen, in which case it must answer without a message to the voters. A time in the request
-would make the bound depend on the offset between machines, and the client may have been frozen with the node.
+**Fix.** The node alone has the same state and the same clock readings as if it had never been frozen. [Its peers and the Go client](../frozen-nodes.md) now detect the freeze in most cases.
 
 **Test.** `simulation.TestKnownBugBoundedReadExceedsBoundAfterFreezeOfBothClocks`.

@@ -1,6 +1,6 @@
 # A client of 0.3 misses writes between a scan and a watch
 
-**Open.** Found by a review of the documented limits at a6f3282a.
+**A stated limit,** because such clients are no longer supported. They cannot be refused: those of 0.4 and 0.5 name no release either. Found by a review of the documented limits at a6f3282a.
 
 **Symptom.** The client scans a cross-cell prefix at a cut, and watches from the position of that cut. The writes between the horizon and that position are in neither.
 

@@ -14,6 +14,8 @@ type PreparedOperation struct {
 	Type OperationType
 	// HasRequestID is set if the operation has a request ID and a deadline.
 	HasRequestID bool
+	// MaxStalenessMs is a copy of that field.
+	MaxStalenessMs uint32
 	// Key is a part of fields.
 	Key   []byte
 	Value []byte
@@ -56,6 +58,7 @@ func (p *PreparedOperation) Prepare(source *Operation, minRevision int64) {
 	}
 	p.fields = appendVarintField(fields, 13, uint64(source.Limit))
 	p.Type = source.Type
+	p.MaxStalenessMs = source.MaxStalenessMs
 	p.HasRequestID = source.Deadline != 0
 	p.Key = p.fields[keyEnd-len(source.Key) : keyEnd : keyEnd]
 	p.Value = source.Value

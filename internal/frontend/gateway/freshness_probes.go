@@ -42,7 +42,7 @@ func (c *cellFreshness) claimProbe(now, interval time.Duration) bool {
 }
 
 func (g *Gateway) getInstant() freshness.Instant {
-	return freshness.Instant{Elapsed: g.config.Clock.GetElapsed(), WallTime: g.config.Endpoint.GetWallTime()}
+	return freshness.Instant{Elapsed: g.config.Clock.GetElapsed(), WallTime: g.config.Endpoint.GetWallTime(), ClusterTime: g.GetClusterTime()}
 }
 
 // findProof returns the proof with the lowest revision that satisfies maxStaleness for the local replica of target, or

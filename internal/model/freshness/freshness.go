@@ -14,24 +14,26 @@ import (
 // maxProofCount bounds Proofs.
 const maxProofCount = 8
 
-// Instant is a reading of both clocks of one machine.
+// Instant is a reading of the clocks of one machine.
 type Instant struct {
 	Elapsed time.Duration
 	// WallTime is in Unix microseconds.
 	WallTime int64
+	// ClusterTime is in Unix microseconds, or 0 outside a node. It follows the regional peers after a freeze of the machine.
+	ClusterTime int64
 }
 
-// GetMaxAge returns an upper bound of the real time from i to now, if either clock has run at 90% of the real rate or
-// more. A time daemon can slow both by up to 10%.
+// GetMaxAge returns an upper bound of the real time from i to now, if any clock has run at 90% of the real rate or
+// more. A time daemon can slow all by up to 10%.
 func (i Instant) GetMaxAge(now Instant) time.Duration {
 	measured := i.MeasureAge(now)
 	return measured + measured/9
 }
 
 // MeasureAge returns the time from i to now. The monotonic clock stops while the machine is suspended, and the wall
-// clock can be set back, so the larger difference counts.
+// clock can be set back, so the largest difference counts.
 func (i Instant) MeasureAge(now Instant) time.Duration {
-	return max(now.Elapsed-i.Elapsed, time.Duration(now.WallTime-i.WallTime)*time.Microsecond)
+	return max(now.Elapsed-i.Elapsed, time.Duration(max(now.WallTime-i.WallTime, now.ClusterTime-i.ClusterTime))*time.Microsecond)
 }
 
 // Proof is the result of one probe.
