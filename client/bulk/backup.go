@@ -5,16 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/platform/durable"
-	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // ErrIncompleteBackup is the error of a backup that has all rows and can be restored, but lacks the settings, leases or
@@ -35,25 +31,26 @@ type BackupOptions struct {
 	ReportProgress ProgressFunc
 }
 
-// Backup writes the rows of a snapshot and the settings of its keys to directory, which must be
-// absent or empty. It pins the snapshot while it runs. After a failure it removes its files;
+// Backup writes the rows of a snapshot and the settings of its keys to directoryName, a path or an
+// s3:// URL, which must be absent or empty. It pins the snapshot while it runs. After a failure it removes its files;
 // those of a killed process have no manifest, so Restore rejects them. See also ErrIncompleteBackup.
-func Backup(ctx context.Context, store *client.Client, directory string, options BackupOptions) (manifest *Manifest, err error) {
+func Backup(ctx context.Context, store *client.Client, directoryName string, options BackupOptions) (manifest *Manifest, err error) {
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
 	}
 	if options.Snapshot.IsAsReported() {
 		return nil, newInvalidError("a backup holds whole transactions, so its snapshot cannot be AsReported")
 	}
-	parents, err := readParents(options)
+	parents, err := readParents(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	if directory, err = resolvePath(directory); err == nil {
-		err = prepareDirectory(directory)
+	directory, err := openDirectory(ctx, directoryName)
+	if err == nil {
+		err = directory.prepareForBackup()
 	}
 	if err != nil {
-		return nil, newInvalidError("%v", err)
+		return nil, err
 	}
 	snapshot, err := store.ResolveSnapshot(ctx, options.Keys, options.Snapshot)
 	if err != nil {
@@ -107,7 +104,7 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		err = writeManifest(directory, manifest)
 	}
 	if err != nil {
-		removeFiles(directory, manifest.Files)
+		directory.removeFiles(manifest.Files)
 		return nil, err
 	}
 	if manifest.IsIncomplete && !options.AllowIncomplete {
@@ -117,11 +114,11 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 }
 
 // readParents returns the chain that a backup with options continues, or nil if it is a full one.
-func readParents(options BackupOptions) (chain, error) {
+func readParents(ctx context.Context, options BackupOptions) (chain, error) {
 	if options.ParentDirectory == "" {
 		return nil, nil
 	}
-	parents, err := readChain(options.ParentDirectory)
+	parents, err := readChain(ctx, options.ParentDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -171,27 +168,6 @@ func describeSnapshot(
 	return manifest, nil
 }
 
-// volumeDirectoryNames are created by file systems and storage servers at the root of an empty volume.
-var volumeDirectoryNames = []string{
-	"lost+found", ".snapshot", ".snapshots", ".zfs", ".fseventsd", ".Spotlight-V100", ".Trashes",
-	"System Volume Information", "$RECYCLE.BIN",
-}
-
-// prepareDirectory creates directory, or checks that it is empty.
-func prepareDirectory(directory string) error {
-	if err := durable.CreateDirectory(filesystem.System, directory); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !entry.IsDir() || !slices.Contains(volumeDirectoryNames, entry.Name()) {
-			return fmt.Errorf("directory %s is not empty: it holds %q; a backup needs a new or empty one",
-				directory, entry.Name())
-		}
-	}
-	return err
-}
-
 func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot) (int64, error) {
 	if snapshot.GetTime() != 0 {
 		return snapshot.GetTime(), nil
@@ -201,11 +177,4 @@ func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.
 		return cut.Watermark, err
 	}
 	return slices.MinFunc(cut.SnapshotRanges, func(left, right client.RangePosition) int { return cmp.Compare(left.Position, right.Position) }).Position, nil
-}
-
-// removeFiles removes files, which this process has created. Any other file may belong to a concurrent backup.
-func removeFiles(directory string, files []File) {
-	for _, file := range files {
-		_ = os.Remove(filepath.Join(directory, file.Name)) // A file that remains is harmless without the checksum file.
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -22,7 +21,7 @@ var fileBufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, targ
 
 // backupPart writes the files of one range.
 type backupPart struct {
-	directory     string
+	directory     *backupDirectory
 	index         int
 	finishedCount *atomic.Int64
 
@@ -162,7 +161,7 @@ func (p *backupPart) writeFile() error {
 	file.SHA256 = computeChecksum(content)
 	p.pending = File{}
 	p.content = content[:0]
-	if err := writeNewFile(filepath.Join(p.directory, file.Name), content); err != nil {
+	if err := p.directory.createFile(file.Name, content); err != nil {
 		return err
 	}
 	p.files = append(p.files, file)

@@ -11,8 +11,14 @@ import (
 	"github.com/muralto/cutline/client"
 )
 
+func openTestDirectory(t *testing.T, path string) *backupDirectory {
+	directory, err := openDirectory(t.Context(), path)
+	requireNoError(t, err)
+	return directory
+}
+
 func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
-	directory := t.TempDir()
+	directory := openTestDirectory(t, t.TempDir())
 	writeBackup := func() error {
 		part := backupPart{directory: directory, finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
 		part.content = cutlinev1.AppendBatchRow(nil, []byte("key"), nil, 5)
@@ -20,7 +26,7 @@ func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
 		err := errors.Join(part.finishRow([]byte("key")), part.writeFile())
 		part.addToManifest(manifest)
 		if err = errors.Join(err, writeManifest(directory, manifest)); err != nil {
-			removeFiles(directory, manifest.Files)
+			directory.removeFiles(manifest.Files)
 		}
 		return err
 	}
@@ -29,13 +35,14 @@ func TestFailedBackupKeepsFilesOfAnotherOne(t *testing.T) {
 		t.Errorf("the error of the second backup is %v; expected os.ErrExist", err)
 	}
 	for _, name := range []string{"000000-000000.rows", manifestName, checksumName} {
-		_, err := os.Stat(filepath.Join(directory, name))
+		_, err := os.Stat(filepath.Join(directory.String(), name))
 		requireNoError(t, err)
 	}
 }
 
 func TestParentPathMustBeUTF8(t *testing.T) {
-	if _, err := (chain{{directory: "/backups/m\xe4rz"}}).describeParent("/backups/april"); !errors.Is(err, client.ErrInvalid) {
+	parents := chain{{directory: openTestDirectory(t, "/backups/m\xe4rz")}}
+	if _, err := parents.describeParent(openTestDirectory(t, "/backups/april")); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("the error is %v; expected ErrInvalid", err)
 	}
 }

@@ -3,19 +3,15 @@ package bulk
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"context"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sort"
-	"strings"
 	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/platform/localpath"
 )
 
 // maxChainLength bounds the files that a reader of a chain holds, and its comparisons for each row.
@@ -24,11 +20,11 @@ const maxChainLength = 64
 // chain holds a backup, followed by its ancestors. The last one is a full backup.
 type chain []*Manifest
 
-// readChain reads the manifests of the backup in directory and of its ancestors.
-func readChain(directory string) (chain, error) {
-	directory, err := resolvePath(directory)
+// readChain reads the manifests of the backup in directoryName and of its ancestors.
+func readChain(ctx context.Context, directoryName string) (chain, error) {
+	directory, err := openDirectory(ctx, directoryName)
 	if err != nil {
-		return nil, newInvalidError("%v", err)
+		return nil, err
 	}
 	manifest, err := readManifest(directory)
 	if err != nil {
@@ -47,7 +43,13 @@ func readChain(directory string) (chain, error) {
 
 // readParent returns the manifest of the parent of child. Its checksum also excludes a cycle.
 func readParent(child *Manifest) (*Manifest, error) {
-	parent, err := readManifest(filepath.Join(child.directory, filepath.FromSlash(child.Parent.Directory)))
+	location := child.directory.location
+	location.Path = filepath.Join(location.Path, filepath.FromSlash(child.Parent.Directory))
+	directory, err := openLocation(child.directory.ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	parent, err := readManifest(directory)
 	if err != nil {
 		return nil, fmt.Errorf("read the parent of backup %s: %w", child.directory, err)
 	}
@@ -58,39 +60,16 @@ func readParent(child *Manifest) (*Manifest, error) {
 	return parent, nil
 }
 
-// describeParent returns the Parent with which a backup in directory, a result of resolvePath, continues c.
-func (c chain) describeParent(directory string) (*Parent, error) {
-	relativePath, err := filepath.Rel(directory, c[0].directory)
+// describeParent returns the Parent with which a backup in directory continues c.
+func (c chain) describeParent(directory *backupDirectory) (*Parent, error) {
+	if directory.location.Bucket != c[0].directory.location.Bucket {
+		return nil, newInvalidError("backup %s and its parent %s must be in one bucket, or both be local", directory, c[0].directory)
+	}
+	relativePath, err := filepath.Rel(directory.location.Path, c[0].directory.location.Path)
 	if !utf8.ValidString(relativePath) {
 		return nil, newInvalidError("the path %q to the earlier backup is not UTF-8, so a manifest cannot store it; rename it", relativePath)
 	}
 	return &Parent{Directory: filepath.ToSlash(relativePath), ManifestSHA256: c[0].checksum}, err
-}
-
-// resolvePath returns an absolute path without symbolic links, in which ".." means the same to package
-// filepath as to the file system. filepath.Abs would remove each ".." before the links are resolved.
-// The last elements of path need not exist.
-func resolvePath(path string) (string, error) {
-	if path == "" {
-		return "", errors.New("the path of the backup directory is empty")
-	}
-	if err := localpath.RejectURL(path); err != nil {
-		return "", err
-	}
-	parent, name := filepath.Split(strings.TrimRight(path, string(filepath.Separator)))
-	path, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) && name != "" {
-		parent, err = resolvePath(cmp.Or(parent, "."))
-		return filepath.Join(parent, name), err
-	}
-	if err != nil || filepath.IsAbs(path) {
-		return path, err
-	}
-	workingDirectory, err := os.Getwd()
-	if err == nil {
-		workingDirectory, err = filepath.EvalSymlinks(workingDirectory)
-	}
-	return filepath.Join(workingDirectory, path), err
 }
 
 // divideRange divides keys into at most workerCount parts with similar numbers of bytes in the files of c.
@@ -126,14 +105,13 @@ func selectFiles(manifest *Manifest, keys client.Range) []File {
 // backupCursor is a position in the rows of one backup.
 type backupCursor struct {
 	runCursor
-	directory   string
+	directory   *backupDirectory
 	unreadFiles []File
-	content     []byte
 	hasRow      bool
 }
 
 // advanceRow moves to the next row of keys, and sets hasRow.
-func (c *backupCursor) advanceRow(keys client.Range) (err error) {
+func (c *backupCursor) advanceRow(keys client.Range) error {
 	for {
 		c.hasRow = c.readRow()
 		switch {
@@ -147,11 +125,11 @@ func (c *backupCursor) advanceRow(keys client.Range) (err error) {
 		case len(c.unreadFiles) == 0:
 			return nil
 		}
-		c.content, err = readFile(c.directory, c.unreadFiles[0], c.content)
+		content, err := readFile(c.directory, c.unreadFiles[0])
 		if err != nil {
 			return err
 		}
-		c.rows = cutlinev1.NewRowReader(c.content)
+		c.rows = cutlinev1.NewRowReader(content)
 		c.unreadFiles = c.unreadFiles[1:]
 	}
 }

@@ -31,8 +31,9 @@ func readRows(t *testing.T, backups chain, keys client.Range) (encoded []byte) {
 }
 
 // backUpRows writes a backup of rows as two cells with boundary, and returns its chain.
-func backUpRows(t *testing.T, directory string, parents chain, rows map[string]*cutlinev1.Row, boundary string) chain {
-	requireNoError(t, prepareDirectory(directory))
+func backUpRows(t *testing.T, path string, parents chain, rows map[string]*cutlinev1.Row, boundary string) chain {
+	directory := openTestDirectory(t, path)
+	requireNoError(t, directory.prepareForBackup())
 	manifest := &Manifest{FormatVersion: backupFormatVersion, Cut: 1}
 	if parents != nil {
 		var err error
@@ -52,7 +53,7 @@ func backUpRows(t *testing.T, directory string, parents chain, rows map[string]*
 		part.addToManifest(manifest)
 	}
 	requireNoError(t, writeManifest(directory, manifest))
-	backups, err := readChain(directory)
+	backups, err := readChain(t.Context(), path)
 	requireNoError(t, err)
 	return backups
 }
@@ -79,7 +80,7 @@ func TestChainHoldsTheRowsOfAFullBackup(t *testing.T) {
 			}
 		}
 		backups = backUpRows(t, filepath.Join(baseDirectory, strconv.Itoa(index)), backups, rows, chooseKey())
-		_, err := VerifyBackup(t.Context(), backups[0].directory, nil)
+		_, err := VerifyBackup(t.Context(), backups[0].directory.String(), nil)
 		requireNoError(t, err)
 
 		var expectedCount int64
@@ -105,17 +106,17 @@ func TestBrokenChainIsRejected(t *testing.T) {
 		return map[string]*cutlinev1.Row{key: {Key: []byte(key), Revision: 1, Version: 1}}
 	}
 	for expected, damageChain := range map[string]func(backups chain){
-		"read the parent": func(backups chain) { requireNoError(t, os.RemoveAll(backups[2].directory)) },
+		"read the parent": func(backups chain) { requireNoError(t, os.RemoveAll(backups[2].directory.String())) },
 		"is not the parent": func(backups chain) {
-			requireNoError(t, os.RemoveAll(backups[2].directory))
-			backUpRows(t, backups[2].directory, nil, newRows("z"), "m")
+			requireNoError(t, os.RemoveAll(backups[2].directory.String()))
+			backUpRows(t, backups[2].directory.String(), nil, newRows("z"), "m")
 		},
 		"000000-000000.rows has 0 bytes": func(backups chain) {
-			requireNoError(t, os.Truncate(filepath.Join(backups[2].directory, backups[2].Files[0].Name), 0))
+			requireNoError(t, os.Truncate(filepath.Join(backups[2].directory.String(), backups[2].Files[0].Name), 0))
 		},
 		"its chain has 1 rows with digest": func(backups chain) {
-			requireNoError(t, os.RemoveAll(backups[0].directory))
-			requireNoError(t, prepareDirectory(backups[0].directory))
+			requireNoError(t, os.RemoveAll(backups[0].directory.String()))
+			requireNoError(t, backups[0].directory.prepareForBackup())
 			backups[0].Files = nil
 			requireNoError(t, writeManifest(backups[0].directory, backups[0]))
 		},
@@ -130,7 +131,7 @@ func TestBrokenChainIsRejected(t *testing.T) {
 		directory := filepath.Join(baseDirectory+"-moved", "c")
 		_, err := VerifyBackup(t.Context(), directory, nil)
 		requireNoError(t, err)
-		backups, err = readChain(directory)
+		backups, err = readChain(t.Context(), directory)
 		requireNoError(t, err)
 
 		damageChain(backups)

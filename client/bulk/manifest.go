@@ -2,18 +2,15 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/platform/objectstore"
 )
 
 // A backup is a directory with data files, a manifest and the checksum of the manifest. A data file
@@ -32,6 +29,7 @@ const (
 	// Restore holds a file of each backup of a chain at once, so those of incremental ones are smaller.
 	targetIncrementalFileBytes = 1 << 20
 	maxFileBytes               = 2 * targetFileBytes
+	maxManifestBytes           = 1 << 34
 )
 
 // Manifest describes a backup.
@@ -65,7 +63,8 @@ type Manifest struct {
 	Files []File `json:"files"`
 
 	// These are set when the manifest is read. checksum is that of its file.
-	directory, checksum string
+	directory *backupDirectory
+	checksum  string
 	// loadingPrefixes holds those of the namespaces that were not yet open. It is set while the backup is written.
 	loadingPrefixes []string
 }
@@ -123,62 +122,34 @@ func formatChecksumFile(manifest []byte) []byte {
 	return fmt.Appendf(nil, "%s  %s\n", computeChecksum(manifest), manifestName)
 }
 
-// writeNewFile creates path with content, and syncs it. After a failure, path is as before.
-func writeNewFile(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		_ = os.Remove(path) // A file that remains is harmless without the checksum file.
-	}
-	return err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(directory.Sync(), directory.Close())
-}
-
 // writeManifest completes the backup in directory, whose data files are synced.
-func writeManifest(directory string, manifest *Manifest) error {
+func writeManifest(directory *backupDirectory, manifest *Manifest) error {
 	content, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return err
 	}
 	content = append(content, '\n')
-	if err := writeNewFile(filepath.Join(directory, manifestName), content); err != nil {
+	if err := directory.createFile(manifestName, content); err != nil {
 		return err
 	}
-	created := []File{{Name: manifestName}}
-	if err = syncDirectory(directory); err == nil {
-		err = writeNewFile(filepath.Join(directory, checksumName), formatChecksumFile(content))
-	}
-	if err == nil {
-		created = slices.Insert(created, 0, File{Name: checksumName})
-		err = cmp.Or(syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
-	}
-	if err != nil {
-		removeFiles(directory, created)
+	if err = directory.createFile(checksumName, formatChecksumFile(content)); err != nil {
+		// The failed write may have taken effect.
+		directory.removeFiles([]File{{Name: checksumName}, {Name: manifestName}})
 	}
 	return err
 }
 
-func readManifest(directory string) (*Manifest, error) {
-	if _, err := os.Stat(directory); err != nil {
-		return nil, newInvalidError("%v", err)
+func readManifest(directory *backupDirectory) (*Manifest, error) {
+	var content []byte
+	checksum, err := directory.store.Get(directory.ctx, checksumName, 0, maxManifestBytes)
+	if err == nil {
+		content, err = directory.store.Get(directory.ctx, manifestName, 0, maxManifestBytes)
 	}
-	checksum, checksumErr := os.ReadFile(filepath.Join(directory, checksumName))
-	content, err := os.ReadFile(filepath.Join(directory, manifestName))
-	switch err = cmp.Or(checksumErr, err); {
-	case errors.Is(err, fs.ErrNotExist):
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
 		return nil, newInvalidError("%s is not a complete backup: it was interrupted, or is no backup (%v)", directory, err)
 	case err != nil:
-		return nil, newInvalidError("%v", err)
+		return nil, directory.convertError(err)
 	case !bytes.Equal(checksum, formatChecksumFile(content)):
 		return nil, newInvalidError("backup %s is damaged: %s does not match the checksum in %s", directory, manifestName, checksumName)
 	}
@@ -194,26 +165,19 @@ func readManifest(directory string) (*Manifest, error) {
 	return manifest, nil
 }
 
-// readFile returns the verified content of a data file, in buffer if that is large enough.
-func readFile(directory string, description File, buffer []byte) ([]byte, error) {
+// readFile returns the verified content of a data file.
+func readFile(directory *backupDirectory, description File) ([]byte, error) {
 	if !filepath.IsLocal(description.Name) || description.SizeBytes < 0 || description.SizeBytes > maxFileBytes {
 		return nil, newInvalidError("backup %s is damaged: %s lists file %q with %d bytes", directory, manifestName, description.Name, description.SizeBytes)
 	}
-	file, err := os.Open(filepath.Join(directory, description.Name))
-	if err != nil {
+	content, err := directory.store.Get(directory.ctx, description.Name, 0, maxFileBytes+1)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
 		return nil, newInvalidError("backup %s is damaged: %v", directory, err)
-	}
-	defer file.Close() //nolint:errcheck // The file is only read.
-	information, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if information.Size() != description.SizeBytes {
-		return nil, newInvalidError("backup %s is damaged: %s has %d bytes; expected %d", directory, description.Name, information.Size(), description.SizeBytes)
-	}
-	content := append(buffer[:0], make([]byte, description.SizeBytes)...)
-	if _, err := file.ReadAt(content, 0); err != nil {
-		return nil, err
+	case err != nil:
+		return nil, directory.convertError(err)
+	case int64(len(content)) != description.SizeBytes:
+		return nil, newInvalidError("backup %s is damaged: %s has %d bytes; expected %d", directory, description.Name, len(content), description.SizeBytes)
 	}
 	if checksum := computeChecksum(content); checksum != description.SHA256 {
 		return nil, newInvalidError("backup %s is damaged: %s has checksum %s; expected %s", directory, description.Name, checksum, description.SHA256)

@@ -30,7 +30,7 @@ func TestPathIsResolvedAsByTheFileSystem(t *testing.T) {
 
 func TestBackupDirectoryIsNoURL(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const url = "s3://bucket/nightly"
+	const url = "gs://bucket/nightly"
 	_, backupErr := Backup(t.Context(), nil, url, BackupOptions{})
 	_, parentErr := Backup(t.Context(), nil, "child", BackupOptions{ParentDirectory: url})
 	_, restoreErr := Restore(t.Context(), nil, url, RestoreOptions{})
@@ -40,6 +40,6 @@ func TestBackupDirectoryIsNoURL(t *testing.T) {
 		}
 	}
 	// An earlier release has written its backups to such directories.
-	_, err := resolvePath("./" + url)
+	_, err := openDirectory(t.Context(), "./"+url)
 	requireNoError(t, err)
 }

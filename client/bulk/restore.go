@@ -60,7 +60,7 @@ type RestoreResult struct {
 // Into any other cluster, Restore imports options.Prefix or the backup of a prefix, and expires nothing. It fails with
 // client.ErrConditionFailed for a backup of all keys, and if the range of a backup holds a key without options.Resume.
 func Restore(ctx context.Context, store *client.Client, directory string, options RestoreOptions) (RestoreResult, error) {
-	backups, err := readChain(directory)
+	backups, err := readChain(ctx, directory)
 	if err != nil {
 		return RestoreResult{}, err
 	}

@@ -28,7 +28,7 @@ func encodeRun(keys string) (run []byte) {
 
 // writeBackup writes one file for each of fileKeys, whose bytes are keys.
 func writeBackup(t *testing.T, editManifest func(*Manifest), fileKeys ...string) (directory string) {
-	part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
+	part := backupPart{directory: openTestDirectory(t, t.TempDir()), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
 	for _, keys := range fileKeys {
 		for _, key := range []byte(keys) {
 			part.content = append(part.content, encodeRun(string(key))...)
@@ -41,7 +41,7 @@ func writeBackup(t *testing.T, editManifest func(*Manifest), fileKeys ...string)
 	part.addToManifest(manifest)
 	editManifest(manifest)
 	requireNoError(t, writeManifest(part.directory, manifest))
-	return part.directory
+	return part.directory.String()
 }
 
 func TestEveryDamageIsDetected(t *testing.T) {
@@ -92,7 +92,7 @@ func TestInconsistentBackupIsRejected(t *testing.T) {
 }
 
 func TestRowsOfRangeAreSelected(t *testing.T) {
-	backups, err := readChain(writeBackup(t, func(*Manifest) {}, "bc", "de"))
+	backups, err := readChain(t.Context(), writeBackup(t, func(*Manifest) {}, "bc", "de"))
 	requireNoError(t, err)
 	for keys, expected := range map[client.Range]string{
 		{}: "bcde", client.Between("c", "e"): "cd", client.Between("a", "c"): "b", client.Between("dd", ""): "e", client.Prefix("a"): "", client.Prefix("f"): "",

@@ -14,7 +14,7 @@ import (
 
 // changeFirstFile replaces a value in the first file of manifest, and updates the checksum of that file.
 func changeFirstFile(t *testing.T, manifest *Manifest) {
-	path := filepath.Join(manifest.directory, manifest.Files[0].Name)
+	path := filepath.Join(manifest.directory.String(), manifest.Files[0].Name)
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	content = bytes.ReplaceAll(content, []byte("editor"), []byte("viewer"))
@@ -39,9 +39,9 @@ func TestChangedFullBackupIsRejected(t *testing.T) {
 		}
 		manifest := backUpRows(t, t.TempDir(), nil, rows, "m")[0]
 		testCase.changeBackup(manifest)
-		removeFiles(manifest.directory, []File{{Name: manifestName}, {Name: checksumName}})
+		manifest.directory.removeFiles([]File{{Name: manifestName}, {Name: checksumName}})
 		requireNoError(t, writeManifest(manifest.directory, manifest))
-		_, err := VerifyBackup(t.Context(), manifest.directory, nil)
+		_, err := VerifyBackup(t.Context(), manifest.directory.String(), nil)
 		if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%s: the error is %v; expected %q", name, err, testCase.expected)
 		}

@@ -43,13 +43,13 @@ func TestReservedRowIsStoredOrMakesTheRestoreInexact(t *testing.T) {
 		"refused":  {writeError: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_INVALID}, expectedReport: ErrInexactRestore, omittedCount: 1},
 		"denied":   {writeError: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED}, expectedErr: client.ErrPermissionDenied},
 	} {
-		part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
+		part := backupPart{directory: openTestDirectory(t, t.TempDir()), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
 		key := []byte(cutlinev1.LeaseKeyPrefix + "0000000000000001")
 		part.content = cutlinev1.AppendBatchRow(nil, key, []byte("value"), 5)
 		requireNoError(t, part.finishRow(key))
 		requireNoError(t, part.writeFile())
 		requireNoError(t, writeManifest(part.directory, &Manifest{FormatVersion: backupFormatVersion, Cut: 1, HighestRevision: 5, RowCount: 1, Files: part.files}))
-		backups, err := readChain(part.directory)
+		backups, err := readChain(t.Context(), part.directory.String())
 		requireNoError(t, err)
 
 		output := &writer{store: connectScriptedNodes(t, &scriptedNode{writeError: test.writeError}), ctx: t.Context(), finishedCount: new(atomic.Int64)}

@@ -16,7 +16,7 @@ import (
 // VerifyBackup checks the manifest and every file of the backup in directory and of the backups on which it
 // is based, and the digest of the rows that they give together.
 func VerifyBackup(ctx context.Context, directory string, reportProgress ProgressFunc) (*Manifest, error) {
-	backups, err := readChain(directory)
+	backups, err := readChain(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -90,9 +90,7 @@ func (c *chainCheck) checkBackup(ctx context.Context, manifest *Manifest, checke
 
 // checkFile verifies file, an element of manifest.Files. It adds the keys that format 1 omits.
 func (c *chainCheck) checkFile(manifest *Manifest, file *File) error {
-	buffer := fileBufferPool.Get().(*[]byte)
-	defer fileBufferPool.Put(buffer)
-	content, err := readFile(manifest.directory, *file, *buffer)
+	content, err := readFile(manifest.directory, *file)
 	if err != nil {
 		return err
 	}

@@ -18,15 +18,15 @@ import (
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
-		Short: "Write a snapshot, by default the latest cut, to a new directory",
+		Use:   "backup DIRECTORY|URL",
+		Short: "Write a snapshot, by default the latest cut, to a new directory or s3://BUCKET/PREFIX",
 		Example: "  cutline backup /backups/2030-01-31 --as-of 2030-01-31T00:00:00Z\n" +
 			"  cutline backup /backups/2030-02-01 --incremental-from /backups/2030-01-31",
 		Args: cobra.ExactArgs(1),
 	}
 	selected := addSnapshotFlags(command)
 	prefix := command.Flags().String("prefix", "", "back up only the keys with `PREFIX`")
-	parent := command.Flags().String("incremental-from", "", "write only what differs from the backup in `DIRECTORY`")
+	parent := command.Flags().String("incremental-from", "", "write only what differs from the backup in `DIRECTORY|URL`")
 	parallelism := command.Flags().Uint8("parallel", 8, "read `N` cells at once")
 	allowsIncomplete := command.Flags().Bool("allow-incomplete", false,
 		"exit 0 despite omissions, and estimate the deadlines in a cell without a majority")
@@ -66,7 +66,7 @@ func (o *globalOptions) printOmissions(omissions []string) {
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
+		Use:   "restore DIRECTORY|URL",
 		Short: "Restore a backup into a cluster from init --for-restore, or import a prefix of it into a live one",
 		Example: "  cutline restore /backups/2030-01-31\n" +
 			"  cutline restore /backups/2030-01-31 --prefix policy/   # undoes a bulk delete",

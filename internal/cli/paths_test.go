@@ -12,7 +12,7 @@ import (
 
 func requireRejectedURL(t *testing.T, commandLine string) {
 	t.Helper()
-	exitCode, _, stderr := runCommandLine(t, strings.ReplaceAll(commandLine, "URL", "s3://bucket/name"))
+	exitCode, _, stderr := runCommandLine(t, strings.ReplaceAll(commandLine, "URL", "gs://bucket/name"))
 	if exitCode != exitInvalid || !strings.Contains(stderr, "is a URL") {
 		t.Errorf("%s: exit code %d, error %q; expected a rejected URL", commandLine, exitCode, stderr)
 	}
@@ -39,7 +39,7 @@ func TestPathVariablesRejectURLs(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for variable, commandLine := range map[string]string{"CUTLINE_DATA_DIR": "server", "CUTLINE_CONFIG": "server", "CUTLINE_TLS_KEY": "status"} {
 		t.Run(variable, func(t *testing.T) {
-			t.Setenv(variable, "s3://bucket/name")
+			t.Setenv(variable, "gs://bucket/name")
 			requireRejectedURL(t, commandLine)
 		})
 	}
