@@ -20,7 +20,7 @@ var boundedReadMutations = []mutation{
 	},
 	{
 		name: "omit_suspend_from_proof_age", path: freshnessPath, scenario: "TestBoundedReadsOnSuspendedMirror",
-		original:    "time.Duration(now.WallTime-i.WallTime)*time.Microsecond",
+		original:    "now.WallTime-i.WallTime",
 		replacement: "0",
 	},
 	{
