@@ -64,6 +64,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A mirror on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind; a recovery would lose those writes."
+      - alert: CutlineArchiveLag
+        expr: min by (job, archive_region) (cutline_archive_lag_seconds - cutline_archive_interval_seconds) > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.archive_region }} is {{ $value | humanizeDuration }} late, so local history grows."
+      - alert: CutlineArchiveFailing
+        expr: min by (job, archive_region) (cutline_archive_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.archive_region }} has errors; `cutline archive status` names the last one."
+      - alert: CutlineArchiveGap
+        expr: max by (job, archive_region) (cutline_archive_last_gap_time_seconds) > time() - 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.archive_region }} lacks some recent history; `cutline archive status` names it."
       # The range keeps the alert firing for a node that is demoted repeatedly.
       - alert: CutlineSlowNode
         expr: max_over_time(cutline_slow_penalty_ratio[2m]) > 0

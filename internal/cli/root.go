@@ -57,6 +57,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newPinCommand,
 	newBackupCommand,
 	newRestoreCommand,
+	newArchiveCommand,
 	newVersionCommand,
 	newImportCommand,
 	newVerifyCommand,

@@ -65,6 +65,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	collectFlowControl(metrics, running)
 	collectPeerTraffic(metrics, running)
 	collectMirrors(metrics, running)
+	collectArchives(metrics, running)
 	collectTransactions(metrics, running)
 	collectStorage(metrics, running, &health)
 	collectReports(metrics, running.GetReportTotals())

@@ -85,6 +85,7 @@ func (n *Node) setDirectory(current *directory.Directory) {
 		n.diskLoop.Post(n.updateDisk)
 	}
 	n.quotas.UpdateLimits()
+	n.Archive.FollowDirectory(current)
 	n.requestReinstatement()
 }
 

@@ -5,6 +5,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/archive/writer"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -31,6 +33,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/objectstore"
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/root/aggregator"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -62,6 +65,8 @@ const (
 	ReadExecutor  = "read"
 	// FeedExecutor reads the changes that bypass the throttle.
 	FeedExecutor = "changes"
+	// ArchiveExecutor uploads history.
+	ArchiveExecutor = "archive"
 	// FloorExecutor has the normal priority.
 	FloorExecutor = "floor"
 )
@@ -116,6 +121,8 @@ type Config struct {
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
 	UsesTLS      bool
+	// OpenStore, if set, replaces objectstore.Open.
+	OpenStore func(ctx context.Context, url string) (objectstore.Store, error)
 	// OnReady runs on any goroutine once the node accepts requests.
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
@@ -145,6 +152,7 @@ type Node struct {
 	Balancer *balancer.Service
 	Recovery *recovery.Service
 	Merges   *merge.Service
+	Archive  *writer.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
 	// Memory holds the memory accounts of the node.
@@ -363,6 +371,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Worker: executors.NewExecutor("tracing", 1),
 	})
 	n.Leases = n.newLeaseService()
+	n.Archive = n.newArchiveWriter()
 	n.Feeds = feed.NewHub(feed.Config{
 		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,
 	})
@@ -391,6 +400,7 @@ func (n *Node) startComponents() {
 	n.endpoint.Start()
 	n.Host.Start()
 	n.Balancer.Start()
+	n.Archive.FollowDirectory(n.GetDirectory())
 	n.addresses.gossip.Start()
 	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
 	n.controlLoop.Post(n.requestReinstatement)

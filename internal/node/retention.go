@@ -13,11 +13,12 @@ const (
 	pressureCheckInterval = state.ShrinkInterval / 2
 )
 
-// reportDiskPressure asks the root to shorten the default window while the disk is under pressure,
-// if the operator has permitted that.
+// reportDiskPressure asks the root to shorten the default window, and to release the history that awaits an archive,
+// while the disk is under pressure, if the operator has permitted that.
 func (n *Node) reportDiskPressure() {
 	usage := n.usage.Load()
-	if !n.config.Budgets.MayShrinkRetention || usage == nil || n.GetDirectory().Retention <= state.MinShrunkWindow {
+	cluster := n.GetDirectory()
+	if !n.config.Budgets.MayShrinkRetention || usage == nil || cluster.Retention <= state.MinShrunkWindow && len(cluster.Archives) == 0 {
 		return
 	}
 	if usage.IsDiskLow || usage.SecondsUntilFull < pressureLeadTime.Seconds() {

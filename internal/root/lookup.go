@@ -126,7 +126,8 @@ func (m *machine) findFirst(query cut.Query, done cutCallback) {
 			done(nil, err)
 		case query.IsSatisfiedBy(predecessor):
 			done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-				"the requested cut has expired; the oldest retained cut is %d, sealed at %d", floor.Number, floor.SealedAt))
+				"the requested cut has expired; the oldest retained cut is %d, sealed at %d%s",
+				floor.Number, floor.SealedAt, m.state.Directory.GetArchiveHint()))
 		default:
 			done(floor, nil)
 		}
@@ -134,7 +135,7 @@ func (m *machine) findFirst(query cut.Query, done cutCallback) {
 }
 
 // updateLogFloor keeps the predecessor of the oldest retained cut in the log, for findFirst.
-func (m *machine) updateLogFloor() { m.log.SetFloor(max(m.state.Floor.Number, 1) - 1) }
+func (m *machine) updateLogFloor() { m.log.SetFloor(max(m.state.GetOldestLoggedCut(), 1) - 1) }
 
 // findSealedBy returns the newest cut that was sealed at or before sealTime. It
 // requires that the latest cut was sealed later, which makes the answer final.
@@ -292,6 +293,11 @@ func (m *machine) respondWithList(incoming *request, first uint64, addCut func(*
 		// The first condition fails if a recovery has skipped the numbers in between.
 		return current.Number-first < maxListCutCount && addCut(current) && current.Number+1-first < maxListCutCount
 	}
+	m.respondWithCutScan(incoming, first, visitCut, encodeBody)
+}
+
+// respondWithCutScan is respondWithList without a limit, under the rules of cutlog.Log.Scan.
+func (m *machine) respondWithCutScan(incoming *request, first uint64, visitCut func(*cut.Cut) bool, encodeBody func() []byte) {
 	if recent := m.log.ListRecent(first); recent != nil {
 		m.respondOnWorker(incoming, func() []byte {
 			for _, current := range recent {

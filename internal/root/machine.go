@@ -60,6 +60,8 @@ type machine struct {
 	directoryAnswers directoryAnswers
 	// getLostThrough returns findLostThrough of state.Directory, and is safe on a worker.
 	getLostThrough func() int64
+	// changedState is a copy of state after the last change, for other goroutines.
+	changedState atomic.Pointer[state.State]
 	// latest is state.Latest, for other goroutines.
 	latest         atomic.Pointer[cut.Cut]
 	lastLayout     atomic.Pointer[cutLayout]
@@ -136,6 +138,7 @@ func (m *machine) Start() {
 	m.entryClock.loadedAt = m.getElapsed()
 	m.resetEntryClock()
 	m.latest.Store(m.state.Latest)
+	m.changedState.Store(new(*m.state))
 	m.publishDirectory()
 	m.service.machine.Store(m)
 	m.scheduleCut()
@@ -183,6 +186,7 @@ func (m *machine) Apply(data []byte) error {
 		m.recoveryOrder.handleAppliedBarrier(outcome.Result.ID, m.state.Index)
 	}
 	if outcome.Result != nil {
+		m.changedState.Store(new(*m.state))
 		m.finishCommits(outcome.Result)
 		for _, audited := range outcome.Audited {
 			m.logAuditedChange(audited)
@@ -306,6 +310,8 @@ func (m *machine) handleRequest(incoming *request) {
 		m.confirmRead(incoming, func() { incoming.sendBody(codec.AppendUint(nil, m.state.Directory.Version)) })
 	case callListAuditRecords:
 		m.confirmRead(incoming, func() { m.serveListAuditRecords(incoming, argument) })
+	case callListArchives, callListArchivePins, callExportSettings, callExportCuts:
+		m.serveArchiveCall(incoming, callType, argument)
 	case callSync:
 		m.serveSync(incoming, argument)
 	case callPrepare, callCommit:

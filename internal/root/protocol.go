@@ -48,10 +48,15 @@ const (
 	callListAuditRecords
 	// callListPackedCuts is callListCuts, but returns a cutBatch. It needs directory.FeatureLevelPackedCutLists.
 	callListPackedCuts
+	// These are the methods of Client with the same names. They need directory.FeatureLevelArchive.
+	callListArchives
+	callListArchivePins
+	callExportSettings
+	callExportCuts
 )
 
 func readsCuts(callType uint64) bool {
-	return slices.Contains([]uint64{callGetCut, callListCuts, callListPackedCuts, callFetchCuts, callFeedTree}, callType)
+	return slices.Contains([]uint64{callGetCut, callListCuts, callListPackedCuts, callFetchCuts, callFeedTree, callExportCuts}, callType)
 }
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a

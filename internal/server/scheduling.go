@@ -13,7 +13,7 @@ import (
 // the kernel gives a lower priority (journal/scheduling.md).
 
 // niceValues is keyed by executor name. Flushes and feeds must keep up even at saturation.
-var niceValues = map[string]int{node.FlushExecutor: 5, node.FeedExecutor: 5, node.MergeExecutor: 10, node.ReadExecutor: 10}
+var niceValues = map[string]int{node.FlushExecutor: 5, node.FeedExecutor: 5, node.ArchiveExecutor: 5, node.MergeExecutor: 10, node.ReadExecutor: 10}
 
 // reserveProcessors adds the processors for background work, once, and returns the
 // number of cores.

@@ -265,6 +265,7 @@ func (i *instance) runNode(
 		api.Stop(requestGracePeriod)
 	}
 	i.mesh.Stop()
+	started.Archive.Stop()
 	stopped := make(chan struct{})
 	go func() {
 		i.executors.Stop()

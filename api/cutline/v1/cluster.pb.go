@@ -1433,6 +1433,393 @@ func (x *JoinResponse) GetDirectory() []byte {
 	return nil
 }
 
+type SetArchiveRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// file:///PATH or s3://BUCKET/PREFIX. An empty URL stops the uploads, and deletes no object.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// How long the archive keeps history. 0, the default, is forever. An absent field keeps its value.
+	RetentionMs *uint64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	// The time between two rounds of uploads, 30 s by default. An absent field keeps its value.
+	IntervalMs    *uint64 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3,oneof" json:"interval_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveRequest) Reset() {
+	*x = SetArchiveRequest{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveRequest) ProtoMessage() {}
+
+func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
+func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SetArchiveRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *SetArchiveRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SetArchiveRequest) GetRetentionMs() uint64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
+func (x *SetArchiveRequest) GetIntervalMs() uint64 {
+	if x != nil && x.IntervalMs != nil {
+		return *x.IntervalMs
+	}
+	return 0
+}
+
+type SetArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveResponse) Reset() {
+	*x = SetArchiveResponse{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveResponse) ProtoMessage() {}
+
+func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
+func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+type ListArchivesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArchivesRequest) Reset() {
+	*x = ListArchivesRequest{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArchivesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArchivesRequest) ProtoMessage() {}
+
+func (x *ListArchivesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArchivesRequest.ProtoReflect.Descriptor instead.
+func (*ListArchivesRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+type ListArchivesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By region.
+	Archives      []*ArchiveStatus `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArchivesResponse) Reset() {
+	*x = ListArchivesResponse{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArchivesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArchivesResponse) ProtoMessage() {}
+
+func (x *ListArchivesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArchivesResponse.ProtoReflect.Descriptor instead.
+func (*ListArchivesResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListArchivesResponse) GetArchives() []*ArchiveStatus {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+type ArchiveStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Region      string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Url         string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	RetentionMs uint64                 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	IntervalMs  uint64                 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// The newest cut that can be read from the archive, or 0.
+	ArchivedCut uint64 `protobuf:"varint,5,opt,name=archived_cut,json=archivedCut,proto3" json:"archived_cut,omitempty"`
+	// The age of the oldest write or cut that may not be archived yet.
+	LagMs uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The latest gaps, oldest first.
+	Gaps []*ArchiveGap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Why the last round of uploads was incomplete, or empty.
+	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ArchiveStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetIntervalMs() uint64 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetArchivedCut() uint64 {
+	if x != nil {
+		return x.ArchivedCut
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetGaps() []*ArchiveGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// The archive lacks the keys from start to end at the times between after and before.
+type ArchiveGap struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End    []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	After  int64                  `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Before int64                  `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	// The cause is the lost interval of a recovery, and not the collection of history that was not yet archived.
+	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// If these are set, the archive lacks only the cuts between them.
+	AfterCut      uint64 `protobuf:"varint,6,opt,name=after_cut,json=afterCut,proto3" json:"after_cut,omitempty"`
+	BeforeCut     uint64 `protobuf:"varint,7,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveGap) Reset() {
+	*x = ArchiveGap{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveGap) ProtoMessage() {}
+
+func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
+func (*ArchiveGap) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ArchiveGap) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ArchiveGap) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ArchiveGap) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ArchiveGap) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *ArchiveGap) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *ArchiveGap) GetAfterCut() uint64 {
+	if x != nil {
+		return x.AfterCut
+	}
+	return 0
+}
+
+func (x *ArchiveGap) GetBeforeCut() uint64 {
+	if x != nil {
+		return x.BeforeCut
+	}
+	return 0
+}
+
 var File_cutline_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_cluster_proto_rawDesc = "" +
@@ -1552,7 +1939,39 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x128\n" +
 	"\x18superseding_recovery_ids\x18\x02 \x03(\x04R\x16supersedingRecoveryIds\",\n" +
 	"\fJoinResponse\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory*\xc1\x01\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\xac\x01\n" +
+	"\x11SetArchiveRequest\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12&\n" +
+	"\fretention_ms\x18\x03 \x01(\x04H\x00R\vretentionMs\x88\x01\x01\x12$\n" +
+	"\vinterval_ms\x18\x04 \x01(\x04H\x01R\n" +
+	"intervalMs\x88\x01\x01B\x0f\n" +
+	"\r_retention_msB\x0e\n" +
+	"\f_interval_ms\"\x14\n" +
+	"\x12SetArchiveResponse\"\x15\n" +
+	"\x13ListArchivesRequest\"M\n" +
+	"\x14ListArchivesResponse\x125\n" +
+	"\barchives\x18\x01 \x03(\v2\x19.cutline.v1.ArchiveStatusR\barchives\"\xf9\x01\n" +
+	"\rArchiveStatus\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x12\x1f\n" +
+	"\vinterval_ms\x18\x04 \x01(\x04R\n" +
+	"intervalMs\x12!\n" +
+	"\farchived_cut\x18\x05 \x01(\x04R\varchivedCut\x12\x15\n" +
+	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12*\n" +
+	"\x04gaps\x18\a \x03(\v2\x16.cutline.v1.ArchiveGapR\x04gaps\x12\x14\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"\xb2\x01\n" +
+	"\n" +
+	"ArchiveGap\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x16\n" +
+	"\x06before\x18\x04 \x01(\x03R\x06before\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +
+	"\tafter_cut\x18\x06 \x01(\x04R\bafterCut\x12\x1d\n" +
+	"\n" +
+	"before_cut\x18\a \x01(\x04R\tbeforeCut*\xc1\x01\n" +
 	"\tCellState\x12\x1a\n" +
 	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CELL_STATE_HEALTHY\x10\x01\x12\x15\n" +
@@ -1560,14 +1979,17 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
 	"\x16CELL_STATE_UNAVAILABLE\x10\x04\x12\x1c\n" +
 	"\x18CELL_STATE_REFUSING_PUTS\x10\x05\x12\x16\n" +
-	"\x12CELL_STATE_UNKNOWN\x10\x062\xbd\x03\n" +
+	"\x12CELL_STATE_UNKNOWN\x10\x062\xdd\x04\n" +
 	"\aCluster\x12=\n" +
 	"\tGetStatus\x12\x1c.cutline.v1.GetStatusRequest\x1a\x12.cutline.v1.Status\x12Q\n" +
 	"\fDescribeNode\x12\x1f.cutline.v1.DescribeNodeRequest\x1a .cutline.v1.DescribeNodeResponse\x12H\n" +
 	"\tBootstrap\x12\x1c.cutline.v1.BootstrapRequest\x1a\x1d.cutline.v1.BootstrapResponse\x129\n" +
 	"\x04Join\x12\x17.cutline.v1.JoinRequest\x1a\x18.cutline.v1.JoinResponse\x12I\n" +
 	"\x11ExchangeAddresses\x12\x19.cutline.v1.NodeAddresses\x1a\x19.cutline.v1.NodeAddresses\x12P\n" +
-	"\x0fFinalizeUpgrade\x12\".cutline.v1.FinalizeUpgradeRequest\x1a\x19.cutline.v1.UpgradeStatusB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\x0fFinalizeUpgrade\x12\".cutline.v1.FinalizeUpgradeRequest\x1a\x19.cutline.v1.UpgradeStatus\x12K\n" +
+	"\n" +
+	"SetArchive\x12\x1d.cutline.v1.SetArchiveRequest\x1a\x1e.cutline.v1.SetArchiveResponse\x12Q\n" +
+	"\fListArchives\x12\x1f.cutline.v1.ListArchivesRequest\x1a .cutline.v1.ListArchivesResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_cluster_proto_rawDescOnce sync.Once
@@ -1582,7 +2004,7 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cutline_v1_cluster_proto_goTypes = []any{
 	(CellState)(0),                 // 0: cutline.v1.CellState
 	(*NodeIdentity)(nil),           // 1: cutline.v1.NodeIdentity
@@ -1603,6 +2025,12 @@ var file_cutline_v1_cluster_proto_goTypes = []any{
 	(*NodeAddresses)(nil),          // 16: cutline.v1.NodeAddresses
 	(*JoinRequest)(nil),            // 17: cutline.v1.JoinRequest
 	(*JoinResponse)(nil),           // 18: cutline.v1.JoinResponse
+	(*SetArchiveRequest)(nil),      // 19: cutline.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),     // 20: cutline.v1.SetArchiveResponse
+	(*ListArchivesRequest)(nil),    // 21: cutline.v1.ListArchivesRequest
+	(*ListArchivesResponse)(nil),   // 22: cutline.v1.ListArchivesResponse
+	(*ArchiveStatus)(nil),          // 23: cutline.v1.ArchiveStatus
+	(*ArchiveGap)(nil),             // 24: cutline.v1.ArchiveGap
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
@@ -1615,23 +2043,29 @@ var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	4,  // 7: cutline.v1.Status.slow_links:type_name -> cutline.v1.SlowLink
 	1,  // 8: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
 	1,  // 9: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	2,  // 10: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	12, // 11: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	14, // 12: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	17, // 13: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	16, // 14: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
-	11, // 15: cutline.v1.Cluster.FinalizeUpgrade:input_type -> cutline.v1.FinalizeUpgradeRequest
-	9,  // 16: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	13, // 17: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	15, // 18: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	18, // 19: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	16, // 20: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
-	10, // 21: cutline.v1.Cluster.FinalizeUpgrade:output_type -> cutline.v1.UpgradeStatus
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 10: cutline.v1.ListArchivesResponse.archives:type_name -> cutline.v1.ArchiveStatus
+	24, // 11: cutline.v1.ArchiveStatus.gaps:type_name -> cutline.v1.ArchiveGap
+	2,  // 12: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	12, // 13: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	14, // 14: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	17, // 15: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	16, // 16: cutline.v1.Cluster.ExchangeAddresses:input_type -> cutline.v1.NodeAddresses
+	11, // 17: cutline.v1.Cluster.FinalizeUpgrade:input_type -> cutline.v1.FinalizeUpgradeRequest
+	19, // 18: cutline.v1.Cluster.SetArchive:input_type -> cutline.v1.SetArchiveRequest
+	21, // 19: cutline.v1.Cluster.ListArchives:input_type -> cutline.v1.ListArchivesRequest
+	9,  // 20: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	13, // 21: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	15, // 22: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	18, // 23: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	16, // 24: cutline.v1.Cluster.ExchangeAddresses:output_type -> cutline.v1.NodeAddresses
+	10, // 25: cutline.v1.Cluster.FinalizeUpgrade:output_type -> cutline.v1.UpgradeStatus
+	20, // 26: cutline.v1.Cluster.SetArchive:output_type -> cutline.v1.SetArchiveResponse
+	22, // 27: cutline.v1.Cluster.ListArchives:output_type -> cutline.v1.ListArchivesResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -1641,13 +2075,14 @@ func file_cutline_v1_cluster_proto_init() {
 	}
 	file_cutline_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	file_cutline_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cutline_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,8 @@ const (
 	Cluster_Join_FullMethodName              = "/cutline.v1.Cluster/Join"
 	Cluster_ExchangeAddresses_FullMethodName = "/cutline.v1.Cluster/ExchangeAddresses"
 	Cluster_FinalizeUpgrade_FullMethodName   = "/cutline.v1.Cluster/FinalizeUpgrade"
+	Cluster_SetArchive_FullMethodName        = "/cutline.v1.Cluster/SetArchive"
+	Cluster_ListArchives_FullMethodName      = "/cutline.v1.Cluster/ListArchives"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -48,6 +50,11 @@ type ClusterClient interface {
 	// FinalizeUpgrade enables the formats and protocols of the release that the nodes run, after which no node can go back
 	// to the previous release. It fails with CONDITION_FAILED unless every node answers with that release. It may be repeated.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
+	// SetArchive starts, changes or stops the archive of a region. It fails with CONDITION_FAILED if the URL holds the archive
+	// of another cluster or region, and with INVALID if it holds other data or a node of the region may not use it.
+	SetArchive(ctx context.Context, in *SetArchiveRequest, opts ...grpc.CallOption) (*SetArchiveResponse, error)
+	// ListArchives reports the progress of each archive. It needs a majority of the root.
+	ListArchives(ctx context.Context, in *ListArchivesRequest, opts ...grpc.CallOption) (*ListArchivesResponse, error)
 }
 
 type clusterClient struct {
@@ -118,6 +125,26 @@ func (c *clusterClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgrade
 	return out, nil
 }
 
+func (c *clusterClient) SetArchive(ctx context.Context, in *SetArchiveRequest, opts ...grpc.CallOption) (*SetArchiveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetArchiveResponse)
+	err := c.cc.Invoke(ctx, Cluster_SetArchive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListArchives(ctx context.Context, in *ListArchivesRequest, opts ...grpc.CallOption) (*ListArchivesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListArchivesResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListArchives_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -139,6 +166,11 @@ type ClusterServer interface {
 	// FinalizeUpgrade enables the formats and protocols of the release that the nodes run, after which no node can go back
 	// to the previous release. It fails with CONDITION_FAILED unless every node answers with that release. It may be repeated.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error)
+	// SetArchive starts, changes or stops the archive of a region. It fails with CONDITION_FAILED if the URL holds the archive
+	// of another cluster or region, and with INVALID if it holds other data or a node of the region may not use it.
+	SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error)
+	// ListArchives reports the progress of each archive. It needs a majority of the root.
+	ListArchives(context.Context, *ListArchivesRequest) (*ListArchivesResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -166,6 +198,12 @@ func (UnimplementedClusterServer) ExchangeAddresses(context.Context, *NodeAddres
 }
 func (UnimplementedClusterServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*UpgradeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedClusterServer) SetArchive(context.Context, *SetArchiveRequest) (*SetArchiveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetArchive not implemented")
+}
+func (UnimplementedClusterServer) ListArchives(context.Context, *ListArchivesRequest) (*ListArchivesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListArchives not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -296,6 +334,42 @@ func _Cluster_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetArchive(ctx, req.(*SetArchiveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListArchives_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListArchivesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListArchives(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListArchives_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListArchives(ctx, req.(*ListArchivesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -326,6 +400,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinalizeUpgrade",
 			Handler:    _Cluster_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "SetArchive",
+			Handler:    _Cluster_SetArchive_Handler,
+		},
+		{
+			MethodName: "ListArchives",
+			Handler:    _Cluster_ListArchives_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

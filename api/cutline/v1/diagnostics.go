@@ -45,6 +45,8 @@ const (
 	AuditRestoreBegin     = "restore.begin"
 	AuditRestoreFinish    = "restore.finish"
 	AuditRetentionShrink  = "retention.shrink"
+	AuditArchiveSet       = "archive.set"
+	AuditArchiveDisable   = "archive.disable"
 	AuditClusterUpgrade   = "cluster.upgrade"
 )
 

@@ -74,6 +74,8 @@ type Manifest struct {
 	// the keys of the region. Both are 0 at first.
 	LastCut     uint64 `json:"last_cut,omitempty"`
 	ArchivedCut uint64 `json:"archived_cut,omitempty"`
+	// LastCutSealedAt is the seal time of LastCut.
+	LastCutSealedAt int64 `json:"last_cut_sealed_at,omitempty"`
 	// ExpiredBefore is the time before which the retention of the archive may have deleted all that no pin keeps.
 	ExpiredBefore int64 `json:"expired_before,omitempty"`
 }
@@ -127,8 +129,12 @@ type Gap struct {
 	Keys   keyspace.Range `json:"keys"`
 	After  int64          `json:"after"`
 	Before int64          `json:"before"`
-	// IsLost is set if the cause is the lost interval of a recovery. Otherwise the history was collected before its upload.
+	// IsLost is set if the cause is the lost interval of a recovery, of which earlier manifests may hold a part.
+	// Otherwise the history was collected before its upload.
 	IsLost bool `json:"is_lost,omitempty"`
+	// AfterCut and BeforeCut are set if the archive lacks the cuts between them instead. After and Before are then times.
+	AfterCut  uint64 `json:"after_cut,omitempty"`
+	BeforeCut uint64 `json:"before_cut,omitempty"`
 }
 
 // Settings holds the state of the root other than its cuts.

@@ -193,5 +193,6 @@ func (c *changeRead) convertError(err error) error {
 }
 
 func (c *changeRead) newExpiredError() *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "the changes of %v after revision %d are no longer retained", c.Range, c.After)
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "the changes of %v after revision %d are no longer retained%s",
+		c.Range, c.After, c.target.manager.cluster.Load().GetArchiveHint())
 }

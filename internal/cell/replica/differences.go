@@ -26,7 +26,7 @@ type DiffOptions struct {
 func (r *replica) checkDiffRequest(request PageRequest, owned keyspace.Range) error {
 	floor := r.manager.GetRetention().GetFloor(owned.Intersect(request.Range))
 	if len(request.Diff.Writers) > 0 && request.GetLowestPosition() < floor {
-		return newExpiredError(&request)
+		return r.newExpiredError(&request)
 	}
 	if request.GetRequiredPosition() > r.position.Load() {
 		return ErrNotApplied

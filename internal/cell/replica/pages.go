@@ -230,7 +230,7 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 		}
 	}
 	if !r.manager.GetRetention().IsRetained(owned.Intersect(request.Range), request.Position) {
-		return newExpiredError(request)
+		return r.newExpiredError(request)
 	}
 	if request.Position > r.position.Load() {
 		return ErrNotApplied
@@ -313,18 +313,18 @@ func (r *replica) convertPageError(request *PageRequest, err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, history.ErrExpired):
-		return newExpiredError(request)
+		return r.newExpiredError(request)
 	}
 	r.reportIfCorrupt(err)
 	return newUnavailableError("read cell %d at position %d: %v", r.id, request.Position, err)
 }
 
-func newExpiredError(request *PageRequest) *cutlinev1.Error {
+func (r *replica) newExpiredError(request *PageRequest) *cutlinev1.Error {
 	if request.Diff != nil && len(request.Diff.Writers) > 0 {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
 			"the writers of %v after position %d are no longer retained", request.Range, request.GetLowestPosition())
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-		"position %d is older than the retained history of some keys of %v in cell %d, and is not pinned for them",
-		request.GetLowestPosition(), request.Range, request.Cell)
+		"position %d is older than the retained history of some keys of %v in cell %d, and is not pinned for them%s",
+		request.GetLowestPosition(), request.Range, request.Cell, r.manager.cluster.Load().GetArchiveHint())
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// AccessBackend serves the Access service, Bulk.UpdateRestore and Cluster.FinalizeUpgrade. Its methods do not block, and
-// call done once.
+// AccessBackend serves the Access service, Bulk.UpdateRestore, and the upgrades and archives of Cluster. Its methods
+// do not block, and call done once.
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
@@ -22,6 +22,8 @@ type AccessBackend interface {
 		done func(*cutlinev1.RestoreStatus, error),
 	)
 	FinalizeUpgrade(authorID uint32, timeout time.Duration, done func(*cutlinev1.UpgradeStatus, error))
+	SetArchive(authorID uint32, request *cutlinev1.SetArchiveRequest, timeout time.Duration, done func(*cutlinev1.SetArchiveResponse, error))
+	ListArchives(timeout time.Duration, done func(*cutlinev1.ListArchivesResponse, error))
 }
 
 // accessService implements the Access service.

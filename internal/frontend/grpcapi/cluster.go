@@ -61,3 +61,15 @@ func (c *clusterService) FinalizeUpgrade(ctx context.Context, _ *cutlinev1.Final
 		backend.access.FinalizeUpgrade(c.server.getCaller(ctx).GetRights().GetPrincipalID(), getTimeout(ctx), done)
 	})
 }
+
+func (c *clusterService) SetArchive(ctx context.Context, request *cutlinev1.SetArchiveRequest) (*cutlinev1.SetArchiveResponse, error) {
+	return awaitChange(ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.SetArchiveResponse, error)) {
+		backend.access.SetArchive(c.server.getCaller(ctx).GetRights().GetPrincipalID(), request, getTimeout(ctx), done)
+	})
+}
+
+func (c *clusterService) ListArchives(ctx context.Context, _ *cutlinev1.ListArchivesRequest) (*cutlinev1.ListArchivesResponse, error) {
+	return awaitRead(ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.ListArchivesResponse, error)) {
+		backend.access.ListArchives(getTimeout(ctx), done)
+	})
+}

@@ -107,6 +107,8 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
+	cutlinev1.Cluster_SetArchive_FullMethodName:        requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Cluster_ListArchives_FullMethodName:      requireAllKeys(access.Admin),
 	cutlinev1.Cluster_FinalizeUpgrade_FullMethodName:   requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Cluster_ExchangeAddresses_FullMethodName: {check: checkExchangeAddresses, isUnmetered: true},
 

@@ -14,9 +14,9 @@ import (
 type Positions struct {
 	// Starts holds the first key of each range in increasing order. Starts[0] is
 	// empty, and a range ends where the next one starts.
-	Starts [][]byte
+	Starts [][]byte `json:"starts"`
 	// Values[i] is the position of the range that starts at Starts[i].
-	Values []int64
+	Values []int64 `json:"values"`
 }
 
 // Clone returns a copy of p that has its own Values.
@@ -156,6 +156,27 @@ func (p *Positions) Extend(source Positions, keys keyspace.Range) {
 	for index, end := source.FindOverlap(keys); index < end; index++ {
 		p.appendRange(source.GetRange(index).Intersect(keys).Start, source.Values[index])
 	}
+}
+
+// SetTail gives position to keys, and 0 to all later keys. No range of p may start after the start of keys.
+func (p *Positions) SetTail(keys keyspace.Range, position int64) {
+	if last := len(p.Starts) - 1; bytes.Equal(p.Starts[last], keys.Start) {
+		p.Starts, p.Values = p.Starts[:last], p.Values[:last]
+	}
+	if p.appendRange(keys.Start, position); len(keys.End) > 0 {
+		p.appendRange(keys.End, 0)
+	}
+}
+
+// CombinePositions gives each key the result of combine for its positions in left and right.
+func CombinePositions(left, right Positions, combine func(left, right int64) int64) (combined Positions) {
+	for leftIndex, leftPosition := range left.Values {
+		keys := left.GetRange(leftIndex)
+		for index, end := right.FindOverlap(keys); index < end; index++ {
+			combined.appendRange(right.GetRange(index).Intersect(keys).Start, combine(leftPosition, right.Values[index]))
+		}
+	}
+	return combined
 }
 
 // appendRange starts a range, unless the last one has the same position.

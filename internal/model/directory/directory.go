@@ -116,6 +116,8 @@ type Directory struct {
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
 	Access    Access        `json:"access,omitzero"`
+	// Archives is sorted by region. Clones share it.
+	Archives []Archive `json:"archives,omitempty"`
 	// Namespaces is sorted by name. Clones share it, so it changes only through SetNamespace and RemoveNamespace.
 	Namespaces []Namespace `json:"namespaces,omitempty"`
 	// NamespaceRemovals holds the latest removals, oldest first, so that LostNamespaces can tell them from lost creations.

@@ -116,6 +116,9 @@ const (
 	// FeatureLevelNodePools adds the pool of a node, and the root change that sets it.
 	FeatureLevelNodePools
 
+	// FeatureLevelArchive adds the archives in the directory, their root calls and changes, and the peer calls of uploads.
+	FeatureLevelArchive
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -47,6 +47,9 @@ const (
 	MethodAuthoredSplit
 	// MethodRefuseHistory needs directory.FeatureLevelCorrectedApply.
 	MethodRefuseHistory
+	// MethodOpenArchive and MethodUpload need directory.FeatureLevelArchive.
+	MethodOpenArchive
+	MethodUpload
 	methodCount
 )
 

@@ -154,6 +154,8 @@ func (d *stateDifference) describeChange(change *Change, createdPin *Pin) {
 		d.compareNamespace(cmp.Or(change.Namespace.Create, &directory.Namespace{ID: change.Namespace.StartDeletion}).ID)
 		d.compareAccess()
 		d.compareImpliedRules()
+	case change.Archive != nil:
+		d.compareTarget(cutlinev1.AuditArchiveSet, cutlinev1.AuditArchiveDisable, change.Archive.Region, describeArchive)
 	case change.Splits != nil:
 		d.compareImpliedRules()
 	case change.IsCellRecovery():

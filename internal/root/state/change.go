@@ -50,6 +50,9 @@ type Change struct {
 	Pools []directory.PoolChange `json:"pools,omitempty"`
 	// Namespace needs directory.FeatureLevelNamespaces.
 	Namespace *NamespaceChange `json:"namespace,omitempty"`
+	// Archive and ArchiveReport need directory.FeatureLevelArchive.
+	Archive       *ArchiveUpdate `json:"archive,omitempty"`
+	ArchiveReport *ArchiveReport `json:"archive_report,omitempty"`
 
 	RecoverCells []CellRecovery `json:"recover_cells,omitempty"`
 	RecoverRoot  *RootRecovery  `json:"recover_root,omitempty"`
@@ -95,7 +98,7 @@ func (c *Change) Encode() []byte { return encodeJSON(c) }
 // of c could undo a later change.
 func (c *Change) HasStoredResult() bool {
 	return c.CreatePin != nil || c.DeletePin != nil || c.Retention.hasStoredResult() || c.Placement != nil || c.Access != nil ||
-		c.Namespace != nil
+		c.Namespace != nil || c.Archive != nil
 }
 
 // applyChange keeps no result for the changes that are idempotent.
@@ -118,6 +121,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
 	case change.FinalizeUpgrade != 0:
 		s.enableFeatureLevel(change.FinalizeUpgrade)
+		return &Result{ID: change.ID}
+	case change.ArchiveReport != nil:
+		s.recordArchiveReport(change.ArchiveReport)
 		return &Result{ID: change.ID}
 	case len(change.Addresses) > 0:
 		s.updateAddresses(change.Addresses)
@@ -169,6 +175,8 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 		result.Error = s.applyAccessChange(change.Access)
 	case change.Namespace != nil:
 		result.Error = s.applyNamespaceChange(change.Namespace)
+	case change.Archive != nil:
+		result.Error = s.updateArchive(change.AuthorID, change.Archive)
 	case change.Placement != nil:
 		result.Error = s.applyPlacementChange(change.Placement)
 		if result.Error == nil {

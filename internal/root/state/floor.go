@@ -47,6 +47,7 @@ func (s *State) GetDefaultWindow(now int64) time.Duration {
 }
 
 func (s *State) shrinkDefaultWindow(node string) {
+	s.releaseUnarchivedHistory()
 	if s.Directory.Retention > MinShrunkWindow && (s.Shrinkage == nil || s.Time-s.Shrinkage.Time >= ShrinkInterval.Microseconds()) {
 		s.Shrinkage = &Shrinkage{Node: node, Time: s.Time, Window: max(MinShrunkWindow, s.GetDefaultWindow(s.Time)/4*3)}
 		s.RetentionIndex = s.Index
@@ -153,7 +154,7 @@ func (s *State) buildFloorPositions(keys keyspace.Range) cut.Positions {
 // BuildRetention returns the floors and the pins.
 func (s *State) BuildRetention() *cut.Retention {
 	retention := &cut.Retention{
-		RootIndex: s.Index, Floor: s.buildFloorPositions(keyspace.Range{}),
+		RootIndex: s.Index, Floor: s.buildHeldFloorPositions(),
 		Summary: cut.RetentionSummary{DefaultWindow: s.GetDefaultWindow(s.Time), OldestCut: s.Floor.Header},
 	}
 	if retention.Summary.DefaultWindow < s.Directory.Retention {

@@ -120,7 +120,8 @@ func (s *State) FindPinnedCut(number uint64) *cut.Cut {
 
 // NewExpiredError returns the error for a cut with number that is below the floor.
 func (s *State) NewExpiredError(number uint64) *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "cut %d has expired; the oldest retained cut is %d", number, s.Floor.Number)
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "cut %d has expired; the oldest retained cut is %d%s",
+		number, s.Floor.Number, s.Directory.GetArchiveHint())
 }
 
 func findNextExpiry(pins []Pin) int64 {

@@ -38,7 +38,7 @@ type State struct {
 	Schedules []Schedule `json:"schedules,omitempty"`
 	Floors    []KeyFloor `json:"floors"`
 	Shrinkage *Shrinkage `json:"shrinkage,omitempty"`
-	// RetentionIndex is the Index of the last change of Pins, Floors or Shrinkage.
+	// RetentionIndex is the Index of the last change of Pins, Floors, Shrinkage or ArchivedPositions.
 	RetentionIndex uint64 `json:"retention_index"`
 	// PinChangeCount is the number of pin changes that have a result, and
 	// PinResults holds the last maxPinResultCount of those results.
@@ -55,6 +55,10 @@ type State struct {
 	ArePinFloorsDue bool       `json:"are_pin_floors_due,omitempty"`
 	// Leads is sorted by key. It needs directory.FeatureLevelStrictApply.
 	Leads []PositionLead `json:"leads,omitempty"`
+	// ArchiveProgress has an element for each archive. While there is one, ArchivedPositions holds for each key the position
+	// through which no archive awaits its history. Both need directory.FeatureLevelArchive.
+	ArchiveProgress   []ArchiveProgress `json:"archive_progress,omitempty"`
+	ArchivedPositions cut.Positions     `json:"archived_positions,omitzero"`
 	// Audit needs directory.FeatureLevelAuditLog.
 	Audit AuditLog `json:"audit,omitzero"`
 
