@@ -36,6 +36,15 @@ func (c *Change) IsCollectedDelete() bool { return c.Deleted && c.Version == 0 }
 func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
 	var highestRevision int64
 	for _, message := range messages {
+		highestRevision = max(highestRevision, message.Revision)
+	}
+	c.observeRevision(highestRevision)
+	return convertChanges(changes, messages, cut)
+}
+
+// convertChanges appends messages, which belong to cut, to changes.
+func convertChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
+	for _, message := range messages {
 		change := Change{Deleted: message.Deleted, Expired: message.Expired, Principal: message.Principal, RestoredBy: message.RestoredBy, Cut: cut}
 		change.Row = Row{
 			Key: string(message.Key), Value: message.Value, Revision: message.Revision,
@@ -45,9 +54,8 @@ func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, c
 		if message.Previous != nil {
 			change.Previous = new(convertRow(change.Key, message.Previous))
 		}
-		changes, highestRevision = append(changes, change), max(highestRevision, message.Revision)
+		changes = append(changes, change)
 	}
-	c.observeRevision(highestRevision)
 	return changes
 }
 
@@ -65,6 +73,17 @@ type ChangesOptions struct {
 	AsReported bool
 	// Partition limits the feed to a share of its keys.
 	Partition Partition
+}
+
+func (o ChangesOptions) buildRequest(keys Range) *cutlinev1.ChangesRequest {
+	request := &cutlinev1.ChangesRequest{
+		Range: keys.buildMessage(), FromCut: o.FromCut, ToCut: o.ToCut, ResumeToken: o.ResumeToken, Replica: o.Replica,
+		AsReported: o.AsReported,
+	}
+	if o.Partition != (Partition{}) {
+		request.Partition = &cutlinev1.FeedPartition{Index: o.Partition.Index, Count: o.Partition.Count}
+	}
+	return request
 }
 
 // Partition is one of Count disjoint shares of the keys, which are selected by a hash. Index is from 0 to Count - 1.
@@ -90,15 +109,8 @@ type ChangeBatch struct {
 // ErrRefused when ctx ends or nothing has arrived for Config.Timeout.
 func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions) iter.Seq2[ChangeBatch, error] {
 	return func(yield func(ChangeBatch, error) bool) {
-		request := &cutlinev1.ChangesRequest{
-			Range: keys.buildMessage(), FromCut: options.FromCut, ToCut: options.ToCut, ResumeToken: options.ResumeToken, Replica: options.Replica,
-			AsReported: options.AsReported,
-		}
-		if options.Partition != (Partition{}) {
-			request.Partition = &cutlinev1.FeedPartition{Index: options.Partition.Index, Count: options.Partition.Count}
-		}
-		read := changeRead{client: c, request: request, visit: func(response *cutlinev1.ChangesResponse) bool {
-			return yield(c.convertChangeBatch(response), nil)
+		read := changeRead{client: c, request: options.buildRequest(keys), visit: func(response *cutlinev1.ChangesResponse) bool {
+			return yield(convertChangeBatch(response, c.appendChanges), nil)
 		}}
 		if err := read.readChanges(ctx, keys); err != nil {
 			yield(ChangeBatch{}, err)
@@ -181,7 +193,7 @@ func (r *changeRead) handleResponse(response *cutlinev1.ChangesResponse) (isProg
 	return true, !r.visit(response) || r.request.ToCut != nil && response.CompletedCut == *r.request.ToCut
 }
 
-func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeBatch {
+func convertChangeBatch(response *cutlinev1.ChangesResponse, appendChanges func([]Change, []*cutlinev1.Change, uint64) []Change) ChangeBatch {
 	changeCount := 0
 	for _, part := range response.Cuts {
 		changeCount += len(part.Changes)
@@ -189,7 +201,7 @@ func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeB
 	batch := ChangeBatch{Changes: make([]Change, 0, changeCount), CompletedCut: response.CompletedCut, ResumeToken: response.ResumeToken}
 	batch.Incomplete = response.Incomplete
 	for _, part := range response.Cuts {
-		batch.Changes = c.appendChanges(batch.Changes, part.Changes, part.Cut)
+		batch.Changes = appendChanges(batch.Changes, part.Changes, part.Cut)
 	}
 	return batch
 }

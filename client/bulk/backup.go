@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,16 @@ import (
 // ErrIncompleteBackup is the error of a backup that has all rows and can be restored, but lacks the settings, leases or
 // names in the Omissions of its Manifest, which is valid.
 var ErrIncompleteBackup = errors.New("the backup has all rows and can be restored, but it is incomplete")
+
+// Source is a *client.Client or an *ArchivedCluster.
+type Source interface {
+	client.SnapshotSource
+	KeepSnapshot(keys client.Range, snapshot client.Snapshot, delay time.Duration) (release func())
+	ListCellRanges(ctx context.Context, keys client.Range) ([]client.Range, error)
+	FetchBackupSettings(ctx context.Context) (client.Settings, *cutlinev1.ListAccessResponse, error)
+	GetRestore(ctx context.Context) (*cutlinev1.RestoreStatus, error)
+	GetTimeout() time.Duration
+}
 
 // BackupOptions configure Backup. The zero value selects all keys at the latest cut.
 type BackupOptions struct {
@@ -34,7 +45,7 @@ type BackupOptions struct {
 // Backup writes the rows of a snapshot and the settings of its keys to directoryName, a path or an
 // s3:// URL, which must be absent or empty. It pins the snapshot while it runs. After a failure it removes its files;
 // those of a killed process have no manifest, so Restore rejects them. See also ErrIncompleteBackup.
-func Backup(ctx context.Context, store *client.Client, directoryName string, options BackupOptions) (manifest *Manifest, err error) {
+func Backup(ctx context.Context, store Source, directoryName string, options BackupOptions) (manifest *Manifest, err error) {
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
 	}
@@ -138,7 +149,7 @@ func readParents(ctx context.Context, options BackupOptions) (chain, error) {
 
 // describeSnapshot returns a manifest without rows.
 func describeSnapshot(
-	ctx context.Context, store *client.Client, options BackupOptions, snapshot client.Snapshot,
+	ctx context.Context, store Source, options BackupOptions, snapshot client.Snapshot,
 ) (manifest *Manifest, err error) {
 	keys := options.Keys
 	manifest = &Manifest{
@@ -168,7 +179,7 @@ func describeSnapshot(
 	return manifest, nil
 }
 
-func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot) (int64, error) {
+func fetchLowestPosition(ctx context.Context, store Source, keys client.Range, snapshot client.Snapshot) (int64, error) {
 	if snapshot.GetTime() != 0 {
 		return snapshot.GetTime(), nil
 	}

@@ -9,7 +9,7 @@ import (
 // DivideRange divides keys into at most partCount ranges with similar numbers of cells, in
 // key order. They cover keys exactly, so workers that scan them at one snapshot read every
 // row once.
-func DivideRange(ctx context.Context, store *client.Client, keys client.Range, partCount int) ([]client.Range, error) {
+func DivideRange(ctx context.Context, store Source, keys client.Range, partCount int) ([]client.Range, error) {
 	return divideCells(partCount, func() ([]client.Range, error) { return store.ListCellRanges(ctx, keys) })
 }
 
@@ -17,7 +17,7 @@ func DivideRange(ctx context.Context, store *client.Client, keys client.Range, p
 // all workers of a job compute the same parts, even while cells split. They need to share only
 // cutNumber: worker i scans part i, if there is one, at that cut.
 func DivideCut(
-	ctx context.Context, store *client.Client, keys client.Range, cutNumber uint64, partCount int,
+	ctx context.Context, store client.SnapshotSource, keys client.Range, cutNumber uint64, partCount int,
 ) ([]client.Range, error) {
 	return divideCells(partCount, func() ([]client.Range, error) {
 		cut, err := store.GetCut(ctx, cutNumber, client.WithRanges(keys))

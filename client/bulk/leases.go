@@ -42,7 +42,7 @@ type Lease struct {
 
 // fetchLeases adds the leases of the rows of parts to manifest, as of its snapshot and ordered by ID. An unreadable
 // lease becomes an omission, because the rows may be the last copy of a lost region.
-func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, manifest *Manifest) error {
+func fetchLeases(ctx context.Context, store Source, parts []backupPart, manifest *Manifest) error {
 	leaseKeys := map[client.LeaseID]string{}
 	for index := range parts {
 		maps.Copy(leaseKeys, parts[index].leaseKeys)

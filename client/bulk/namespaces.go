@@ -33,7 +33,7 @@ type Namespace struct {
 
 // addNamespaces adds the namespaces of listed whose rows are all in the snapshot of m, and the defaults that name them.
 func (m *Manifest) addNamespaces(
-	ctx context.Context, store *client.Client, listed []*client.Namespace, defaults []*cutlinev1.DefaultNamespace,
+	ctx context.Context, store Source, listed []*client.Namespace, defaults []*cutlinev1.DefaultNamespace,
 ) (err error) {
 	isSelected := map[string]bool{}
 	for _, namespace := range listed {

@@ -43,7 +43,7 @@ type PinSchedule struct {
 }
 
 // fetchConfirmedSettings repeats fetchSettings for up to timeout while the root has no majority, as during a failover.
-func (m *Manifest) fetchConfirmedSettings(ctx context.Context, store *client.Client, timeout time.Duration) error {
+func (m *Manifest) fetchConfirmedSettings(ctx context.Context, store Source, timeout time.Duration) error {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2) // The rows need the rest.
 	}
@@ -60,7 +60,7 @@ func (m *Manifest) fetchConfirmedSettings(ctx context.Context, store *client.Cli
 }
 
 // fetchSettings adds the current settings of its keys to m. It does not need the root.
-func (m *Manifest) fetchSettings(ctx context.Context, store *client.Client) error {
+func (m *Manifest) fetchSettings(ctx context.Context, store Source) error {
 	keys := m.getRange()
 	listed, access, err := store.FetchBackupSettings(ctx)
 	if err != nil {

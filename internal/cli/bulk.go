@@ -30,8 +30,12 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 	parallelism := command.Flags().Uint8("parallel", 8, "read `N` cells at once")
 	allowsIncomplete := command.Flags().Bool("allow-incomplete", false,
 		"exit 0 despite omissions, and estimate the deadlines in a cell without a majority")
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		manifest, err := bulk.Backup(ctx, store, arguments[0], bulk.BackupOptions{
+	command.RunE = options.addArchiveFlag(command).runWithSource(func(ctx context.Context, store client.SnapshotSource, arguments []string) error {
+		source, err := options.selectBulkSource(ctx, store, client.Prefix(*prefix), selected)
+		if err != nil {
+			return err
+		}
+		manifest, err := bulk.Backup(ctx, source, arguments[0], bulk.BackupOptions{
 			Keys: client.Prefix(*prefix), Snapshot: selected.snapshot, Parallelism: int(*parallelism), ReportProgress: options.printProgress,
 			ParentDirectory: *parent, AllowIncomplete: *allowsIncomplete,
 		})
@@ -66,11 +70,12 @@ func (o *globalOptions) printOmissions(omissions []string) {
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY|URL",
-		Short: "Restore a backup into a cluster from init --for-restore, or import a prefix of it into a live one",
+		Use:   "restore [DIRECTORY|URL]",
+		Short: "Restore a backup or an archived snapshot into a cluster from init --for-restore, or import a prefix of it into a live one",
 		Example: "  cutline restore /backups/2030-01-31\n" +
-			"  cutline restore /backups/2030-01-31 --prefix policy/   # undoes a bulk delete",
-		Args: cobra.ExactArgs(1),
+			"  cutline restore /backups/2030-01-31 --prefix policy/   # undoes a bulk delete\n" +
+			"  cutline restore --archive s3://history/r00 --as-of 2030-01-31T14:32:00Z",
+		Args: cobra.MaximumNArgs(1),
 	}
 	settings := bulk.RestoreOptions{ReportProgress: options.printProgress}
 	flags := command.Flags()
@@ -84,7 +89,21 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.SkipSettings, "skip-settings", false,
 		"do not restore placement rules, grants, rate limits or pin schedules")
 	rate, checksOnly := addRateFlag(command), flags.Bool("check", false, "only verify the backup; needs no cluster")
+	selected, archive := addPrefixedSnapshotFlags(command, "", "with --archive, restore"), options.addArchiveFlag(command, "check")
+	restore := func(ctx context.Context, store *client.Client, arguments []string) (bulk.RestoreResult, error) {
+		if !archive.isSet() {
+			return bulk.Restore(ctx, store, arguments[0], settings)
+		}
+		source, err := bulk.OpenArchive(ctx, archive.urls...)
+		if err != nil {
+			return bulk.RestoreResult{}, err
+		}
+		return bulk.RestoreArchive(ctx, store, source, selected.snapshot, settings)
+	}
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if archive.isSet() == (len(arguments) > 0) || archive.isSet() != selected.isSet {
+			return newUsageError("give either the directory of a backup, or --archive with one of --cut, --as-of and --pin")
+		}
 		if *checksOnly {
 			manifest, err := bulk.VerifyBackup(ctx, arguments[0], options.printProgress)
 			if err != nil {
@@ -93,7 +112,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 			return options.printManifest("verified", manifest)
 		}
 		settings.RowsPerSecond = int64(*rate)
-		result, err := bulk.Restore(ctx, store, arguments[0], settings)
+		result, err := restore(ctx, store, arguments)
 		options.printOmissions(result.Omissions)
 		for _, grant := range result.AddedGrants {
 			level := strings.ToLower(strings.TrimPrefix(grant.Level.String(), "ACCESS_LEVEL_"))

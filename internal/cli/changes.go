@@ -27,6 +27,7 @@ type changesCommand struct {
 	options        *globalOptions
 	feed           client.ChangesOptions
 	bounds         *keyBounds
+	archive        *archiveFlag
 	checkpointKey  string
 	skipsEmptyCuts bool
 }
@@ -51,7 +52,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 		})
 	}
 	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &c.feed.FromCut)
-	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &c.feed.ToCut)
+	addCutFlag("to-cut", "end with cut `B` (default: do not end, or the newest cut of an archive)", &c.feed.ToCut)
 	flags.BoolVar(&c.skipsEmptyCuts, "skip-empty-cuts", false,
 		"in JSON, as in text, mark the end only of cuts that have writes")
 	flags.Func("partition", "print only partition `I/N` of the keys, by their hash; I is 0 to N-1", c.setPartition)
@@ -63,14 +64,18 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 	addResumeTokenFlag(command, "from-cut", &c.feed.ResumeToken)
 	command.MarkFlagsMutuallyExclusive("resume-token", "checkpoint")
 	replica := addReplicaFlag(command)
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+	c.archive = options.addArchiveFlag(command, "replica", "resume-token", "checkpoint")
+	command.RunE = c.archive.runWithSource(func(ctx context.Context, store client.SnapshotSource, arguments []string) error {
+		if c.archive.isSet() && c.feed.FromCut == nil {
+			return newUsageError("--archive needs --from-cut")
+		}
 		c.feed.Replica = *replica
 		keys, err := c.bounds.selectKeys(arguments[0])
 		if err != nil {
 			return err
 		}
 		if c.checkpointKey != "" {
-			return c.printWithCheckpoint(ctx, store, keys)
+			return c.printWithCheckpoint(ctx, store.(*client.Client), keys)
 		}
 		open := func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
 			return store.Changes(ctx, keys, c.feed)
@@ -93,14 +98,14 @@ func (c *changesCommand) setPartition(text string) error {
 
 // printBatches calls handleFlush after it has written each batch.
 func (c *changesCommand) printBatches(
-	ctx context.Context, store *client.Client, open func(context.Context) iter.Seq2[client.ChangeBatch, error],
+	ctx context.Context, store client.SnapshotSource, open func(context.Context) iter.Seq2[client.ChangeBatch, error],
 	handleFlush func(completedCut uint64) error,
 ) error {
 	printer, isFirst := c.options.newChangePrinter(), true
 	printer.marksEmptyCuts = c.options.isJSON() && !c.skipsEmptyCuts
 	for batch, err := range readAhead(ctx, open) {
 		if err != nil {
-			return printer.finishFeed(err, ctx.Err() != nil && c.feed.ToCut == nil)
+			return printer.finishFeed(err, ctx.Err() != nil && c.feed.ToCut == nil && !c.archive.isSet())
 		}
 		if isFirst {
 			isFirst = false

@@ -114,7 +114,7 @@ func (o *globalOptions) printRows(
 }
 
 func (o *globalOptions) printCount(
-	ctx context.Context, store *client.Client, keys client.Range, options ...client.ReadOption,
+	ctx context.Context, store client.SnapshotSource, keys client.Range, options ...client.ReadOption,
 ) error {
 	progress, stopProgress := o.startProgress("counting: %d rows")
 	rowCount, err := store.CountRows(ctx, keys, progress.Store, options...)

@@ -16,7 +16,11 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
 	addAsReportedFlag(command, &selected.asReported)
 	bounds := addBoundFlags(command, "cut", "as-of", "pin", "replica")
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+	archive := options.addArchiveFlag(command, "replica", "max-staleness", "min-revision")
+	command.RunE = archive.runWithSource(func(ctx context.Context, store client.SnapshotSource, arguments []string) error {
+		if err := options.selectDefaultSnapshot(ctx, store, selected); err != nil {
+			return err
+		}
 		readOptions := append(bounds.listOptions(), client.FromReplica(*replica))
 		if selected.isSet {
 			readOptions = append(readOptions, client.AtSnapshot(selected.selectView(selected.snapshot)))

@@ -38,14 +38,18 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 	for _, name := range append([]string{"count"}, rowFlagNames...) {
 		command.MarkFlagsMutuallyExclusive("divide", name)
 	}
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+	archive := options.addArchiveFlag(command, "replica")
+	command.RunE = archive.runWithSource(func(ctx context.Context, store client.SnapshotSource, arguments []string) error {
 		keys, err := page.selectKeys(arguments[0])
+		if err == nil {
+			err = options.selectDefaultSnapshot(ctx, store, selected)
+		}
 		snapshot := selected.selectView(selected.snapshot)
 		switch {
 		case err != nil:
 			return err
 		case command.Flags().Changed("divide"):
-			return options.printParts(ctx, store, keys, selected.snapshot, *partCount)
+			return options.printParts(ctx, store, keys, selected, *partCount)
 		case page.isCount:
 			return options.printCount(ctx, store, keys, client.AtSnapshot(snapshot), client.FromReplica(*replica))
 		}
@@ -58,7 +62,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 
 // scanBorrowedRows is Client.Scan, but each row is valid only until the next one.
 func scanBorrowedRows(
-	ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, options ...client.ReadOption,
+	ctx context.Context, store client.SnapshotSource, keys client.Range, snapshot client.Snapshot, options ...client.ReadOption,
 ) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
 		err := store.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
@@ -85,11 +89,16 @@ func addKeyFlags(command *cobra.Command, name, usage string, key *string) {
 	command.MarkFlagsMutuallyExclusive(name, name+"-base64")
 }
 
-func (o *globalOptions) printParts(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, partCount int) error {
+func (o *globalOptions) printParts(ctx context.Context, store client.SnapshotSource, keys client.Range, selected *snapshotFlags, partCount int) error {
 	if o.output == "csv" {
 		return newUsageError("--divide needs --output text or json")
 	}
-	parts, err := bulk.DivideRange(ctx, store, keys, partCount)
+	source, err := o.selectBulkSource(ctx, store, keys, selected)
+	if err != nil {
+		return err
+	}
+	snapshot := selected.snapshot
+	parts, err := bulk.DivideRange(ctx, source, keys, partCount)
 	if err == nil {
 		snapshot, err = store.ResolveSnapshot(ctx, keys, snapshot)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
@@ -55,15 +56,7 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		}
 		change := &block[0]
 		changes, block = append(changes, change), block[1:]
-		change.Key, change.Revision, change.Deleted = version.Key, version.Revision, version.Deleted
-		change.CreateRevision, change.Version = version.CreateRevision, version.Version
-		change.ExpiresAt = version.Expiry.ExpiresAt
-		change.Lease = version.Expiry.Lease
-		change.Expired = version.Expired
-		if !version.Deleted {
-			change.Value, change.SourceRevision = version.Value, version.SourceRevision
-		}
-		change.Principal, change.RestoredBy = getName(version.Principal), getName(version.RestoredBy)
+		apimodel.SetChange(change, version, getName)
 		if previous != nil {
 			change.Previous = &cutlinev1.Row{
 				Value: previous.Value, Revision: previous.Revision, CreateRevision: previous.CreateRevision, Version: previous.Version,

@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -93,18 +93,8 @@ func (r *keyLeaseRead) readCurrentState() {
 	})
 }
 
-func (r *keyLeaseRead) finishRead(row *cutlinev1.Row) { r.done(defineLease(row, r.keyPosition), nil) }
-
-// defineLease describes the lease whose record is row, as of position.
-func defineLease(row *cutlinev1.Row, position int64) *cutlinev1.LeaseDefinition {
-	stored := lease.Decode(row.Value)
-	ttl := time.Duration(stored.TTL) * time.Microsecond
-	// A lease that is due in the snapshot may still have been renewed. The result is rounded up.
-	remaining := time.Duration(row.ExpiresAt-position)*time.Microsecond + time.Millisecond - 1
-	remaining = max(min(remaining, ttl), cutlinev1.MinLeaseTTL)
-	return &cutlinev1.LeaseDefinition{
-		Id: row.Lease, TtlMs: uint64(ttl.Milliseconds()), Owner: stored.Owner, RemainingMs: uint64(remaining.Milliseconds()),
-	}
+func (r *keyLeaseRead) finishRead(row *cutlinev1.Row) {
+	r.done(apimodel.DefineLease(row, r.keyPosition), nil)
 }
 
 // DefineLeases implements ScanRequest.includes_leases. It must precede ReadNext.
@@ -113,24 +103,4 @@ func (s *Scan) DefineLeases() {
 	for _, unread := range s.segments {
 		unread.request.IncludesLeases = true
 	}
-}
-
-// replaceLeaseRecords returns rows, which are as of position, with the definition of each live lease in place of its
-// record, and without the ended ones.
-func replaceLeaseRecords(rows []*cutlinev1.Row, position int64) []*cutlinev1.Row {
-	isRecord := func(row *cutlinev1.Row) bool { return lease.IsRecordKey(row.Key, row.Lease) }
-	if !slices.ContainsFunc(rows, isRecord) {
-		return rows
-	}
-	// The elements of rows belong to a reusable buffer.
-	replaced := make([]*cutlinev1.Row, 0, len(rows))
-	for _, row := range rows {
-		if !isRecord(row) {
-			replaced = append(replaced, row)
-		} else if lease.Decode(row.Value).EndRevision == 0 {
-			encoded, _ := defineLease(row, position).MarshalVT() // It has no failing path.
-			replaced = append(replaced, &cutlinev1.Row{Key: row.Key, Value: encoded, Lease: row.Lease, Revision: row.Revision})
-		}
-	}
-	return replaced
 }

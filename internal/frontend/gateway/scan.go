@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -182,7 +183,7 @@ func (s *Scan) takePage() (*replica.Page, error) {
 	first := s.segments[0]
 	page, order := first.page, first.request.Order
 	if s.definesLeases && first.err == nil {
-		page.Rows = replaceLeaseRecords(page.Rows, first.request.Position)
+		page.Rows = apimodel.ReplaceLeaseRecords(page.Rows, first.request.Position)
 	}
 	switch {
 	case first.err != nil:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -57,7 +58,7 @@ func (n *namespaceService) CreateNamespace(
 		return nil, err
 	}
 	if created := current.FindNamespaceByID(change.Create.ID); created != nil {
-		return describeNamespace(current, created), nil
+		return apimodel.DescribeNamespace(current, created), nil
 	}
 	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"namespace %q was created, and another request has deleted it", request.Name)
@@ -140,7 +141,7 @@ func (n *namespaceService) ListNamespaces(
 		namespace := &current.Namespaces[index]
 		isSelected := request.Name == "" || request.Name == namespace.Name
 		if isSelected && rights.HasRange(access.Read, keyspace.NewPrefixRange(namespace.GetPrefix())) {
-			response.Namespaces = append(response.Namespaces, describeNamespace(current, namespace))
+			response.Namespaces = append(response.Namespaces, apimodel.DescribeNamespace(current, namespace))
 		}
 	}
 	if !request.IncludesUsage {
@@ -158,27 +159,4 @@ func (n *namespaceService) ListNamespaces(
 	searcher.Wait()
 	response.Namespaces = append(response.Namespaces, unnamed...)
 	return response, nil
-}
-
-func describeNamespace(current *directory.Directory, namespace *directory.Namespace) *cutlinev1.Namespace {
-	var source *cutlinev1.EtcdSource
-	if namespace.SourceRevision != 0 {
-		source = &cutlinev1.EtcdSource{ClusterId: namespace.SourceClusterID, Revision: namespace.SourceRevision}
-	}
-	cell := &current.Cells[current.FindCellIndex(namespace.GetPrefix())]
-	createdAt := max(namespace.CreatedAt, -namespace.CreatedAt)
-	return &cutlinev1.Namespace{
-		Name:         namespace.Name,
-		Region:       current.GetHomeRegion(namespace),
-		Prefix:       namespace.GetPrefix(),
-		QuotaBytes:   namespace.QuotaBytes,
-		State:        cutlinev1.NamespaceState(namespace.State),
-		SourcePrefix: namespace.GetSourcePrefix(),
-		SourceTime:   namespace.SourceTime,
-		IsMoving:     cell.Region != current.GetHomeRegion(namespace),
-		LoadedAt:     namespace.LoadedAt,
-		CreatedAt:    createdAt,
-		WasEmptied:   createdAt < cell.GetEmptiedThrough(),
-		EtcdSource:   source,
-	}
 }

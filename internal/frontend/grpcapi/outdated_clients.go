@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -78,7 +79,7 @@ func hasOutdatedCalls(ctx context.Context, calls uint32) bool {
 // v0.4 would name it even in a snapshot from before its refill, and a restore would then open it without its keys.
 func refuseEmptiedNamespace(current *directory.Directory, rights *access.Rights, keys keyspace.Range) error {
 	for index := range current.Namespaces {
-		described := describeNamespace(current, &current.Namespaces[index])
+		described := apimodel.DescribeNamespace(current, &current.Namespaces[index])
 		if rows := keyspace.NewPrefixRange(described.Prefix); described.WasEmptied && rows.Overlaps(keys) && rights.HasRange(access.Read, rows) {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 				"this client has release 0.4, and its backup could hold namespace %q, which a recovery has emptied, as an empty store; "+
