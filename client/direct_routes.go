@@ -12,7 +12,7 @@ import (
 )
 
 // A fast Client sends the first attempt of an operation to a node with a replica of its key, so that no node
-// forwards it. Routes are only hints: every node serves every key, and retries use the usual connections. A slower
+// forwards it. In a region with pools, a less fast Client sends it to one node of the key's pool. Routes are only hints: every node serves every key, and retries use the usual connections. A slower
 // Client keeps to one node, because dividing its batches would cost more packets than it saves
 // (journal/direct-routes.md).
 const (
@@ -37,11 +37,19 @@ const (
 	unusedRouteLifetime = time.Minute
 )
 
+// rangeRoute is zero for a range without a route.
+type rangeRoute struct {
+	// replicas has the nearest node first.
+	replicas []*endpoint
+	// isRegional is set if the keys are in the region of the Client.
+	isRegional bool
+}
+
 // routeTable maps keys to nodes. The zero value has no nodes.
 type routeTable struct {
 	rangeIndex keyspace.RangeIndex
-	// rangeReplicas has the nodes of each range of rangeIndex, the nearest first. It has none if the range has no route.
-	rangeReplicas [][]*endpoint
+	// ranges has the route of each range of rangeIndex.
+	ranges []rangeRoute
 	// nearest holds the first nodes of all ranges, and alternates those of the second ones that are not in nearest.
 	nearest, alternates []*endpoint
 }
@@ -60,16 +68,16 @@ type directRoutes struct {
 	nextFetchAt time.Duration
 }
 
-// findReplicas returns the nodes that may get the first attempt of an operation on key directly, the nearest first.
-func (d *directRoutes) findReplicas(key []byte) []*endpoint {
+// findRoute returns the nodes that may get the first attempt of an operation on key directly.
+func (d *directRoutes) findRoute(key []byte) rangeRoute {
 	if !d.isActive {
-		return nil
+		return rangeRoute{}
 	}
-	replicas := d.rangeReplicas[d.rangeIndex.FindRange(key)]
+	route := d.ranges[d.rangeIndex.FindRange(key)]
 	if !d.usesAlternates {
-		return replicas[:min(len(replicas), 1)]
+		route.replicas = route.replicas[:min(len(route.replicas), 1)]
 	}
-	return replicas
+	return route
 }
 
 // updateDirectRoutes runs on each tick, before updateConnections.
@@ -86,7 +94,7 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 		d.startPeriod(maxNodeCount, now)
 		if maxNodeCount >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
 			d.nextFetchAt = endOfTime
-			go c.fetchRoutes()
+			go c.fetchRoutes(maxNodeCount)
 		}
 	}
 	if !d.isActive {
@@ -102,13 +110,15 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 	}
 }
 
-// getMaxNodeCount returns among how many nodes the Client should divide rate operations per second.
+// getMaxNodeCount returns among how many nodes the Client should divide rate operations per second. Only the routes
+// that are in use have the lower limits, or a Client would move from pools to replicas at those.
 func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Duration) int {
 	batchSize := rate * min(requestInterval, maxRoutedInterval).Seconds()
-	if d.isActive {
-		return int(max(rate/stopRatePerNode, batchSize/stopBatchSize))
+	maxCount := int(max(rate/startRatePerNode, batchSize/startBatchSize))
+	if d.isActive && len(d.nearest) <= int(max(rate/stopRatePerNode, batchSize/stopBatchSize)) {
+		return max(maxCount, len(d.nearest))
 	}
-	return int(max(rate/startRatePerNode, batchSize/startBatchSize))
+	return maxCount
 }
 
 // startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
@@ -125,11 +135,11 @@ func (c *Client) mayUseRoutes() bool {
 }
 
 // fetchRoutes replaces the routes by those of the primary node. It locks the mutex.
-func (c *Client) fetchRoutes() {
+func (c *Client) fetchRoutes(maxNodeCount int) {
 	ctx, cancel := context.WithTimeout(context.Background(), routeLifetime)
 	defer cancel()
 	response, err := callUnary[cutlinev1.ListRoutesResponse](
-		ctx, c, cutlinev1.Bulk_ListRoutes_FullMethodName, new(cutlinev1.ListRoutesRequest))
+		ctx, c, cutlinev1.Bulk_ListRoutes_FullMethodName, &cutlinev1.ListRoutesRequest{MaxNodeCount: uint32(maxNodeCount)})
 
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
@@ -148,14 +158,14 @@ func (c *Client) fetchRoutes() {
 // buildRouteTable takes routes that are ascending and disjoint.
 func (c *Client) buildRouteTable(routes []*cutlinev1.KeyRoute) routeTable {
 	starts := [][]byte{nil}
-	table := routeTable{rangeReplicas: [][]*endpoint{nil}}
-	startRange := func(start []byte, replicas []*endpoint) {
+	table := routeTable{ranges: make([]rangeRoute, 1)}
+	startRange := func(start []byte, route rangeRoute) {
 		if last := len(starts) - 1; bytes.Equal(start, starts[last]) {
-			table.rangeReplicas[last] = replicas
+			table.ranges[last] = route
 			return
 		}
 		starts = append(starts, start)
-		table.rangeReplicas = append(table.rangeReplicas, replicas)
+		table.ranges = append(table.ranges, route)
 	}
 	c.trimLearnedEndpoints()
 	// Ranges with equal nodes share one slice, so that the CPU cache holds them all.
@@ -171,9 +181,9 @@ func (c *Client) buildRouteTable(routes []*cutlinev1.KeyRoute) routeTable {
 			replicas = c.learnReplicas(&table, addresses)
 			replicasByAddresses[joinedAddresses] = replicas
 		}
-		startRange(route.Start, replicas)
+		startRange(route.Start, rangeRoute{replicas: replicas, isRegional: !route.Remote})
 		if len(route.End) > 0 {
-			startRange(route.End, nil)
+			startRange(route.End, rangeRoute{})
 		}
 	}
 	table.alternates = slices.DeleteFunc(table.alternates, func(node *endpoint) bool { return slices.Contains(table.nearest, node) })

@@ -64,7 +64,7 @@ func (c *Client) hedgeCall(pending *call, now time.Duration) {
 	}
 	var excludedBuffer [4]*endpoint
 	excluded := append(append(excludedBuffer[:0], pending.connection.endpoint), pending.failedEndpoints...)
-	carrier := c.selectBypass(pending.connection, c.directRoutes.findReplicas(pending.operation.Key), excluded, now)
+	carrier := c.selectBypass(pending.connection, c.directRoutes.findRoute(pending.operation.Key).replicas, excluded, now)
 	if carrier == nil || !c.hedgeBudget.AdmitHedge(now) {
 		return
 	}

@@ -9,11 +9,12 @@ import (
 
 // selectAttemptConnection returns the connection for the next attempt of pending. It requires canRouteCalls.
 func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *connection {
-	var replicas []*endpoint
+	var route rangeRoute
 	if pending.lastFailure == nil {
-		replicas = c.directRoutes.findReplicas(pending.operation.Key)
+		route = c.directRoutes.findRoute(pending.operation.Key)
 	}
-	pending.isRegional = len(replicas) > 0
+	replicas := route.replicas
+	pending.isRegional = route.isRegional
 	if len(replicas) > 0 && replicas[0].isPrompt(now) {
 		return replicas[0].connection
 	}
@@ -27,7 +28,7 @@ func (r *rpc) routeAttempt(usual *connection) *connection {
 	var replicas []*endpoint
 	if len(r.routingKey) > 0 {
 		c.directRoutes.operationCount += operationsPerScan
-		replicas = c.directRoutes.findReplicas(r.routingKey)
+		replicas = c.directRoutes.findRoute(r.routingKey).replicas
 		r.routingKey = nil
 	}
 	if len(replicas) > 0 && replicas[0].isPrompt(now) {

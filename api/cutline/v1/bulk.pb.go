@@ -559,7 +559,10 @@ func (x *CellLocation) GetLeaderEndpoint() string {
 }
 
 type ListRoutesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of nodes among which the caller can divide its requests, or 0 for any. If the nearest replicas are on
+	// more nodes, a region with pools names one node of each pool instead, which forwards within that pool.
+	MaxNodeCount  uint32 `protobuf:"varint,1,opt,name=max_node_count,json=maxNodeCount,proto3" json:"max_node_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +595,13 @@ func (x *ListRoutesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRoutesRequest.ProtoReflect.Descriptor instead.
 func (*ListRoutesRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRoutesRequest) GetMaxNodeCount() uint32 {
+	if x != nil {
+		return x.MaxNodeCount
+	}
+	return 0
 }
 
 type ListRoutesResponse struct {
@@ -644,12 +654,14 @@ type KeyRoute struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Empty for the end of the key space.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// The advertised endpoint of a node that reads [start, end) without forwarding.
+	// The advertised endpoint of a node that reads [start, end) with the least forwarding.
 	Endpoint string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// Those of the other voters in the same region, in order of preference. They are usually in other zones.
 	OtherEndpoints []string `protobuf:"bytes,4,rep,name=other_endpoints,json=otherEndpoints,proto3" json:"other_endpoints,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The range is in another region, with which endpoint is paired. It is set only if the request has max_node_count.
+	Remote        bool `protobuf:"varint,5,opt,name=remote,proto3" json:"remote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRoute) Reset() {
@@ -708,6 +720,13 @@ func (x *KeyRoute) GetOtherEndpoints() []string {
 		return x.OtherEndpoints
 	}
 	return nil
+}
+
+func (x *KeyRoute) GetRemote() bool {
+	if x != nil {
+		return x.Remote
+	}
+	return false
 }
 
 type GetSettingsRequest struct {
@@ -1256,15 +1275,17 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\fCellLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
-	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"\x13\n" +
-	"\x11ListRoutesRequest\"B\n" +
+	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"9\n" +
+	"\x11ListRoutesRequest\x12$\n" +
+	"\x0emax_node_count\x18\x01 \x01(\rR\fmaxNodeCount\"B\n" +
 	"\x12ListRoutesResponse\x12,\n" +
-	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"w\n" +
+	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"\x8f\x01\n" +
 	"\bKeyRoute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12'\n" +
-	"\x0fother_endpoints\x18\x04 \x03(\tR\x0eotherEndpoints\"B\n" +
+	"\x0fother_endpoints\x18\x04 \x03(\tR\x0eotherEndpoints\x12\x16\n" +
+	"\x06remote\x18\x05 \x01(\bR\x06remote\"B\n" +
 	"\x12GetSettingsRequest\x12,\n" +
 	"\x12knows_all_settings\x18\x01 \x01(\bR\x10knowsAllSettings\"\xe5\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +

@@ -92,26 +92,30 @@ func (f *FrontEnd) readWithinBounds(c *call) bool {
 	return f.reader.AddBoundedRead(c.route.cellID, read, minRevision)
 }
 
-// forwardBoundedRead reports whether it has passed c to another node of this region that has a replica.
+// forwardBoundedRead reports whether it has passed c to another node of this region.
 func (f *FrontEnd) forwardBoundedRead(c *call) bool {
 	if c.route.hasLocalMember {
 		return false
 	}
-	source := f.findRegionalSource(c.route)
+	source, scope := f.selectRegionalSource(c)
 	if source == 0 {
 		return false
 	}
 	// The replica makes no claim, so no terms are queried.
 	c.needsQuorumRound = true
-	return f.forwardCall(c, source, scopeReplica)
+	return f.forwardCall(c, source, scope)
 }
 
-// findRegionalSource returns another node of this region with a replica of target, or 0.
-func (f *FrontEnd) findRegionalSource(target *route) directory.NodeID {
-	if target.remoteNodes == nil {
-		return f.gateway.selectPageSource(target.cell, 0)
+// selectRegionalSource returns a node of this region that has a replica of the cell of c, or is paired for its pool, or 0.
+// It also returns the scope that c has there.
+func (f *FrontEnd) selectRegionalSource(c *call) (directory.NodeID, callScope) {
+	if paired := f.selectPoolNode(c, 0); paired != 0 {
+		return paired, scopeRegion
 	}
-	return f.gateway.selectRegionalMirror(target.cell)
+	if c.route.remoteNodes == nil {
+		return f.gateway.selectPageSource(c.route.cell, 0), scopeReplica
+	}
+	return f.gateway.selectRegionalMirror(c.route.cell), scopeReplica
 }
 
 func (c *call) enterLinearizableStage() {

@@ -29,7 +29,7 @@ type callScope uint8
 const (
 	// scopeOrigin: the operation came from a client.
 	scopeOrigin callScope = iota
-	// scopeRegion: it came from another region, and is routed and retried within this one.
+	// scopeRegion: it came from another region or pool, or is relayed, and is routed and retried within this region.
 	scopeRegion
 	// scopeReplica: it gets one attempt on the local replica.
 	scopeReplica

@@ -9,31 +9,57 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// ListDirectRoutes names the voters, or else a mirror, in the region of this node for each cell, in key order.
-func (g *Gateway) ListDirectRoutes() []*cutlinev1.KeyRoute {
-	return listDirectRoutes(g.routes.Load().directory, g.self, g.config.Endpoint.IsLive)
+// ListDirectRoutes returns routes in key order. They name the voters, or else a mirror, in the region of this node. If the
+// nearest of those are on more than maxNodeCount nodes, and that is not 0, they name one paired node for each pool instead.
+func (g *Gateway) ListDirectRoutes(maxNodeCount int) []*cutlinev1.KeyRoute {
+	return listDirectRoutes(g.routes.Load().pairing, maxNodeCount, g.config.Endpoint.IsLive)
 }
 
-func listDirectRoutes(
-	current *directory.Directory, self directory.NodeID, isLive func(directory.NodeID) bool,
-) (routes []*cutlinev1.KeyRoute) {
-	local := current.GetNode(self)
-	var last *cutlinev1.KeyRoute
+func listDirectRoutes(p *pairing, maxNodeCount int, isLive func(directory.NodeID) bool) (routes []*cutlinev1.KeyRoute) {
+	current, local := p.cluster, p.self
+	nearestNodes := make([]*directory.Node, len(current.Cells))
+	distinctNodes := make(map[*directory.Node]bool)
 	for index := range current.Cells {
-		cell := &current.Cells[index]
-		nearest := findNearestReplica(current, cell, local, isLive)
-		if nearest == nil {
-			continue
+		if nearestNodes[index] = findNearestReplica(current, &current.Cells[index], local, isLive); nearestNodes[index] != nil {
+			distinctNodes[nearestNodes[index]] = true
 		}
-		others := listOtherEndpoints(current, cell, local, nearest)
-		isAdjacent := last != nil && bytes.Equal(last.End, cell.Range.Start)
-		if isAdjacent && last.Endpoint == nearest.ClientAddress && slices.Equal(last.OtherEndpoints, others) {
-			last.End = cell.Range.End
-			continue
-		}
-		last = &cutlinev1.KeyRoute{Start: cell.Range.Start, End: cell.Range.End, Endpoint: nearest.ClientAddress, OtherEndpoints: others}
-		routes = append(routes, last)
 	}
+	ownPools := p.candidatesByRegion[local.Region]
+	// A client that sends no maxNodeCount would take a remote key with a route for a regional one.
+	mayNamePools := maxNodeCount > 0 && len(ownPools) > 1
+	for index, nearest := range nearestNodes {
+		cell := &current.Cells[index]
+		route := &cutlinev1.KeyRoute{Start: cell.Range.Start, End: cell.Range.End}
+		switch {
+		case nearest == nil:
+			remoteIndex := p.findPoolIndex(cell, cell.Region)
+			if !mayNamePools || remoteIndex < 0 {
+				continue
+			}
+			route.Endpoint = current.GetNode(ownPools[p.findEntryPoolIndex(remoteIndex)][0]).ClientAddress
+			route.Remote = true
+		case mayNamePools && len(distinctNodes) > maxNodeCount:
+			route.Endpoint = current.GetNode(ownPools[p.poolIndexes[nearest.ID]][0]).ClientAddress
+		default:
+			route.Endpoint = nearest.ClientAddress
+			route.OtherEndpoints = listOtherEndpoints(current, cell, local, nearest)
+		}
+		routes = appendRoute(routes, route)
+	}
+	return routes
+}
+
+// appendRoute extends the last of routes instead if added continues it.
+func appendRoute(routes []*cutlinev1.KeyRoute, added *cutlinev1.KeyRoute) []*cutlinev1.KeyRoute {
+	if len(routes) == 0 {
+		return append(routes, added)
+	}
+	last := routes[len(routes)-1]
+	hasSameNodes := last.Endpoint == added.Endpoint && slices.Equal(last.OtherEndpoints, added.OtherEndpoints)
+	if !hasSameNodes || last.Remote != added.Remote || !bytes.Equal(last.End, added.Start) {
+		return append(routes, added)
+	}
+	last.End = added.End
 	return routes
 }
 

@@ -133,7 +133,7 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 		cluster := g.routes.Load().directory
 		nodes := cluster.ListRegionNodes(stale.cell.Region)
 		// A cell that has moved here must be found without its former region.
-		if stale.remoteNodes != nil && g.selectPairedNode(nodes, 0) == 0 {
+		if stale.remoteNodes != nil && g.selectPairedNode(stale.remoteNodes, 0) == 0 {
 			nodes = cluster.ListRegionNodes(cluster.GetNode(g.self).Region)
 		}
 		if len(nodes) == 0 {

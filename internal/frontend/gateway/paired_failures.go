@@ -16,7 +16,7 @@ const (
 	pairedSilenceTimeout = 250 * time.Millisecond
 )
 
-// pairedFailures holds the nodes of other regions that have recently spent the time of an attempt without a result.
+// pairedFailures holds the nodes of other pools and regions that have recently spent the time of an attempt without a result.
 // Such a node may answer pings although it reaches no leader. It is safe for concurrent use.
 type pairedFailures struct {
 	// expiryByNode maps a directory.NodeID to an elapsed time.
@@ -46,7 +46,7 @@ func (p *pairedFailures) removeExpired(now time.Duration) {
 
 // recordPairedFailure takes an attempt that node has failed as unavailable or unknown, or has not answered.
 func (g *Gateway) recordPairedFailure(node directory.NodeID, attempt *forwardedAttempt) {
-	if attempt.call.route.remoteNodes == nil || attempt.call.requiredNode != 0 {
+	if !attempt.call.route.usesPairedNode() || attempt.call.requiredNode != 0 {
 		return
 	}
 	now := g.config.Clock.GetElapsed()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -34,13 +35,13 @@ func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callSc
 	if f.forwardCall(c, target, scope) {
 		return
 	}
-	if c.scope == scopeRegion && !f.config.Endpoint.IsRegional(c.origin.address.Node) {
+	if f.isFromOtherPool(c) {
 		// The origin repeats an unavailable call through another node. It would pass on a refusal for overload,
 		// and the client's retries would reach this link again.
 		c.failCall(cutlinev1.Errorf(codeUnavailable, "%s", errLinkBacklogged.Message))
 		return
 	}
-	relay := f.gateway.selectRelay(c, target)
+	relay := f.selectRelay(c, target)
 	// If the whole node is overloaded, a second hop only adds to the load.
 	isCongested := f.gateway.admission.writes.IsCongested(f.now) && c.operation.Type.IsWrite()
 	if relay == 0 || isCongested || !f.forwardCall(c, relay, scopeRegion) {
@@ -62,11 +63,13 @@ func (f *FrontEnd) selectDetour(c *call, target directory.NodeID) (directory.Nod
 	if !f.isLinkLate(target, lateAge) || isWrite && f.gateway.admission.writes.IsSaturated() {
 		return 0, 0
 	}
-	detour := f.selectRemoteFollower(c.route.cell, target)
+	var detour directory.NodeID
 	scope := scopeReplica
-	if isWrite {
-		detour = f.gateway.selectRelay(c, target)
+	if isWrite || c.route.poolNodes != nil {
+		detour = f.selectRelay(c, target)
 		scope = scopeRegion
+	} else {
+		detour = f.selectRemoteFollower(c.route.cell, target)
 	}
 	if f.isLinkLate(detour, lateAge/2) {
 		return 0, 0
@@ -80,14 +83,15 @@ func (f *FrontEnd) isLinkLate(node directory.NodeID, lateAge time.Duration) bool
 }
 
 // selectRelay returns a node other than avoided that can route c, or 0.
-func (g *Gateway) selectRelay(c *call, avoided directory.NodeID) directory.NodeID {
+func (f *FrontEnd) selectRelay(c *call, avoided directory.NodeID) directory.NodeID {
+	g := f.gateway
 	if c.scope != scopeOrigin || c.requiredNode != 0 {
 		return 0
 	}
-	if c.route.remoteNodes != nil {
+	if c.route.usesPairedNode() {
 		// A first attempt that has skipped a failed node uses the next candidate itself.
-		for offset := 1; offset <= 2; offset++ {
-			if next := g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)+offset); next != avoided {
+		for rotation := int(c.failureCount) + 1; rotation <= int(c.failureCount)+2; rotation++ {
+			if next := cmp.Or(f.selectPoolNode(c, rotation), g.selectPairedNode(c.route.remoteNodes, rotation)); next != avoided {
 				return next
 			}
 		}
@@ -99,17 +103,23 @@ func (g *Gateway) selectRelay(c *call, avoided directory.NodeID) directory.NodeI
 }
 
 // selectLeaderRelay returns a voter that routes c if this node has no working link to leader, and otherwise 0.
-// A call is relayed at most once within its cell's region.
-func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.NodeID {
+// A call is relayed at most once within its cell's pool.
+func (f *FrontEnd) selectLeaderRelay(c *call, leader directory.NodeID) directory.NodeID {
+	g := f.gateway
 	if leader == 0 || g.hasWorkingLink(leader) || c.route.remoteNodes != nil {
 		return 0
 	}
-	if c.scope != scopeOrigin && g.config.Endpoint.IsRegional(c.origin.address.Node) {
+	isSecondHop := c.scope != scopeOrigin && g.config.Endpoint.IsRegional(c.origin.address.Node)
+	if isSecondHop && !f.isFromOtherPool(c) {
 		return 0
 	}
 	// No election replaces a live leader to which only a channel has failed.
 	allowsSlowRelay := c.failureCount >= minSlowRelayFailures || g.config.Endpoint.IsLive(leader)
 	return g.findFastVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
+		// Voters in several pools could otherwise pass c back and forth.
+		if isSecondHop && !f.routes.pairing.isInOwnPool(node) {
+			return false
+		}
 		return node != g.self && g.hasWorkingLink(node) && (allowsSlowRelay || !g.isAvoided(node, c.route.cellID))
 	})
 }
@@ -117,7 +127,7 @@ func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.
 // isLeaderRelay reports whether this node uses node in place of the leader that target names.
 func (g *Gateway) isLeaderRelay(target *route, node directory.NodeID) bool {
 	leader := directory.NodeID(target.leaderHint.Load())
-	return leader != 0 && leader != node && target.remoteNodes == nil && !g.hasWorkingLink(leader)
+	return leader != 0 && leader != node && !target.usesPairedNode() && !g.hasWorkingLink(leader)
 }
 
 func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
@@ -125,7 +135,7 @@ func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
 	return endpoint.IsLive(node) && !endpoint.HasFailedChannel(node) && !peer.HasSlowRoundTrip(endpoint, node)
 }
 
-// isUselessRelay reports whether a node of this region has passed on c, and the local replica has lost its leader. That
+// isUselessRelay reports whether a node of this pool has passed on c, and the local replica has lost its leader. That
 // node must learn it at once, to try another voter within the timeout of its client.
 // The same holds for the origin of a write that isCutOffFromLeadingVoter.
 func (f *FrontEnd) isUselessRelay(c *call) bool {
@@ -133,7 +143,7 @@ func (f *FrontEnd) isUselessRelay(c *call) bool {
 		return true
 	}
 	return c.scope != scopeOrigin && f.gateway.hasLostLeader(c.route.cellID) && c.origin != nil &&
-		f.config.Endpoint.IsRegional(c.origin.address.Node) && !c.isSnapshotGet()
+		f.config.Endpoint.IsRegional(c.origin.address.Node) && !f.isFromOtherPool(c) && !c.isSnapshotGet()
 }
 
 func (g *Gateway) hasLostLeader(cellID directory.GroupID) bool {

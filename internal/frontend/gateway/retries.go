@@ -88,9 +88,9 @@ func (f *FrontEnd) runRetries() {
 	}
 	for _, c := range due {
 		c.route = f.routes.findRoute(c.key)
-		// The paired node resolves the routes of another region.
-		isInOtherRegion := c.route.remoteNodes != nil && !c.route.spansRegions
-		if !isInOtherRegion || c.scope != scopeOrigin || c.requiredNode != 0 {
+		// The paired node resolves the routes of another pool or region.
+		isPaired := c.route.usesPairedNode() && !c.route.spansRegions
+		if !isPaired || c.scope != scopeOrigin || c.requiredNode != 0 {
 			f.gateway.lookUpRoute(c.route, c.key)
 		}
 		f.startAttempt(c)

@@ -1,23 +1,13 @@
 package gateway
 
 import (
-	"cmp"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/network/peer"
-)
-
-const (
-	// pairedCandidateCount nodes of another region are candidates for the paired node.
-	pairedCandidateCount = 8
-	// Without a request, only the first watchedCandidateCount are pinged. After a pause of this node no pong is recent,
-	// and pings to all candidates of all regions would prolong its overload.
-	watchedCandidateCount = 2
-	pairedWatchInterval   = time.Second
 )
 
 // routingTable holds a route for each cell of a directory.
@@ -28,19 +18,20 @@ type routingTable struct {
 	// starts holds the first key of each route.
 	starts     [][]byte
 	rangeIndex keyspace.RangeIndex
-	// remoteRegions holds the nodes of each other region that has cells, or will have.
-	remoteRegions [][]directory.NodeID
-	// nodesByRegion has the same values, and nil for the region of this node.
-	nodesByRegion map[string][]directory.NodeID
+	pairing    *pairing
+	// remoteCandidates holds the candidates for the paired nodes in the other regions that have cells, or will have.
+	remoteCandidates [][]directory.NodeID
 }
 
 // route holds hints. The replica validates whatever reaches it.
 type route struct {
 	cell   *directory.Cell
 	cellID directory.GroupID
-	// remoteNodes are the nodes of the cell's region; nil if that is this node's region. If the voters span regions,
-	// they are the nodes of the first other one, because no call is then as fast as a regional one.
+	// remoteNodes are the candidates for the paired node in the cell's region; nil if that is this node's region. If the
+	// voters span regions, they are those in the first other one, because no call is then as fast as a regional one.
 	remoteNodes []directory.NodeID
+	// poolNodes are the candidates for the paired node if the cell lies in another pool of this node's region.
+	poolNodes []directory.NodeID
 	// spansRegions is set if the voters of cell are in several regions.
 	spansRegions bool
 	// hasLocalMember is set if the membership of cell has a replica on this node.
@@ -53,34 +44,32 @@ type route struct {
 	windows      *cellWindows
 }
 
+// usesPairedNode reports whether the cell of r is in another pool or region.
+func (r *route) usesPairedNode() bool { return r.remoteNodes != nil || r.poolNodes != nil }
+
 // buildRoutes replaces the routes, and keeps what they have learned.
 func (g *Gateway) buildRoutes(current *directory.Directory) {
 	previous := g.routes.Load()
 	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
 	table.keyGroups = current.GetKeyGroups()
-	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
-	table.nodesByRegion = nodesByRegion
-	addRegion := func(region string) {
-		if _, found := nodesByRegion[region]; !found {
-			nodesByRegion[region] = current.ListRegionNodes(region)
-			table.remoteRegions = append(table.remoteRegions, nodesByRegion[region])
-		}
-	}
+	table.pairing = newPairing(current, g.self)
 	for _, rule := range current.Rules {
-		addRegion(rule.Region)
+		table.addRemoteCandidates(rule.Region, -1)
 	}
 	for index := range current.Cells {
 		cell := &current.Cells[index]
-		addRegion(cell.Region)
-		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
+		table.routes[index].cell, table.routes[index].cellID = cell, cell.ID
+		table.routes[index].remoteNodes = table.addRemoteCandidates(cell.Region, table.pairing.findPoolIndex(cell, cell.Region))
 		if current.SpansRegions(cell.Membership.Voters) {
 			table.routes[index].spansRegions = true
 			for _, region := range current.ListRegions(cell.Membership.Voters) {
-				addRegion(region)
-				if table.routes[index].remoteNodes == nil {
-					table.routes[index].remoteNodes = nodesByRegion[region]
+				if candidates := table.addRemoteCandidates(region, -1); table.routes[index].remoteNodes == nil {
+					table.routes[index].remoteNodes = candidates
 				}
 			}
+		}
+		if table.routes[index].remoteNodes == nil {
+			table.routes[index].poolNodes = table.pairing.listPoolCandidates(cell)
 		}
 		table.routes[index].hasLocalMember = cell.Membership.HasNode(g.self)
 		table.starts = append(table.starts, cell.Range.Start)
@@ -98,6 +87,16 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 	}
 	table.rangeIndex = keyspace.NewRangeIndex(table.starts)
 	g.routes.Store(table)
+}
+
+// addRemoteCandidates returns the result of pairing.listRegionCandidates, and has it watched.
+func (t *routingTable) addRemoteCandidates(region string, poolIndex int) []directory.NodeID {
+	candidates := t.pairing.listRegionCandidates(region, poolIndex)
+	isSame := func(known []directory.NodeID) bool { return known[0] == candidates[0] }
+	if candidates != nil && !slices.ContainsFunc(t.remoteCandidates, isSame) {
+		t.remoteCandidates = append(t.remoteCandidates, candidates)
+	}
+	return candidates
 }
 
 func (t *routingTable) findRoute(key []byte) *route {
@@ -155,6 +154,9 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
+	if paired := f.selectPoolNode(c, int(c.failureCount)); paired != 0 {
+		return paired, scopeRegion
+	}
 	isRead := !c.operation.Type.IsWrite()
 	if isRead && c.failureCount == 0 && f.hasCurrentReplica(c.route) {
 		return g.self, scopeReplica
@@ -170,7 +172,7 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		}
 		leader = group.GetLeader()
 	}
-	if relay := g.selectLeaderRelay(c, leader); relay != 0 {
+	if relay := f.selectLeaderRelay(c, leader); relay != 0 {
 		return relay, scopeRegion
 	}
 	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
@@ -268,42 +270,4 @@ func (f *FrontEnd) isLate(node directory.NodeID) bool {
 
 func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) bool {
 	return g.config.Endpoint.IsLive(node) && !g.isAvoided(node, cellID)
-}
-
-// selectPairedNode returns the node through which this one reaches the region of
-// nodes, or 0. It requires a recent response, because a write that is sent into a
-// partition has an unknown outcome, while one that is held back ends as refused.
-func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
-	return g.selectCandidate(nodes, min(len(nodes), pairedCandidateCount), rotation)
-}
-
-// selectCandidate is selectPairedNode among the first candidateCount candidates.
-func (g *Gateway) selectCandidate(nodes []directory.NodeID, candidateCount, rotation int) directory.NodeID {
-	var failedNode, slowNode directory.NodeID
-	for offset := range candidateCount {
-		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
-		switch {
-		case !g.config.Endpoint.IsResponsive(node):
-		case peer.HasSlowRoundTrip(g.config.Endpoint, node):
-			// Any node can route a call, so a retry gains nothing from this one.
-			slowNode = cmp.Or(slowNode, node)
-		case rotation == 0 && g.config.Endpoint.IsAvoided(node, uint64(g.self)):
-			slowNode = node
-		case rotation == 0 && g.pairedFailures.hasNode(node):
-			// Retries ignore failures, so that they reach every candidate.
-			failedNode = cmp.Or(failedNode, node)
-		default:
-			return node
-		}
-	}
-	return cmp.Or(failedNode, slowNode)
-}
-
-// watchPairedNodes keeps one node of each other region monitored, so that the first
-// request to it need not wait for a ping.
-func (g *Gateway) watchPairedNodes() {
-	g.pairedFailures.removeExpired(g.config.Clock.GetElapsed())
-	for _, nodes := range g.routes.Load().remoteRegions {
-		g.selectCandidate(nodes, min(len(nodes), watchedCandidateCount), 0)
-	}
 }

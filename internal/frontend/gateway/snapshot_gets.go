@@ -164,13 +164,13 @@ func (f *FrontEnd) answerFromMemory(c *call, position int64) bool {
 	return isAnswered
 }
 
-// forwardSnapshotGet reports whether it has passed c to a replica in this region, with position as its AfterRevision.
-// That is only one attempt from memory. repeatSnapshotGet follows any failure.
+// forwardSnapshotGet reports whether it has passed c on within this region, with position as its AfterRevision.
+// A replica makes only one attempt, from memory. repeatSnapshotGet follows any failure.
 func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
 	if c.route.remoteNodes != nil {
 		return false
 	}
-	source := f.gateway.selectPageSource(c.route.cell, 0)
+	source, scope := f.selectRegionalSource(c)
 	if source == 0 || source == f.gateway.self || f.config.Replicas.CanReadHistory(c.route.cellID, position) {
 		return false
 	}
@@ -180,7 +180,7 @@ func (f *FrontEnd) forwardSnapshotGet(c *call, position int64) bool {
 	c.operation.AfterRevision = position
 	// The replica makes no claim, so no terms are queried.
 	c.needsQuorumRound = true
-	return f.forwardCall(c, source, scopeReplica)
+	return f.forwardCall(c, source, scope)
 }
 
 func (f *FrontEnd) repeatSnapshotGet(c *call) {

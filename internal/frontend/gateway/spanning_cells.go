@@ -60,7 +60,7 @@ func (f *FrontEnd) selectHop(c *call, voter directory.NodeID) (directory.NodeID,
 	if described == nil {
 		return 0, scopeReplica
 	}
-	if remoteNodes := f.routes.nodesByRegion[described.Region]; remoteNodes != nil {
+	if remoteNodes := f.routes.pairing.listRegionCandidates(described.Region, -1); remoteNodes != nil {
 		paired := f.gateway.selectPairedNode(remoteNodes, int(c.failureCount))
 		// Only the origin passes on the routing of c, so no call travels in a cycle.
 		if paired == 0 || c.scope == scopeOrigin {

@@ -57,10 +57,10 @@ func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.Lis
 }
 
 func (b *bulkService) ListRoutes(
-	ctx context.Context, _ *cutlinev1.ListRoutesRequest,
+	ctx context.Context, request *cutlinev1.ListRoutesRequest,
 ) (*cutlinev1.ListRoutesResponse, error) {
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListRoutesResponse, error)) {
-		done(&cutlinev1.ListRoutesResponse{Routes: backend.listRoutes()}, nil)
+		done(&cutlinev1.ListRoutesResponse{Routes: backend.listRoutes(int(request.MaxNodeCount))}, nil)
 	})
 }
 

@@ -68,7 +68,8 @@ func hideRoutes(rights *access.Rights, full *cutlinev1.ListRoutesResponse) *cutl
 	visible := new(cutlinev1.ListRoutesResponse)
 	for _, route := range full.Routes {
 		for _, part := range rights.ListGrantedParts(access.Read, keyspace.Range{Start: route.Start, End: route.End}) {
-			narrowed := &cutlinev1.KeyRoute{Start: part.Start, End: part.End, Endpoint: route.Endpoint, OtherEndpoints: route.OtherEndpoints}
+			narrowed := route.CloneVT()
+			narrowed.Start, narrowed.End = part.Start, part.End
 			visible.Routes = append(visible.Routes, narrowed)
 		}
 	}

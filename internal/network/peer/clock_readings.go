@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -94,8 +95,12 @@ func listRemoteRegions(current *directory.Directory, self directory.NodeID) remo
 // GetWallTime returns that of this node, in Unix microseconds.
 func (e *Endpoint) GetWallTime() int64 { return e.config.Clock.GetReading().WallTime }
 
-// listClockPeers returns the nodes that follow self in regionNodes.
-func listClockPeers(regionNodes []directory.NodeID, self directory.NodeID) (clockPeers []directory.NodeID) {
+// listClockPeers returns the nodes that follow self in regionNodes, ordered by pool. Most are thus in the pool of self,
+// and all nodes still form one ring.
+func listClockPeers(current *directory.Directory, regionNodes []directory.NodeID, self directory.NodeID) (clockPeers []directory.NodeID) {
+	regionNodes = slices.SortedStableFunc(slices.Values(regionNodes), func(left, right directory.NodeID) int {
+		return cmp.Compare(current.GetNode(left).Pool, current.GetNode(right).Pool)
+	})
 	ownIndex := slices.Index(regionNodes, self)
 	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
 		clockPeers = append(clockPeers, regionNodes[(ownIndex+distance)%len(regionNodes)])

@@ -289,7 +289,7 @@ func (e *Endpoint) handleTick() {
 	now := e.config.Clock.GetElapsed()
 	if current := e.directory.Load(); current != e.tickDirectory {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
-		e.clockPeers = listClockPeers(e.regionNodes, e.config.Self)
+		e.clockPeers = listClockPeers(current, e.regionNodes, e.config.Self)
 		e.remoteRegions = listRemoteRegions(current, e.config.Self)
 		e.verification.remoteWitness = selectRemoteWitness(current, e.config.Self)
 	}
