@@ -48,7 +48,27 @@ A watch cannot wait with an update in hand, because 1,000 watches of a value of 
 | 1,000 streams with one watch | 0 | | 4.1-4.6 s | 740, 725 |
 | One stalled stream with 1,000 watches | 0 | | 6.9-8.0 s | 152, 154 |
 
-The size of a get is known only from its result, so those refusals are late, and the nodes have done the work. All limits together permit about 2 GiB of live data; no run has combined the floods.
+The size of a get is known only from its result, so those refusals are late, and the nodes have done the work.
+
+### One account for all limits
+
+The limits were independent, and added up to about 2 GiB, while the manifest allows 1 GiB. Unsent scan pages had no limit of their own, although a scan that has sent its last page holds no slot.
+They are now children of one `flow.Account` of half the available memory, and a slot counts as its flow-control window. The collector gets 85% of the limit of the control group, as in a node.
+
+The flood is that of `TestProxyStaysWithinMemoryLimitUnderCombinedFloods`. Each connection opens 40 scans, 40 change feeds and 40 watches of values of 1 MiB, reads none, and sends 40 puts, gets and batches each.
+The runs used three shared cores. `GOMEMLIMIT` stood in for the control group, so none has run under a real one.
+
+| Connections; `GOMEMLIMIT` | Version | Accounted MiB at the end | Highest live heap, MiB | Peak resident MiB |
+| --- | --- | --- | --- | --- |
+| 4; 435 MiB | Independent limits | 515 | | 676 |
+| | One account | 179 | | 391 |
+| 16; 1,024 MiB | Independent limits | 435, 478 | 1,196 | 1,043, 1,112 |
+| | One account | 382, 391 | 605 | 980, 987 |
+
+The resident size follows the limit of the collector, so only the live heap tells the versions apart; the first guess was that the resident size would. The old version also collected continuously: the small flood took 68 s instead of 17 s.
+With 1 GiB, each single flood above still has about as many refusals as without a limit: 63 slow scans run instead of 64.
+
+Not counted are the decoded page of each slot, the results of gets between the client and their response, and most of the memory of an idle stream. The other half of the memory is for those, and no flood of thousands of idle streams was combined with this one.
 
 ## Speed
 

@@ -51,7 +51,7 @@ type proxyProcess struct {
 	generatedClient
 	t                          *testing.T
 	socketPath, metricsAddress string
-	arguments                  []string
+	arguments, variables       []string
 	command                    *exec.Cmd
 }
 
@@ -79,7 +79,7 @@ func launchProxy(t *testing.T, endpoints []string, files client.TLSFiles, argume
 func (p *proxyProcess) startProcess() {
 	p.t.Helper()
 	p.command = exec.Command(binaryPath, p.arguments...)
-	p.command.Stderr = p.t.Output()
+	p.command.Stderr, p.command.Env = p.t.Output(), append(os.Environ(), p.variables...)
 	requireNoError(p.t, p.command.Start())
 	waitUntil(p.t, "the proxy listens", func() error {
 		_, err := healthv1.NewHealthClient(p.connection).Check(p.t.Context(), new(healthv1.HealthCheckRequest))

@@ -30,8 +30,6 @@ spec:
             # The certificate must name the cluster: cutline certs client placement --cluster-id ID
             - {name: CUTLINE_TLS_CERT, value: /etc/cutline/client-placement.crt}
             - {name: CUTLINE_TLS_KEY, value: /etc/cutline/client-placement.key}
-            # Near its limit, the proxy collects garbage more often.
-            - {name: GOMEMLIMIT, value: 900MiB}
           ports:
             - {name: proxy-metrics, containerPort: 7412}
           # The service starts once the socket exists, even while the cluster is unavailable.

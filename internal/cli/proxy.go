@@ -62,6 +62,9 @@ func newProxyCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *proxyOptions) serveProxy(ctx context.Context, server *proxy.Server, logger *slog.Logger) error {
+	if err := proxy.FollowMemoryLimit(ctx, server); err != nil {
+		return err
+	}
 	listener, err := proxy.Listen(o.listenAddress)
 	if err != nil {
 		return err

@@ -85,6 +85,9 @@ func (m *NodeMemory) SetLimits(processBytes, budgetBytes int64) {
 	}
 }
 
+// SetTotalLimit is SetLimits for a process without data, such as a proxy.
+func (m *NodeMemory) SetTotalLimit(limitBytes int64) { m.Total.setLimit(limitBytes) }
+
 // GetBudgetBytes returns the limit of Data, or 0 if it has none.
 func (m *NodeMemory) GetBudgetBytes() int64 {
 	if budgetBytes := m.Data.GetLimitBytes(); budgetBytes != Unlimited {

@@ -61,7 +61,7 @@ func (s *holdService) HoldLock(request *cutlinev1.HoldLockRequest, stream cutlin
 	// A stream may keep its value for as long as it waits.
 	reservation, reservedBytes := s.server.memory.UnaryInput.OpenShare(s), 0
 	if !reservation.ResizeReservation(&reservedBytes, len(request.Value)) {
-		return newLimitError(int(reservation.GetLimitBytes()), "bytes for the values of locks")
+		return newLimitError(reservation.GetLimitBytes(), "bytes for the values of locks")
 	}
 	defer reservation.ResizeReservation(&reservedBytes, 0)
 	lock, err := s.acquireLock(stream.Context(), request, ttl)

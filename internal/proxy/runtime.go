@@ -2,12 +2,15 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/internal/platform/memorylimit"
 )
 
 const (
@@ -19,6 +22,9 @@ const (
 	// It needs ballastBytes once it allocates minBallastAllocationBytes in one adaptationInterval, as about 500 calls do.
 	minBallastAllocationBytes = 2 << 20
 	ballastBytes              = 32 << 20
+	// The runtime may take runtimePercent of the available memory. The remainder is for the executable and for sockets.
+	runtimePercent      = 85
+	memoryCheckInterval = time.Second
 )
 
 // AdaptRuntime adapts the Go runtime of the process to the load of a proxy, until ctx ends (journal/proxy.md).
@@ -60,6 +66,35 @@ func AdaptRuntime(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// FollowMemoryLimit keeps the accounts of server and the garbage collector within the memory of the machine, the limit of
+// the control group and GOMEMLIMIT. It applies the present limit before it returns, and each change until ctx ends.
+func FollowMemoryLimit(ctx context.Context, server *Server) error {
+	configuredBytes := debug.SetMemoryLimit(-1)
+	updateLimit := func() error {
+		availableBytes, err := memorylimit.GetAvailableBytes()
+		if err != nil {
+			return fmt.Errorf("measure the memory: %w", err)
+		}
+		server.SetMemoryLimit(min(availableBytes, configuredBytes))
+		debug.SetMemoryLimit(min(availableBytes/100*runtimePercent, configuredBytes))
+		return nil
+	}
+	if err := updateLimit(); err != nil {
+		return err
+	}
+	go func() {
+		for ticks := time.Tick(memoryCheckInterval); ; {
+			select {
+			case <-ticks:
+				_ = updateLimit() // A failed measurement keeps the last limit.
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return nil
 }
 
 // loadSwitch is busy from an update at which a counter has risen by threshold, until idleDelay after the last such update.

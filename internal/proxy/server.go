@@ -46,8 +46,9 @@ type Server struct {
 	metrics    *metrics
 	// These bound the calls that hold pages of rows.
 	scanSlots, feedSlots, batchSlots slotSet
-	// openWatches counts the watches of all streams, and watchUpdates the updates that wait for their stream.
-	openWatches, watchUpdates *flow.Account
+	// openWatches counts the watches of all streams, and watchUpdates the updates that wait for their stream. firstUpdates is
+	// the parent of watchUpdates, and has the higher limit that applies to an update for an empty queue.
+	openWatches, firstUpdates, watchUpdates *flow.Account
 	// resumeTurns holds a value for each suspended watch that is starting again.
 	resumeTurns chan struct{}
 	// revocations counts the leases of ended streams that are being revoked.
@@ -64,15 +65,18 @@ func NewServer(config client.Config, logger *slog.Logger) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	memory := newMemoryAccounts()
 	s := &Server{
-		store: store, relay: client.NewRelay(store), logger: logger, memory: newMemoryAccounts(),
-		scanSlots:   newSlotSet("scans, diffs and histories"),
-		feedSlots:   newSlotSet("change feeds"),
-		batchSlots:  newSlotSet("batches"),
-		resumeTurns: make(chan struct{}, maxResumingCount),
+		store: store, relay: client.NewRelay(store), logger: logger, memory: memory,
+		scanSlots:   newSlotSet("scans, diffs and histories", memory.Total),
+		feedSlots:   newSlotSet("change feeds", memory.Total),
+		batchSlots:  newSlotSet("batches", memory.Total),
+		openWatches: memory.Total.NewChild(minUseBytes, maxOpenWatchBytes),
+		// The minimum leaves space for the watches that start again.
+		firstUpdates: memory.Total.NewChild(minUseBytes+maxResumingBytes, maxFirstUpdateBytes),
+		resumeTurns:  make(chan struct{}, maxResumingCount),
 	}
-	s.openWatches = s.memory.Total.NewChild(maxOpenWatchBytes, maxOpenWatchBytes)
-	s.watchUpdates = s.memory.Total.NewChild(maxWatchUpdateBytes, maxWatchUpdateBytes)
+	s.watchUpdates = s.firstUpdates.NewChild(0, maxWatchUpdateBytes)
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
 	s.grpcServer = grpcapi.NewBoundedServer(s.memory,

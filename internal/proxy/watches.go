@@ -24,6 +24,7 @@ const (
 	maxQueueBytes = 8 << 20
 	// maxResumingCount watches of the proxy may be between their new start and their first update.
 	maxResumingCount = 8
+	maxResumingBytes = maxResumingCount * cutlinev1.MaxTxnBytes
 	// resumeTurnTimeout keeps a watch of an unavailable cell from delaying the others.
 	resumeTurnTimeout = 250 * time.Millisecond
 )
@@ -102,7 +103,7 @@ func (w *watchStream) startWatch(ctx context.Context, request *cutlinev1.StartWa
 	// Each watch holds its request, whose resume token may be large.
 	reservedBytes := int64(watchOverheadBytes + request.SizeVT())
 	if failure == nil && !w.server.openWatches.ReserveBytes(reservedBytes, flow.HalfShare) {
-		failure = newLimitError(maxOpenWatchBytes, "bytes for about 20,000 watches")
+		failure = newLimitError(w.server.openWatches.GetLimitBytes()/watchOverheadBytes, "watches")
 	}
 	if failure != nil {
 		w.queueError(ctx, id, failure)
@@ -167,7 +168,7 @@ func (w *watchStream) waitForTurn(ctx context.Context) (endTurn func()) {
 // hasSpace reports whether the queue would probably accept an update of any size.
 func (w *watchStream) hasSpace() bool {
 	if w.share.GetHeldBytes() == 0 {
-		return w.server.watchUpdates.GetHeldBytes() < maxFirstUpdateBytes-maxResumingCount*cutlinev1.MaxTxnBytes
+		return w.server.firstUpdates.GetFreeBytes() > maxResumingBytes
 	}
 	return w.share.GetFreeBytes() > maxQueueBytes/2
 }
@@ -210,7 +211,7 @@ func (w *watchStream) queueUpdate(ctx context.Context, update *cutlinev1.WatchUp
 	case ctx.Err() != nil:
 		// The caller may already have given the ID to another watch.
 		return true
-	case w.share.GetHeldBytes() == 0 && w.server.watchUpdates.GetHeldBytes() < maxFirstUpdateBytes:
+	case w.share.GetHeldBytes() == 0 && w.server.firstUpdates.GetFreeBytes() > 0:
 		w.share.AddBytes(updateBytes)
 	case !w.share.ReserveBytes(updateBytes, flow.HalfShare):
 		return false

@@ -21,11 +21,5 @@ func getFileIdentity(path string) (string, error) {
 // getFileOrigin adds nothing: the file systems of macOS record birth times, and it has no sysfs.
 func getFileOrigin(string) (node.FileOrigin, error) { return node.FileOrigin{}, nil }
 
-// getMemoryBytes returns the memory of the machine.
-func getMemoryBytes() (int64, error) {
-	totalBytes, err := unix.SysctlUint64("hw.memsize")
-	return int64(totalBytes), err
-}
-
 // lowerThreadPriority has no effect: macOS has nice values only for whole processes.
 func lowerThreadPriority(int) {}

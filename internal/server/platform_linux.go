@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,16 +15,6 @@ func getFileIdentity(path string) (string, error) {
 		return "", &fs.PathError{Op: "statx", Path: path, Err: err}
 	}
 	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
-}
-
-// getMemoryBytes returns the memory of the machine, or the limit of the control group if that is lower.
-func getMemoryBytes() (int64, error) {
-	var system unix.Sysinfo_t
-	if err := unix.Sysinfo(&system); err != nil {
-		return 0, err
-	}
-	limitBytes, err := readMemoryLimit(os.DirFS("/"))
-	return min(int64(system.Totalram)*int64(system.Unit), limitBytes), err
 }
 
 // lowerThreadPriority adds nice to the nice value of the calling thread. A failure only costs latency.

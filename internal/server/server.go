@@ -31,6 +31,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/memorylimit"
 	"github.com/muralto/cutline/internal/platform/timeslice"
 	"github.com/muralto/cutline/internal/server/heap"
 	"github.com/muralto/cutline/internal/server/pinning"
@@ -155,7 +156,7 @@ type instance struct {
 
 func (i *instance) runInstance(ctx context.Context) error {
 	limiter := &memoryLimiter{
-		memory: i.memory, requestedBytes: i.options.MemoryBudgetBytes, getAvailableBytes: getMemoryBytes,
+		memory: i.memory, requestedBytes: i.options.MemoryBudgetBytes, getAvailableBytes: memorylimit.GetAvailableBytes,
 		setHeapLimits: heap.StartTuning, logger: i.options.Logger,
 	}
 	if err := limiter.updateLimits(); err != nil {

@@ -1,0 +1,2 @@
+// Package memorylimit reads how much memory the machine and the control group leave to this process.
+package memorylimit
