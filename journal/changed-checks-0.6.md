@@ -198,7 +198,20 @@ That is fixed in the product. The first guess, that a failed call ended the call
 ## A deliberate fault behind two guards
 
 63e257c6 refuses the lists of a replica that lacks a recovered split, which `mayLackRecoveredSplit` already did for bounded reads. The fault `read_before_recovered_split` removed only the latter, so its scenario passed.
-It now also returns that list check to its form before 63e257c6. The scenario is unchanged. No test fails if only one of the two guards is removed for this case, and no independent review has read this change.
+It now also returns that list check to its form before 63e257c6. The scenario is unchanged. No test fails if only one of the two guards is removed for this case.
+
+An independent review has accepted the change, and repeated its runs:
+
+| Removed | `TestBoundedReadsBeforeRecoveryRepeatsSplit` |
+| --- | --- |
+| Only `mayLackRecoveredSplit` | Passes |
+| Only the list check of 63e257c6 | Passes |
+| Both | Fails, because the checker rejects the history |
+
+The replacement restores exactly the former condition, so the fault is the same program as before 63e257c6, and the scenario still detects it. The review found two gaps:
+
+- The list check had no deliberate fault of its own. It now has `list_recovered_keys`, which `TestCellWithLostMergeListsNoOutdatedRowDuringItsRecovery` catches in all three seeds.
+- `mayLackRecoveredSplit` is not redundant: a bounded read that has waited for a lock is repeated behind that guard alone. No deliberate fault shows that a test covers that path, as was the case before this change.
 
 ## Known bugs that became ordinary tests
 

@@ -59,5 +59,11 @@ func TestBoundedReadMutations(t *testing.T) {
 				replacement: "err := target.checkRecoveredKeys(); err != nil && target.hasLostMerge()",
 			},
 		},
+		{
+			name: "list_recovered_keys", path: "internal/cell/replica/read_evaluation.go",
+			scenario:    "TestCellWithLostMergeListsNoOutdatedRowDuringItsRecovery",
+			original:    "err := target.checkRecoveredKeys(); err != nil",
+			replacement: "err := target.checkRecoveredKeys(); err != nil && target.hasLostMerge()",
+		},
 	}, func(string) string { return simulationPackage })
 }
