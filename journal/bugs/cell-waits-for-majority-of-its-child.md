@@ -24,4 +24,12 @@
 That ended the outage, but [a recovery then lost writes](early-copy-of-child-hides-keys-of-grandchild.md) in the first and third case, so it was undone. No loss is known in the second.
 It also left a replica waiting if its checkpoint was damaged or an unrecovered copy, or if it had acknowledged the split without one.
 
+**Three more options,** rejected by reading the code:
+
+- The replica could acknowledge entries after the copy while its earlier Machine keeps running. An acknowledgement must survive a restart, so the WAL would have to name two bases and two logs of one group. That is the second option above.
+- The child could copy from a single holder without admission. That helps only if such a holder is reachable. In the test, none is.
+- The leader could keep its log, so that no copy is needed. That only postpones the case, because the retained log is bounded.
+
+A safe fix thus needs a durable second base, a feature level for it, and a recovery plan that compares kept checkpoints with running ancestors. The outage loses no data, and ends when the majority of the child is reachable.
+
 **Tests.** `TestKnownBugParentWaitsForMajorityOfMissedChild`, and the script of this name in `tests/knownbugs/testdata`.

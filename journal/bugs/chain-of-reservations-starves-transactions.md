@@ -19,3 +19,5 @@ The younger holders waited there in the same way, for still younger ones. The ch
 | **Behind any lock** | 1.4 s | 312 | 1.2 s | 12,100 |
 
 The times are the maxima of 30 seeds, and of 60 in the last row. The counts are means. The last rule was chosen because it needs no constant, and because a backlog of earlier transactions cannot take an unlocked key from an expiry.
+
+A later run of 100 seeds timed all 29,487 transactions. The slowest took 1.54 s, so the known issue of 4 to 6 s, which preceded the fix, was removed.
