@@ -16,7 +16,7 @@ import (
 	"github.com/muralto/cutline/client"
 )
 
-// The conformance programs of all languages use these values; see docs/testing.md.
+// The conformance programs of all languages use these values; see README.md.
 const (
 	conformanceTimeout = 50 * time.Second
 	conformanceLockTTL = 2 * time.Second

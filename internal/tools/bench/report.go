@@ -48,7 +48,7 @@ type ScanReport struct {
 	ErrorCount    int64       `json:"error_count"`
 }
 
-// Report is the summary of a Result. docs/benchmarking.md defines its fields.
+// Report is the summary of a Result. README.md defines its fields.
 type Report struct {
 	WritesPerSecond        float64      `json:"writes_per_s"`
 	ReadsPerSecond         float64      `json:"reads_per_s"`

@@ -1,5 +1,5 @@
 // Package bench loads a workload into a store, runs its traffic, checks every
-// answer and measures the run. docs/benchmarking.md defines the results.
+// answer and measures the run. README.md defines the results.
 //
 // A process runs one generator for each of its regions. A generator has
 // workers, each a seeded source of requests. A request has no goroutine: its

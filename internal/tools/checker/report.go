@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Promise names a guarantee. docs/testing.md defines each.
+// Promise names a guarantee. README.md defines each.
 type Promise string
 
 // The promises that Verify checks.
