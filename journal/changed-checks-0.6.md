@@ -219,3 +219,8 @@ The replacement restores exactly the former condition, so the fault is the same 
 | --- | --- | --- |
 | `TestKnownBugDisjointGapsLoseHistory` | `TestReplicasWithDisjointGapsFillEachOther` | It requires three snapshots on all three replicas. A disk fault keeps the gaps open until the leader is lost. |
 | `TestKnownBugBurstLiftsDiskShareBesideOtherData` | `TestFollowerKeepsDiskShareAfterBurstBesideOtherData` | It still requires that the prefix resumes, and adds that it cannot fill the follower. `TestLogOfBurstDoesNotLiftDiskShare` shares its setup, and is otherwise unchanged. |
+
+## The schedule of CI
+
+No limit, workload, seed or assertion has changed, but some tests now share the machine with others; see [the duration of CI](ci-duration.md). From 24 cores, more clusters with the race detector run at once, and
+four stages run beside the promise check. `TestTwoThousandNamespacesAreCreatedAndListed` is parallel. No independent review has read this change.

@@ -14,6 +14,7 @@ func TestTwoThousandNamespacesAreCreatedAndListed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
 	}
+	t.Parallel()
 	const namespaceCount = 2000
 	c := startCluster(t, devcluster.Config{})
 	var durations []time.Duration

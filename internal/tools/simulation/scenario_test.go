@@ -17,6 +17,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/memorylimit"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
@@ -33,7 +34,9 @@ func TestMain(m *testing.M) {
 	// The heaps are small and short-lived, so this saves a quarter of the CPU time.
 	debug.SetGCPercent(400)
 	// The heaps of overloaded clusters are large, and would otherwise grow to five times their live size.
-	debug.SetMemoryLimit(6 << 30)
+	// Many of them at once exceed the lowest limit, and the collector then runs continuously.
+	availableBytes, _ := memorylimit.GetAvailableBytes() // A failure leaves the lowest limit.
+	debug.SetMemoryLimit(min(max(availableBytes/4, 6<<30), 24<<30))
 	m.Run()
 }
 
