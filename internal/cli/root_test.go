@@ -160,7 +160,7 @@ func TestCommandOutput(t *testing.T) {
 		"pin delete p -o json":                                         `{"name":"p"}`,
 		"verify --pin audit -o json":                                   `{"as_of":5,"range_count":1,"row_count":2,"mismatch_count":0,"unreachable_count":0}`,
 		"upgrade status -o json":                                       `{"finalized":false,"pending_step":"restart n1","feature_level":0,"nodes":[{"name":"n1","release":"0.5","live":false}]}`,
-		"status -o json": `{"cluster_id":"","observer":"","cut_off":false,"restoring":false,"upgrade":{"finalized":false,"pending_step":"restart n1"},"warnings":[],"nodes":[{"name":"n1","region":"r","zone":"z","live":false,"endpoint":"","decommissioning":false,"replica_count":0,"disk_free_bytes":0,"memory_bytes":0,"history_bytes":0,"liveness_unknown":false,"release":"0.5","slow_cause":"","read_p99_ms":0,"write_p99_ms":0}],"slow_links":[],` +
+		"status -o json": `{"cluster_id":"","observer":"","cut_off":false,"restoring":false,"upgrade":{"finalized":false,"pending_step":"restart n1"},"warnings":[],"nodes":[{"name":"n1","region":"r","zone":"z","live":false,"endpoint":"","decommissioning":false,"replica_count":0,"disk_free_bytes":0,"memory_bytes":0,"history_bytes":0,"liveness_unknown":false,"release":"0.5","slow_cause":"","pool":0,"read_p99_ms":0,"write_p99_ms":0}],"slow_links":[],` +
 			`"cells":[{"id":1,"start":"","end":"","region":"r","leader":"n1","replicas":["n1","n2"],"learners":[],"state":"unspecified","reads_per_s":0,"writes_per_s":0,"table_bytes":0,` +
 			`"mirrors":[],"voter_regions":[]}],` +
 			`"root":{"leader":"","replicas":[],"voters":[],"cuts_advancing":false},"retention":{"configured_window_ms":0,"window_ms":0,"shrunk_by":"","oldest_cut":0}}`,

@@ -62,7 +62,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
 			{"decommissioning", node.Decommissioning}, {"replica_count", node.ReplicaCount},
 			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
-			{"liveness_unknown", node.LivenessUnknown}, {"release", node.Release}, {"slow_cause", node.SlowCause},
+			{"liveness_unknown", node.LivenessUnknown}, {"release", node.Release}, {"slow_cause", node.SlowCause}, {"pool", node.Pool},
 			{"read_p99_ms", convertToMilliseconds(int64(node.ReadP99Us))}, {"write_p99_ms", convertToMilliseconds(int64(node.WriteP99Us))},
 		}
 	}
@@ -136,15 +136,19 @@ func formatStatus(status *cutlinev1.Status) string {
 	for _, warning := range status.Warnings {
 		summary = append(summary, []string{"WARNING", warning})
 	}
-	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT", "RELEASE", "READ_P99", "WRITE_P99", "SLOW"}}
+	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT", "RELEASE", "READ_P99", "WRITE_P99", "SLOW", "POOL"}}
 	for _, node := range status.Nodes {
 		replicas := strconv.Itoa(int(node.ReplicaCount))
 		if node.Decommissioning {
 			replicas += " (decommissioning)"
 		}
+		pool := "-"
+		if node.Pool != 0 {
+			pool = strconv.Itoa(int(node.Pool))
+		}
 		nodes = append(nodes, []string{
 			node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint, formatNames(node.Release),
-			health.FormatP99(node.ReadP99Us), health.FormatP99(node.WriteP99Us), formatNames(node.SlowCause),
+			health.FormatP99(node.ReadP99Us), health.FormatP99(node.WriteP99Us), formatNames(node.SlowCause), pool,
 		})
 	}
 	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "MIRRORS", "RANGE"}}

@@ -26,6 +26,7 @@ func (n *Node) newBalancer() *balancer.Service {
 			change := state.PlacementChange{RetireNode: node, RefusesClients: refusesClients}
 			n.changePlacement(change, rootCallTimeout, func(_ root.PlacementResult, err error) { done(err) })
 		},
+		ChangePools: func(changes []directory.PoolChange, done func(error)) { n.Root.ChangePools(changes, rootCallTimeout, done) },
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// minZoneCount is the number of zones that a cell with the fewest voters needs.
-const minZoneCount = 3
+// MinVoterCount is the lowest number of voters that a rule can give a cell.
+const MinVoterCount = 3
 
 // PoolSizes counts the nodes of one region, by pool and then by zone.
 type PoolSizes map[directory.PoolID]map[string]int
@@ -52,7 +52,7 @@ func (s PoolSizes) SelectPool(zone string) directory.PoolID {
 	}
 	return slices.MinFunc(s.ListPools(), func(left, right directory.PoolID) int {
 		sizeOrder := cmp.Compare(s.CountNodes(left), s.CountNodes(right))
-		if len(zones) <= minZoneCount {
+		if len(zones) <= MinVoterCount {
 			sizeOrder = -sizeOrder
 		}
 		return cmp.Or(cmp.Compare(s[left][zone], s[right][zone]), sizeOrder)

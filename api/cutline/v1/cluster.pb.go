@@ -250,7 +250,9 @@ type NodeStatus struct {
 	ReadP99Us  uint64 `protobuf:"varint,19,opt,name=read_p99_us,json=readP99Us,proto3" json:"read_p99_us,omitempty"`
 	WriteP99Us uint64 `protobuf:"varint,20,opt,name=write_p99_us,json=writeP99Us,proto3" json:"write_p99_us,omitempty"`
 	// Empty unless the node is slow: "cpu", "disk", "link_delay", "packet_loss", "failed_connections" or "unknown".
-	SlowCause     string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	SlowCause string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// The node pool within the region, or 0 if the region is one pool.
+	Pool          uint32 `protobuf:"varint,22,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *NodeStatus) GetSlowCause() string {
 		return x.SlowCause
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetPool() uint32 {
+	if x != nil {
+		return x.Pool
+	}
+	return 0
 }
 
 // SlowLink is a slow link between two nodes of a region, neither of which has a slow_cause.
@@ -1835,7 +1844,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\x86\x04\n" +
+	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\x9a\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1855,7 +1864,8 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\fwrite_p99_us\x18\x14 \x01(\x04R\n" +
 	"writeP99Us\x12\x1d\n" +
 	"\n" +
-	"slow_cause\x18\x15 \x01(\tR\tslowCause\"y\n" +
+	"slow_cause\x18\x15 \x01(\tR\tslowCause\x12\x12\n" +
+	"\x04pool\x18\x16 \x01(\rR\x04pool\"y\n" +
 	"\bSlowLink\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\"\n" +

@@ -54,9 +54,10 @@ type Config struct {
 	// GetDirectory returns what the root has recorded, and GetRoutedDirectory adds what this node knows beyond.
 	GetDirectory, GetRoutedDirectory func() *directory.Directory
 	// GetSpace returns the fields of a NodeState that describe the space of this node.
-	GetSpace   func() placement.NodeState
-	SplitCell  func(key []byte, done func(*cutlinev1.Error))
-	RetireNode func(node directory.NodeID, refusesClients bool, done func(error))
+	GetSpace    func() placement.NodeState
+	SplitCell   func(key []byte, done func(*cutlinev1.Error))
+	RetireNode  func(node directory.NodeID, refusesClients bool, done func(error))
+	ChangePools func(changes []directory.PoolChange, done func(error))
 }
 
 // Service is the part of one node. Its methods are safe for concurrent use.
@@ -80,6 +81,7 @@ func New(config Config) *Service {
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, placement.DefaultReplacementDelay)
 	s := &Service{config: config, self: config.Endpoint.GetNodeID(), outages: make(outageTable)}
 	config.Endpoint.Serve(peer.MethodPlacementReport, s.serveReport)
+	config.Endpoint.Serve(peer.MethodPoolReports, s.servePoolReports)
 	config.Endpoint.Serve(peer.MethodMove, s.serveMove)
 	config.Endpoint.Serve(peer.MethodRedirect, s.serveRedirect)
 	return s

@@ -35,7 +35,7 @@ func (s *Service) measureClients() {
 
 func (s *Service) requestRedirect(redirect placement.Redirect) {
 	if request, err := json.Marshal(redirect); err == nil {
-		s.config.Endpoint.Call(redirect.Source, peer.MethodRedirect, request, callTimeout, func([]byte, error) {})
+		s.sendRequest(redirect.Source, peer.MethodRedirect, request)
 	}
 }
 

@@ -22,6 +22,8 @@ type regionState struct {
 	isCollecting bool
 	splitCount   int
 	relayed      map[directory.NodeID]*relayedNode
+	// delegates holds the node through which each node of another pool has last reported.
+	delegates map[directory.NodeID]directory.NodeID
 	// idleRoundCount further rounds are skipped, while the directory has idleVersion and no watched node is down.
 	idleRoundCount int
 	idleVersion    uint64
@@ -31,10 +33,8 @@ type regionState struct {
 func (s *Service) balanceRegion() {
 	cluster := s.config.GetDirectory()
 	region := cluster.GetNode(s.self).Region
-	// Only the nodes up to the first live one are watched.
-	regionNodes := placement.ListBalancerCandidates(cluster, region)
-	if index := slices.IndexFunc(regionNodes, s.config.Endpoint.IsLive); index < 0 || regionNodes[index] != s.self {
-		s.planner, s.relayed = placement.Balancer{}, nil
+	if !s.isFirstLive(placement.ListBalancerCandidates(cluster, region)) {
+		s.planner, s.relayed, s.delegates = placement.Balancer{}, nil, nil
 		return
 	}
 	if s.isCollecting {
@@ -51,10 +51,10 @@ func (s *Service) balanceRegion() {
 	for _, name := range regions {
 		asked = append(asked, cluster.ListRegionNodes(name)...)
 	}
-	s.collectReports(asked, callTimeout, func(reports reportTable) {
+	s.surveyNodes(cluster, asked, func(reports reportTable) {
 		s.isCollecting = false
 		s.addRelayedReports(cluster, asked, reports)
-		view := &placement.View{Directory: cluster, Region: region, Nodes: buildNodeStates(cluster, regions, reports)}
+		view := &placement.View{Directory: cluster, Region: region, PoolSize: s.config.PoolSize, Nodes: buildNodeStates(cluster, regions, reports)}
 		view.Cells = buildCellStates(s.config.GetRoutedDirectory(), regions, reports)
 		repairs, planRest := s.planner.PlanRepairs(view)
 		s.executePlan(placement.Plan{Moves: repairs})
@@ -65,6 +65,21 @@ func (s *Service) balanceRegion() {
 			s.idleVersion = cluster.Version
 		}
 	})
+}
+
+// isFirstLive reports whether this node is the first live one of candidates. It watches the candidates before it from
+// the nearest on, so that each node is watched by its successor, and not the first by all.
+func (s *Service) isFirstLive(candidates []directory.NodeID) bool {
+	index := slices.Index(candidates, s.self)
+	if index < 0 {
+		return false
+	}
+	for _, predecessor := range slices.Backward(candidates[:index]) {
+		if s.config.Endpoint.IsLive(predecessor) {
+			return false
+		}
+	}
+	return true
 }
 
 // areCellsIdle reports whether no cell is moving or lagging, and the cells have less than one request/s on average.
@@ -135,6 +150,14 @@ func buildCellStates(cluster *directory.Directory, regions []string, reports rep
 func (s *Service) executePlan(plan placement.Plan) {
 	for _, move := range plan.Moves {
 		s.requestMove(move)
+	}
+	if len(plan.PoolChanges) > 0 {
+		s.config.Logger.Info("changing node pools", "node_count", len(plan.PoolChanges))
+		s.config.ChangePools(plan.PoolChanges, func(err error) {
+			if err != nil {
+				s.config.Logger.Warn("could not change node pools", "error", err)
+			}
+		})
 	}
 	for _, redirect := range plan.Redirects {
 		s.requestRedirect(redirect)

@@ -41,11 +41,14 @@ func (s *Service) addRelayedReports(cluster *directory.Directory, asked []direct
 	}
 }
 
-// listRelays returns the other nodes in the region of target that have answered, and do not report it as down.
+// listRelays returns the other nodes in the pool of target that have answered, and do not report it as down.
 func (s *Service) listRelays(cluster *directory.Directory, target directory.NodeID, direct reportTable) []directory.NodeID {
 	return slices.DeleteFunc(cluster.ListRegionNodes(cluster.GetNode(target).Region), func(relay directory.NodeID) bool {
 		received := direct[relay]
-		return relay == s.self || received == nil || slices.Contains(received.DownNodes, target) || slices.Contains(received.DeadNodes, target)
+		if relay == s.self || !sharePool(cluster, relay, target) {
+			return true
+		}
+		return received == nil || slices.Contains(received.DownNodes, target) || slices.Contains(received.DeadNodes, target)
 	})
 }
 
@@ -73,8 +76,12 @@ func (s *Service) requestRelayedReport(target directory.NodeID, state *relayedNo
 
 // sendRequest calls method on target by the path of its last report, and ignores the response.
 func (s *Service) sendRequest(target directory.NodeID, method peer.Method, request []byte) {
+	relay := s.delegates[target]
 	if state := s.relayed[target]; state != nil && state.report != nil {
-		target, method, request = state.relay, peer.MethodRelay, peer.EncodeRelayRequest(target, method, request, callTimeout)
+		relay = state.relay
+	}
+	if relay != 0 {
+		target, method, request = relay, peer.MethodRelay, peer.EncodeRelayRequest(target, method, request, callTimeout)
 	}
 	s.config.Endpoint.Call(target, method, request, callTimeout, func([]byte, error) {})
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	stopTolerance        = 0.04
 	imbalanceRoundCount  = 15
 	refinementRoundCount = 40
+	// In a divided region, the start tolerance is at least chanceFactor over the square root of the replicas of a node.
+	chanceFactor = 1.3
 	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
 	cooldownRoundCount = 30
 	// A node is the target of at most maxRepairCount repairs. Another move starts only if the node has fewer moves
@@ -76,6 +79,8 @@ type CellState struct {
 type View struct {
 	Directory *directory.Directory
 	Region    string
+	// PoolSize replaces DefaultPoolSize in tests, unless it is 0.
+	PoolSize int
 	// Nodes has an entry for each node of those regions, retired or not.
 	Nodes map[directory.NodeID]NodeState
 	// Cells are in key order.
@@ -93,6 +98,8 @@ const (
 	ReasonReplicas      = "replica balance"
 	ReasonMirrorBalance = "mirror balance"
 	ReasonLeaders       = "leader balance"
+	ReasonGathering     = "voters in several pools"
+	ReasonPoolBalance   = "pool balance"
 	// ReasonCancel and ReasonPreemption cancel the move that is running.
 	ReasonCancel     = "target is full"
 	ReasonPreemption = "cancelled for a repair"
@@ -117,24 +124,31 @@ type Plan struct {
 	// SplitKeys are where cells must split, because the rules of their keys name different regions.
 	SplitKeys [][]byte
 	Redirects []Redirect
+	// PoolChanges must be recorded together.
+	PoolChanges []directory.PoolChange
 }
 
 // Balancer decides the moves of one region. Its state only smooths and delays decisions, so
 // a new Balancer may replace it at any time. The zero value is ready for use.
 type Balancer struct {
-	roundCount                 int
-	survey                     surveyCursor
-	imbalance, mirrorImbalance imbalanceTimer
-	// remainingRoundCount is positive while the region is being balanced.
-	remainingRoundCount int
-	clients             clientWindow
-	history             usageHistory
+	roundCount      int
+	survey          surveyCursor
+	mirrorImbalance imbalanceTimer
+	// nodeBalances concerns the nodes within each pool, and poolBalance the pools.
+	nodeBalances map[poolKey]balanceState
+	poolBalance  balanceState
+	// poolChangeRoundCount is the number of rounds for which the pools should have changed.
+	poolChangeRoundCount int
+	clients              clientWindow
+	history              usageHistory
 	// cooldownEnds holds values of roundCount.
 	cooldownEnds map[directory.GroupID]int
+	arrivals     map[directory.GroupID]arrival
 	// failedTargets has no empty element.
 	failedTargets map[directory.GroupID]FailedTargets
-	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
+	// boundaries and maxVoterCount cache ListRuleBoundaries and findMaxVoterCount for the directory with boundaryVersion.
 	boundaries      [][]byte
+	maxVoterCount   int
 	boundaryVersion uint64
 }
 
@@ -151,9 +165,11 @@ type round struct {
 func (b *Balancer) PlanRepairs(view *View) (repairs []Move, planRest func() Plan) {
 	b.roundCount++
 	maps.DeleteFunc(b.cooldownEnds, func(_ directory.GroupID, end int) bool { return end <= b.roundCount })
+	maps.DeleteFunc(b.arrivals, func(_ directory.GroupID, last arrival) bool { return last.endRoundCount <= b.roundCount })
 	b.history.addRound(view.Cells)
 	if b.boundaryVersion != view.Directory.Version {
 		b.boundaries, b.boundaryVersion = policy.ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
+		b.maxVoterCount = findMaxVoterCount(view.Directory.Rules, view.Region)
 	}
 	r := &round{Balancer: b, regionModel: buildModel(view, b.history.estimateCell), view: view}
 	b.observeTargets(r.cells)
@@ -183,7 +199,7 @@ func (b *Balancer) PlanRepairs(view *View) (repairs []Move, planRest func() Plan
 
 // planRest returns the decisions other than repairs.
 func (r *round) planRest(own []*modelCell) Plan {
-	surveyed := r.survey.takeCells(own, len(r.nodes))
+	surveyed := r.survey.takeCells(own, r.getMaxPoolSize())
 	for _, cell := range surveyed {
 		r.cancelIfTargetIsFull(cell)
 		r.followRules(cell)
@@ -194,16 +210,23 @@ func (r *round) planRest(own []*modelCell) Plan {
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
 	}
 	r.relieveFullNodes(own)
-	r.improveBalance(own, surveyed)
+	// Each of these steps would make the copies of the later ones useless.
+	if !r.changePools() && !r.gatherCells(surveyed) {
+		r.balancePools(own, surveyed)
+		r.balanceNodes(own, surveyed)
+	}
 	r.balanceMirrors(own, surveyed)
 	r.planRedirects()
 	return r.plan
 }
 
 // ListBalancerCandidates returns the nodes of region, of which the first live one is its balancer. Those with a
-// replica of the root are last, because reports and readers of cuts already load them.
+// replica of the root are last, because reports and readers of cuts already load them. The nodes of a pool are adjacent.
 func ListBalancerCandidates(cluster *directory.Directory, region string) []directory.NodeID {
 	nodes := cluster.ListRegionNodes(region)
+	slices.SortStableFunc(nodes, func(left, right directory.NodeID) int {
+		return cmp.Compare(cluster.GetNode(left).Pool, cluster.GetNode(right).Pool)
+	})
 	var withoutRoot, withRoot []directory.NodeID
 	for _, node := range nodes {
 		if cluster.Root.HasNode(node) {
@@ -216,9 +239,7 @@ func ListBalancerCandidates(cluster *directory.Directory, region string) []direc
 }
 
 func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
-	cell.addToVoters(-1)
-	cell.voters, cell.isMovable, cell.isSettled = voters, false, false
-	cell.addToVoters(1)
+	cell.setVoters(voters)
 	r.countMove(cell, directory.ListNodes(cell.Membership.Voters))
 	move := Move{Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: reason}
 	for _, voter := range voters {
@@ -252,7 +273,7 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 		isRepair = r.isLost(source)
 	}
 	for _, node := range r.nodes {
-		if node.Region != region || !node.isAvailable() || node.LacksClusterTime || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
+		if node.Region != region || !node.canVote(cell, voters, index) {
 			continue
 		}
 		if isForSpace && (!node.hasPeakRoom(cell, 1) || !node.canRelieve(cell.voters[index])) {
@@ -263,19 +284,7 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 			candidates = append(candidates, node)
 		}
 	}
-	candidates = cell.failedTargets.selectUntried(candidates)
-	if slices.ContainsFunc(candidates, (*modelNode).isHealthy) {
-		candidates = slices.DeleteFunc(candidates, func(node *modelNode) bool { return node.IsSlow })
-	}
-	var selected *modelNode
-	added := cell.getUsage(index)
-	lowestCost := math.Inf(1)
-	for _, node := range candidates {
-		// A known peer is worth about as much as a tenth less usage.
-		if cost := node.getCost(added) * (1 + 0.1*float64(node.countNewPeers(voters, index))); cost < lowestCost {
-			selected, lowestCost = node, cost
-		}
-	}
+	selected := selectCheapestNode(cell, voters, index, candidates, findHomePool(voters, index, region))
 	if selected == nil {
 		return nil
 	}
@@ -285,6 +294,29 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 	}
 	if moveCount >= maxRepairCount {
 		return nil
+	}
+	return selected
+}
+
+// selectCheapestNode returns the best of candidates for the element of voters at index, or nil if there is none.
+// home is the pool in which the node should be, or nil.
+func selectCheapestNode(cell *modelCell, voters []*modelNode, index int, candidates []*modelNode, home *modelPool) (selected *modelNode) {
+	candidates = cell.failedTargets.selectUntried(candidates)
+	if slices.ContainsFunc(candidates, (*modelNode).isHealthy) {
+		candidates = slices.DeleteFunc(candidates, func(node *modelNode) bool { return node.IsSlow })
+	}
+	added := cell.getUsage(index)
+	lowestCost := math.Inf(1)
+	for _, node := range candidates {
+		cost := node.getCost(added)
+		if home != nil && node.pool != home {
+			mean := modelNode{usage: *node.scale, scale: node.scale}
+			cost += borrowPenalty * mean.getCost(added)
+		}
+		// A known peer is worth about as much as a tenth less usage.
+		if cost *= 1 + 0.1*float64(node.countNewPeers(voters, index)); cost < lowestCost {
+			selected, lowestCost = node, cost
+		}
 	}
 	return selected
 }

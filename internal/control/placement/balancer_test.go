@@ -29,6 +29,9 @@ type testRegion struct {
 	moves      []Move
 	// copiedBytes sums the MemoryBytes of the replicas that have moved.
 	copiedBytes int64
+	// copyCount counts those replicas, and repeatedCopyCount the ones that an earlier move had created.
+	copyCount, repeatedCopyCount int
+	poolChangeCount              int
 }
 
 func newTestRegion(t testing.TB, nodeCount, cellCount int) *testRegion {
@@ -56,7 +59,9 @@ var liveState = NodeState{IsLive: true, FreeMemoryBytes: 1 << 40, FreeDiskBytes:
 
 func (r *testRegion) addNode(zone int) directory.NodeID {
 	id := directory.NodeID(len(r.cluster.Nodes) + 1)
-	r.cluster.Nodes = append(r.cluster.Nodes, directory.Node{ID: id, Name: fmt.Sprint("added", id), Region: "r", Zone: fmt.Sprint(zone), ClientAddress: fmt.Sprint(id)})
+	added := directory.Node{ID: id, Name: fmt.Sprint("added", id), Region: "r", Zone: fmt.Sprint(zone), ClientAddress: fmt.Sprint(id)}
+	added.Pool = policy.SelectJoinPool(r.cluster, &added)
+	r.cluster.Nodes = append(r.cluster.Nodes, added)
 	r.states[id] = liveState
 	return id
 }
@@ -81,10 +86,23 @@ func (r *testRegion) runRounds(roundCount int) (moveCount int) {
 		}
 		r.roundCount++
 		copyCounts := make(map[directory.NodeID]int)
-		for _, move := range r.balancer.PlanRound(view).Moves {
+		plan := r.balancer.PlanRound(view)
+		for _, change := range plan.PoolChanges {
+			r.cluster.GetNode(change.Node).Pool = change.To
+		}
+		r.poolChangeCount += len(plan.PoolChanges)
+		for _, move := range plan.Moves {
 			cell := r.cluster.FindCellByID(move.Cell)
 			if countZones(r.cluster, move.Voters) != 3 || move.Generation != cell.Membership.Generation || cell.Membership.IsChanging() {
 				r.t.Fatalf("move %+v does not fit membership %v, or gives up a zone", move, cell.Membership)
+			}
+			for _, voter := range cell.Membership.Voters {
+				if !slices.Contains(move.Voters, voter.GetNode()) {
+					r.copyCount++
+					if voter.GetGeneration() > 1 {
+						r.repeatedCopyCount++
+					}
+				}
 			}
 			cell.Membership = cell.Membership.BeginChange(move.Voters, nil)
 			r.moves = append(r.moves, move)

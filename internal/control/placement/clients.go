@@ -25,12 +25,13 @@ type Redirect struct {
 
 // clientWindow sums the client rates of the nodes that were live in each of its rounds.
 type clientWindow struct {
-	roundCount    int
-	rateSums      map[directory.NodeID]float64
-	wasImbalanced bool
+	roundCount int
+	rateSums   map[directory.NodeID]float64
+	// imbalancedPools holds the pools that were imbalanced in the previous window.
+	imbalancedPools map[directory.PoolID]bool
 }
 
-// planRedirects spreads the operations of clients evenly over the available nodes of the
+// planRedirects spreads the operations of clients evenly over the available nodes of each pool of the
 // region. Receiving and answering them is a large part of a node's work.
 func (r *round) planRedirects() {
 	window := &r.clients
@@ -47,25 +48,41 @@ func (r *round) planRedirects() {
 	if window.rateSums, window.roundCount = sums, window.roundCount+1; window.roundCount < clientWindowRoundCount {
 		return
 	}
-	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node *modelNode) bool { _, isKnown := sums[node.ID]; return !isKnown })
+	imbalancedPools := make(map[directory.PoolID]bool)
+	for _, pool := range r.poolsByRegion[r.view.Region] {
+		nodes := slices.DeleteFunc(slices.Clone(pool.nodes), func(node *modelNode) bool { _, isKnown := sums[node.ID]; return !isKnown })
+		surpluses, isImbalanced := computeClientSurpluses(nodes, sums)
+		if isImbalanced && window.imbalancedPools[pool.id] {
+			r.addRedirects(nodes, surpluses)
+		} else {
+			imbalancedPools[pool.id] = isImbalanced
+		}
+	}
+	*window = clientWindow{imbalancedPools: imbalancedPools}
+}
+
+// computeClientSurpluses returns the rate that each of nodes should give up, which may be negative.
+func computeClientSurpluses(nodes []*modelNode, sums map[directory.NodeID]float64) (surpluses map[*modelNode]float64, isImbalanced bool) {
 	totalRate, availableCount := 0.0, 0
 	for _, node := range nodes {
 		if totalRate += sums[node.ID]; node.isAvailable() {
 			availableCount++
 		}
 	}
-	mean, isImbalanced := totalRate/float64(max(1, availableCount)), false
-	surpluses := make(map[*modelNode]float64)
+	mean := totalRate / float64(max(1, availableCount))
+	surpluses = make(map[*modelNode]float64)
 	for _, node := range nodes {
 		if surpluses[node] = sums[node.ID]; node.isAvailable() {
 			surpluses[node] -= mean
 		}
 		isImbalanced = isImbalanced || max(surpluses[node], -surpluses[node]) > clientTolerance*max(mean, minClientScale)
 	}
-	isDue := isImbalanced && window.wasImbalanced
-	*window = clientWindow{wasImbalanced: isImbalanced && !isDue}
+	return surpluses, isImbalanced
+}
+
+func (r *round) addRedirects(nodes []*modelNode, surpluses map[*modelNode]float64) {
 	slices.SortStableFunc(nodes, func(left, right *modelNode) int { return cmp.Compare(surpluses[right], surpluses[left]) })
-	for isDue && len(nodes) > 1 {
+	for len(nodes) > 1 {
 		source, target := nodes[0], nodes[len(nodes)-1]
 		rate := min(surpluses[source], -surpluses[target])
 		if rate <= 0 {

@@ -120,17 +120,10 @@ func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error)
 		}
 		cells[index] = directory.Cell{
 			ID: directory.FirstCellID + directory.GroupID(index), Range: keyspace.Range{Start: start},
-			Region: target.region,
+			Region: target.region, Membership: allocators[target].addCell(),
 		}
-		allocators[target].addCell(&cells[index].Membership)
 		if index > 0 {
 			cells[index-1].Range.End = start
-		}
-	}
-	// Allocators share no state, so their order does not matter.
-	for _, pools := range allocators {
-		for _, pool := range pools {
-			pool.finishCells()
 		}
 	}
 	return cells, nil

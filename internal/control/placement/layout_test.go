@@ -20,6 +20,7 @@ func buildIdentities(regionCount, nodesPerRegion, zoneCount int) (nodes []*cutli
 		nodes = append(nodes, &cutlinev1.NodeIdentity{
 			Name: name, Region: region, Zone: fmt.Sprintf("z%d", number%zoneCount),
 			PeerAddress: name + ":1", ClientAddress: name + ":2", DiskId: "disk-" + name,
+			FeatureLevel: uint32(directory.SupportedFeatureLevel),
 		})
 	}
 	return nodes
@@ -89,6 +90,7 @@ func getSpread(counts map[directory.NodeID]int, nodeCount int) int {
 }
 
 func TestLoadIsBalancedOverFewPeers(t *testing.T) {
+	const maxPeersPerFollower = 5
 	for _, shape := range []struct{ nodeCount, zoneCount, replicaCount, cellCount int }{
 		{3, 3, 3, 7}, {6, 3, 3, 2}, {6, 3, 3, 48}, {9, 3, 3, 100}, {12, 4, 3, 96}, {10, 5, 5, 50},
 		{7, 7, 3, 70}, {30, 3, 3, 400}, {165, 3, 3, 400}, {165, 3, 3, 2400},
@@ -115,7 +117,7 @@ func TestLoadIsBalancedOverFewPeers(t *testing.T) {
 		spread := getSpread(replicaCounts, shape.nodeCount)
 		expectedSuccessorCount := max(min(2, leaderCounts[1]), min(4, leaderCounts[1]/2))
 		t.Logf("%+v: replica spread %d, peers %d, successors %d", shape, spread, len(peers), len(successors))
-		if spread > 2 || len(peers) > (setsPerNode+1)*(shape.replicaCount-1) || len(successors) < expectedSuccessorCount {
+		if spread > 2 || len(peers) > maxPeersPerFollower*(shape.replicaCount-1) || len(successors) < expectedSuccessorCount {
 			t.Errorf("%+v: replica counts differ by %d; node 1 has %d peers and %d successors", shape, spread, len(peers), len(successors))
 		}
 	}

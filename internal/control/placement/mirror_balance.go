@@ -73,7 +73,7 @@ func (r *round) balanceMirrors(own, surveyed []*modelCell) {
 // selectMirrorTarget returns the node of r that gains most from the mirror of cell on source, or nil.
 func (r *round) selectMirrorTarget(model mirrorModel, cell *modelCell, source *modelNode) (selected *modelNode) {
 	bestGain := 0.0
-	relief := newRelief(source, cell.mirrorUsage, startTolerance)
+	relief := newRelief(source, cell.mirrorUsage, newUniformUsage(startTolerance))
 	for _, target := range r.nodes {
 		if target.Region != source.Region || !target.isHealthy() || !target.hasPeakRoom(cell, 2) {
 			continue

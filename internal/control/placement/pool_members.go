@@ -11,6 +11,9 @@ import (
 // DefaultPoolSize is the number of nodes that a pool should have. journal/pool-placement.md has the measurements.
 const DefaultPoolSize = 12
 
+// Pools do not change while maxDownShare of the nodes of their region are down.
+const maxDownShare = 0.2
+
 // poolMember is a node whose pool is being planned.
 type poolMember struct {
 	*directory.Node
@@ -32,11 +35,10 @@ type poolPlanner struct {
 }
 
 // planPools returns the changes after which members, which are all nodes of one region, form pools of about poolSize
-// with equal shares of each zone. The result is empty if they already do.
-func planPools(members []*poolMember, rules []directory.Rule, poolSize int) (changes []directory.PoolChange) {
-	planner := &poolPlanner{members: slices.Clone(members), sizes: make(policy.PoolSizes)}
+// with equal shares of each zone, and at least zoneCount zones. The result is empty if they already do.
+func planPools(members []*poolMember, zoneCount, poolSize int) (changes []directory.PoolChange) {
+	planner := &poolPlanner{members: slices.Clone(members), zoneCount: zoneCount, sizes: make(policy.PoolSizes)}
 	slices.SortStableFunc(planner.members, func(left, right *poolMember) int { return cmp.Compare(left.replicaCount, right.replicaCount) })
-	planner.zoneCount = findMaxVoterCount(rules, members[0].Region)
 	planner.selectPools(poolSize)
 	planner.assignMembers()
 	for planner.transferMember() {
@@ -51,7 +53,7 @@ func planPools(members []*poolMember, rules []directory.Rule, poolSize int) (cha
 
 // findMaxVoterCount returns the highest number of voters that rules give a cell in region, and at least 3.
 func findMaxVoterCount(rules []directory.Rule, region string) int {
-	maxCount := 3
+	maxCount := policy.MinVoterCount
 	for _, rule := range rules {
 		regions := policy.ListVoterRegions(rules, rule.Prefix)
 		if !slices.ContainsFunc(regions, func(other string) bool { return other != region }) {
@@ -194,10 +196,54 @@ func assignInitialPools(nodes []directory.Node, rules []directory.Rule, poolSize
 		node := &nodes[index]
 		membersByRegion[node.Region] = append(membersByRegion[node.Region], &poolMember{Node: node, isCounted: true})
 	}
-	for _, members := range membersByRegion {
-		planPools(members, rules, poolSize)
+	for region, members := range membersByRegion {
+		planPools(members, findMaxVoterCount(rules, region), poolSize)
 		for _, member := range members {
 			member.Pool = member.nextPool
 		}
 	}
+}
+
+// changePools adds the changes of pools to the plan once they have been due for imbalanceRoundCount rounds. It reports
+// whether pools are about to change. They are not if the root has not recorded the changes in as many rounds again.
+func (r *round) changePools() (isChanging bool) {
+	changes := r.listPoolChanges()
+	if len(changes) == 0 {
+		r.poolChangeRoundCount = 0
+		return false
+	}
+	r.poolChangeRoundCount++
+	if r.poolChangeRoundCount%imbalanceRoundCount == 0 {
+		r.plan.PoolChanges = changes
+	}
+	return r.poolChangeRoundCount < 2*imbalanceRoundCount
+}
+
+// listPoolChanges returns nothing during a large outage, such as that of a zone. The nodes will probably return, and
+// the pools would then have to change again.
+func (r *round) listPoolChanges() []directory.PoolChange {
+	if r.view.Directory.FeatureLevel < directory.FeatureLevelNodePools {
+		return nil
+	}
+	var members []*poolMember
+	activeCount, downCount := 0, 0
+	for _, node := range r.nodes {
+		if node.Region != r.view.Region {
+			continue
+		}
+		// Only the peers of a node report it as dead, and a node without replicas may have none.
+		replicaCount := int(node.usage[dimensionReplicas])
+		isCounted := node.IsActive() && (node.IsLive || !node.IsDead && replicaCount > 0)
+		members = append(members, &poolMember{Node: node.Node, isCounted: isCounted, replicaCount: replicaCount})
+		if node.IsActive() {
+			activeCount++
+			if !node.IsLive {
+				downCount++
+			}
+		}
+	}
+	if float64(downCount) >= maxDownShare*float64(activeCount) {
+		return nil
+	}
+	return planPools(members, r.maxVoterCount, cmp.Or(r.view.PoolSize, DefaultPoolSize))
 }

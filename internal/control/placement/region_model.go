@@ -38,10 +38,25 @@ const (
 // spaceMarginShare of all its replicas.
 const spaceMarginReplicaCount, spaceMarginShare = 4, 0.1
 
+func newUniformUsage(value float64) (uniform usage) {
+	for dimension := range uniform {
+		uniform[dimension] = value
+	}
+	return uniform
+}
+
 func (u *usage) addScaled(other usage, factor float64) {
 	for dimension := range u {
 		u[dimension] += factor * other[dimension]
 	}
+}
+
+// multiply returns the scalar product of u and other.
+func (u *usage) multiply(other usage) (product float64) {
+	for dimension := range u {
+		product += u[dimension] * other[dimension]
+	}
+	return product
 }
 
 func (u *usage) raiseTo(minimum usage) {
@@ -55,6 +70,7 @@ type modelNode struct {
 	*directory.Node
 	NodeState
 	usage usage
+	pool  *modelPool
 	// scale is shared by the nodes of a region.
 	scale *usage
 	// sharedCellCounts has an entry for each peer.
@@ -95,6 +111,9 @@ type regionModel struct {
 	nodes     []*modelNode
 	nodesByID map[directory.NodeID]*modelNode
 	cells     []*modelCell
+	// pools are in the order of their first nodes.
+	pools         []*modelPool
+	poolsByRegion map[string][]*modelPool
 }
 
 func buildModel(view *View, estimateCell func(*CellState) cellEstimate) *regionModel {
@@ -106,10 +125,11 @@ func buildModel(view *View, estimateCell func(*CellState) cellEstimate) *regionM
 			model.nodes, model.nodesByID[node.ID] = append(model.nodes, node), node
 		}
 	}
+	model.groupNodes()
 	activeCounts := countAvailableNodes(model.nodes)
 	for index := range view.Cells {
 		cell := &view.Cells[index]
-		model.addCell(cell, estimateCell(cell), activeCounts)
+		model.addCell(cell, estimateCell(cell))
 	}
 	scales := computeScales(model.nodes)
 	// A difference in sustained load matters only in proportion to all load.
@@ -148,7 +168,7 @@ func countAvailableNodes(nodes []*modelNode) (countsByRegion map[string]int) {
 }
 
 // addCell ignores a cell that is moving to a region outside the model.
-func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCounts map[string]int) {
+func (m *regionModel) addCell(state *CellState, estimate cellEstimate) {
 	cell, membership := &modelCell{CellState: state}, state.Membership
 	voters := membership.Voters
 	if membership.IsChanging() {
@@ -160,14 +180,13 @@ func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCou
 	if slices.Contains(cell.voters, nil) {
 		return
 	}
-	nodeCount := activeCounts[cell.voters[0].Region]
-	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters), nodeCount)
+	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters))
 	cell.replicaUsage = usage{replicaLoad, float64(estimate.size.memoryBytes), float64(estimate.size.diskBytes), 1, 0}
 	cell.peakTransientBytes = estimate.peakTransientBytes
 	cell.mirrorUsage = cell.replicaUsage
 	cell.mirrorUsage[dimensionLoad] = replicaWriteCost * estimate.sustained.write
 	cell.leaderUsage = usage{dimensionLoad: leaderLoad, dimensionLeaders: 1}
-	latestReplicaLoad, latestLeaderLoad := predictLoads(estimate.latest, len(voters), nodeCount)
+	latestReplicaLoad, latestLeaderLoad := predictLoads(estimate.latest, len(voters))
 	cell.transientLoad = (latestReplicaLoad-replicaLoad)*float64(len(voters)) + latestLeaderLoad - leaderLoad
 	cell.addToVoters(1)
 	m.cells = append(m.cells, cell)
@@ -182,12 +201,9 @@ func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCou
 }
 
 // predictLoads returns the load that rates put on each voter of a cell, and on its leader in addition.
-func predictLoads(rates cellRates, voterCount, nodeCount int) (replicaLoad, leaderLoad float64) {
-	// A node answers the reads of its own clients if it has a replica. The others go to the leader.
-	localShare := 1 / float64(max(voterCount, nodeCount))
-	replicaLoad = replicaWriteCost*rates.write + readCost*rates.read*localShare
-	leaderLoad = leaderWriteCost*rates.write + 2*readCost*rates.read*(1-localShare*float64(voterCount))
-	return replicaLoad, leaderLoad
+// Each zone reads from its own replica, so the voters share the reads.
+func predictLoads(rates cellRates, voterCount int) (replicaLoad, leaderLoad float64) {
+	return replicaWriteCost*rates.write + readCost*rates.read/float64(voterCount), leaderWriteCost * rates.write
 }
 
 // countMove counts cell, which is moving away from the voters on previous.
@@ -226,7 +242,7 @@ func (n *modelNode) countIncomingCopy(cell *modelCell) {
 // addToVoters adds the usage of c to its voters if sign is 1, and removes it if sign is -1.
 func (c *modelCell) addToVoters(sign int) {
 	for index, voter := range c.voters {
-		voter.usage.addScaled(c.getUsage(index), float64(sign))
+		voter.addUsage(c.getUsage(index), float64(sign))
 		voter.maxDiskBytes = max(voter.maxDiskBytes, c.DiskBytes)
 		voter.peakTransientBytes += int64(sign) * c.peakTransientBytes
 		for _, peer := range c.voters {
@@ -235,6 +251,18 @@ func (c *modelCell) addToVoters(sign int) {
 			}
 		}
 	}
+}
+
+// setVoters moves the usage of c to voters. No other decision of the round concerns c.
+func (c *modelCell) setVoters(voters []*modelNode) {
+	c.addToVoters(-1)
+	c.voters, c.isMovable, c.isSettled = voters, false, false
+	c.addToVoters(1)
+}
+
+func (n *modelNode) addUsage(added usage, factor float64) {
+	n.usage.addScaled(added, factor)
+	n.pool.usage.addScaled(added, factor)
 }
 
 // getUsage returns what c adds to the voter at index.
@@ -275,6 +303,11 @@ func (n *modelNode) canRelieve(source *modelNode) bool {
 	return source.IsFull || source.FreeMemoryBytes < 0 || n.FreeDiskBytes >= source.FreeDiskBytes+minDifference
 }
 
+// canVote reports whether n can become the element of voters at index. voters are those that cell will have.
+func (n *modelNode) canVote(cell *modelCell, voters []*modelNode, index int) bool {
+	return n.isAvailable() && !n.LacksClusterTime && n.hasRoom(cell, 1) && n.fitsAmong(voters, index)
+}
+
 // fitsAmong reports whether n can be in one cell with voters, apart from the one at index and nil elements.
 func (n *modelNode) fitsAmong(voters []*modelNode, index int) bool {
 	for otherIndex, other := range voters {
@@ -302,11 +335,11 @@ type relief struct {
 }
 
 // newRelief describes taking moved from source.
-func newRelief(source *modelNode, moved usage, tolerance float64) (created relief) {
+func newRelief(source *modelNode, moved, tolerances usage) (created relief) {
 	for dimension, scale := range source.scale {
 		slope := dimensionWeights[dimension] * moved[dimension] / (scale * scale)
 		created.slopes[dimension] = slope
-		created.idleGain += slope * (source.usage[dimension] - moved[dimension] - tolerance*scale)
+		created.idleGain += slope * (source.usage[dimension] - moved[dimension] - tolerances[dimension]*scale)
 	}
 	return created
 }

@@ -44,3 +44,28 @@ func (t *imbalanceTimer) addRound(isImbalanced bool, surveyedCount, totalCount i
 }
 
 func (t *imbalanceTimer) isDue() bool { return t.roundCount >= imbalanceRoundCount }
+
+// balanceState decides when something is balanced.
+type balanceState struct {
+	imbalance imbalanceTimer
+	// remainingRoundCount is positive during the balancing.
+	remainingRoundCount int
+}
+
+// refineBalance calls addMoves once the imbalance of state has lasted dueRoundCount rounds, and until
+// refinementRoundCount rounds after it has ended. Usage drifts, so balancing would never end without that limit.
+func (r *round) refineBalance(state *balanceState, dueRoundCount int, cells []*modelCell, addMoves func()) {
+	if state.imbalance.roundCount >= dueRoundCount {
+		state.remainingRoundCount = refinementRoundCount
+	}
+	if state.remainingRoundCount == 0 {
+		return
+	}
+	isMoving := slices.ContainsFunc(cells, func(cell *modelCell) bool { return !cell.isMovable })
+	previousCount := len(r.plan.Moves)
+	addMoves()
+	// A round that only waits for moves does not count, or large cells would end less balanced.
+	if !isMoving || len(r.plan.Moves) > previousCount {
+		state.remainingRoundCount--
+	}
+}

@@ -32,25 +32,41 @@ func (r *round) startCooldown(cell *modelCell) {
 	r.cooldownEnds[cell.ID] = r.roundCount + cooldownRoundCount
 }
 
-func (r *round) improveBalance(own, surveyed []*modelCell) {
-	isImbalanced := slices.ContainsFunc(surveyed, func(cell *modelCell) bool {
-		return r.findTransfer(cell, startTolerance, math.MaxInt).gain > 0
-	})
-	r.imbalance.addRound(isImbalanced, len(surveyed), len(own))
-	if r.imbalance.isDue() {
-		r.remainingRoundCount = refinementRoundCount
+// balanceNodes evens out the nodes of each pool. A cell belongs to the pool of its preferred leader.
+func (r *round) balanceNodes(own, surveyed []*modelCell) {
+	ownByPool, surveyedByPool := groupByPool(own), groupByPool(surveyed)
+	previous := r.nodeBalances
+	r.nodeBalances = make(map[poolKey]balanceState)
+	for _, pool := range r.pools {
+		state, cells := previous[pool.poolKey], surveyedByPool[pool]
+		tolerances := r.getStartTolerances(pool)
+		isImbalanced := slices.ContainsFunc(cells, func(cell *modelCell) bool {
+			return r.findTransfer(cell, tolerances, math.MaxInt).gain > 0
+		})
+		state.imbalance.addRound(isImbalanced, len(cells), len(ownByPool[pool]))
+		r.refineBalance(&state, imbalanceRoundCount, ownByPool[pool], func() { r.addTransfers(cells) })
+		r.nodeBalances[pool.poolKey] = state
 	}
-	// Usage drifts by more than stopTolerance, so balancing would never end without this limit.
-	if r.remainingRoundCount == 0 {
-		return
+}
+
+// getStartTolerances returns the differences between the nodes of pool that start its balancing. A node of a divided
+// region has few cells, so with equal numbers of them, some of the many nodes differ by 20% in load or bytes by chance.
+func (r *round) getStartTolerances(pool *modelPool) usage {
+	tolerances := newUniformUsage(startTolerance)
+	if len(r.poolsByRegion[pool.region]) > 1 {
+		chance := chanceFactor / math.Sqrt(pool.nodes[0].scale[dimensionReplicas])
+		tolerances.raiseTo(usage{dimensionLoad: chance, dimensionMemory: chance, dimensionDisk: chance})
 	}
-	isMoving := slices.ContainsFunc(own, func(cell *modelCell) bool { return !cell.isMovable })
-	previousCount := len(r.plan.Moves)
-	r.addTransfers(surveyed)
-	// A round that only waits for moves does not count, or large cells would end less balanced.
-	if !isMoving || len(r.plan.Moves) > previousCount {
-		r.remainingRoundCount--
+	return tolerances
+}
+
+func groupByPool(cells []*modelCell) map[*modelPool][]*modelCell {
+	groups := make(map[*modelPool][]*modelCell)
+	for _, cell := range cells {
+		pool := cell.voters[0].pool
+		groups[pool] = append(groups[pool], cell)
 	}
+	return groups
 }
 
 // addTransfers plans the transfers that are worth stopTolerance, best first, up to the limit of each node. A transfer
@@ -59,15 +75,15 @@ func (r *round) addTransfers(surveyed []*modelCell) {
 	// candidates is ascending by gain.
 	var candidates []transfer
 	for _, cell := range slices.Backward(surveyed) {
-		if found := r.findTransfer(cell, stopTolerance, maxBalanceCount); found.gain > 0 && !r.isCoolingDown(cell) {
+		if found := r.findTransfer(cell, newUniformUsage(stopTolerance), maxBalanceCount); found.gain > 0 && !r.isCoolingDown(cell) {
 			candidates = append(candidates, found)
 		}
 	}
 	slices.SortStableFunc(candidates, compareGains)
-	maxSearchCount := maxReevaluationFactor * maxSurveyPairCount / max(1, len(r.nodes))
+	maxSearchCount := maxReevaluationFactor * maxSurveyPairCount / r.getMaxPoolSize()
 	for searchCount := 0; searchCount < maxSearchCount && len(candidates) > 0; searchCount++ {
 		lastIndex := len(candidates) - 1
-		updated := r.findTransfer(candidates[lastIndex].cell, stopTolerance, maxBalanceCount)
+		updated := r.findTransfer(candidates[lastIndex].cell, newUniformUsage(stopTolerance), maxBalanceCount)
 		candidates = candidates[:lastIndex]
 		switch {
 		case updated.gain <= 0:
@@ -93,9 +109,9 @@ func (r *round) addTransfer(added transfer) {
 	r.addMove(added.cell, voters, reason)
 }
 
-// findTransfer returns the best transfer of cell between nodes that have fewer than moveLimit moves. Its gain is 0 if
-// none has a positive one.
-func (r *round) findTransfer(cell *modelCell, tolerance float64, moveLimit int) (best transfer) {
+// findTransfer returns the best transfer of cell between nodes of one pool that have fewer than moveLimit moves. Its
+// gain is 0 if none has a positive one.
+func (r *round) findTransfer(cell *modelCell, tolerances usage, moveLimit int) (best transfer) {
 	hasSlowVoter := slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return voter.IsSlow })
 	for index, source := range cell.voters {
 		if !cell.isSettled || source.outgoingCount >= moveLimit {
@@ -105,7 +121,7 @@ func (r *round) findTransfer(cell *modelCell, tolerance float64, moveLimit int) 
 			return target.incomingCount < moveLimit && target.Region == source.Region && target.isHealthy()
 		}
 		if index == 0 {
-			leaderRelief := newRelief(source, cell.leaderUsage, tolerance)
+			leaderRelief := newRelief(source, cell.leaderUsage, tolerances)
 			for _, target := range cell.voters[1:] {
 				if gain := leaderRelief.getGain(target); gain > best.gain && isEligible(target) {
 					best = transfer{cell: cell, target: target, gain: gain}
@@ -113,11 +129,11 @@ func (r *round) findTransfer(cell *modelCell, tolerance float64, moveLimit int) 
 			}
 		}
 		// The removal of a healthy voter could transfer the leadership to the slow one.
-		if hasSlowVoter && !source.IsSlow {
+		if hasSlowVoter && !source.IsSlow || r.hasJustArrived(cell, index) {
 			continue
 		}
-		replicaRelief := newRelief(source, cell.getUsage(index), tolerance)
-		for _, target := range r.nodes {
+		replicaRelief := newRelief(source, cell.getUsage(index), tolerances)
+		for _, target := range source.pool.nodes {
 			gain := replicaRelief.getGain(target)
 			if gain <= best.gain || !isEligible(target) {
 				continue

@@ -116,6 +116,7 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev
 		if !node.Retired {
 			status.Nodes = append(status.Nodes, &cutlinev1.NodeStatus{
 				Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID].Led != nil, Endpoint: node.ClientAddress,
+				Pool: uint32(node.Pool),
 			})
 		}
 		for group, led := range answers[node.ID].Led {

@@ -50,6 +50,8 @@ const (
 	// MethodOpenArchive and MethodUpload need directory.FeatureLevelArchive.
 	MethodOpenArchive
 	MethodUpload
+	// MethodPoolReports needs directory.FeatureLevelNodePools.
+	MethodPoolReports
 	methodCount
 )
 

@@ -9,8 +9,10 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// relayedMethods concern a leader.
-var relayedMethods = []Method{MethodRoot, MethodSplit, MethodAuthoredSplit, MethodSurveyClock, MethodPlacementReport, MethodMove}
+// relayedMethods concern a leader or a balancer.
+var relayedMethods = []Method{
+	MethodRoot, MethodSplit, MethodAuthoredSplit, MethodSurveyClock, MethodPlacementReport, MethodMove, MethodRedirect,
+}
 
 // EncodeRelayRequest returns the request of a MethodRelay call, whose receiver calls method on destination and returns
 // the result. method is one of relayedMethods.
