@@ -12,14 +12,17 @@ import (
 )
 
 // A fast Client sends the first attempt of an operation to a node with a replica of its key, so that no node
-// forwards it. In a region with pools, a less fast Client sends it to one node of the key's pool. Routes are only hints: every node serves every key, and retries use the usual connections. A slower
-// Client keeps to one node, because dividing its batches would cost more packets than it saves
-// (journal/direct-routes.md).
+// forwards it. In a region with pools, a less fast Client sends it to one node of the key's pool. A slower Client keeps to
+// one node, because dividing its batches would cost more packets than it saves (journal/direct-routes.md and
+// journal/node-pools.md). Routes are only hints: every node serves every key, and retries use the usual connections.
 const (
 	// Routes are used from startRatePerNode operations per second for each of their nodes, and until the rate
 	// is below stopRatePerNode.
 	startRatePerNode = 2000
 	stopRatePerNode  = 1500
+	// These are the rates for routes that name pools. They are lower, because such a route also saves the packets between pools.
+	startRatePerPool = 300
+	stopRatePerPool  = 150
 	// From alternateRatePerNode, the calls of a late node go to the second replicas of their keys, which costs packets.
 	// Below it one node forwards them, which costs bytes (journal/scores-and-hedging.md).
 	alternateRatePerNode = 1000
@@ -32,7 +35,7 @@ const (
 	ratePeriod        = 500 * time.Millisecond
 	// A small scan costs a node as much as operationsPerScan operations, and is in no batch that routes could divide.
 	operationsPerScan = 30
-	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have fewer than two nodes.
+	// Routes are fetched again after routeLifetime, or after unusedRouteLifetime if they have not been used.
 	routeLifetime       = 10 * time.Second
 	unusedRouteLifetime = time.Minute
 )
@@ -52,6 +55,8 @@ type routeTable struct {
 	ranges []rangeRoute
 	// nearest holds the first nodes of all ranges, and alternates those of the second ones that are not in nearest.
 	nearest, alternates []*endpoint
+	// namesPools is set if nearest has one node of each pool, which need not have a replica.
+	namesPools bool
 }
 
 // directRoutes is guarded by the mutex of its Client.
@@ -66,6 +71,7 @@ type directRoutes struct {
 	periodStartAt  time.Duration
 	// nextFetchAt is endOfTime while routes are being fetched.
 	nextFetchAt time.Duration
+	fetchedAt   time.Duration
 }
 
 // findRoute returns the nodes that may get the first attempt of an operation on key directly.
@@ -91,10 +97,15 @@ func (c *Client) updateDirectRoutes(now time.Duration) {
 		}
 		maxNodeCount := d.getMaxNodeCount(rate, requestInterval)
 		d.usesAlternates = int(rate/alternateRatePerNode) >= len(d.nearest)+len(d.alternates)
-		d.startPeriod(maxNodeCount, now)
-		if maxNodeCount >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
+		maxPoolCount := d.getMaxPoolCount(rate, requestInterval)
+		if d.namesPools {
+			d.startPeriod(max(maxNodeCount, maxPoolCount), now)
+		} else {
+			d.startPeriod(maxNodeCount, now)
+		}
+		if max(maxNodeCount, maxPoolCount) >= 2 && now >= d.nextFetchAt && c.mayUseRoutes() {
 			d.nextFetchAt = endOfTime
-			go c.fetchRoutes(maxNodeCount)
+			go c.fetchRoutes(max(maxNodeCount, 1))
 		}
 	}
 	if !d.isActive {
@@ -121,9 +132,24 @@ func (d *directRoutes) getMaxNodeCount(rate float64, requestInterval time.Durati
 	return maxCount
 }
 
+// getMaxPoolCount is getMaxNodeCount for routes that name pools.
+func (d *directRoutes) getMaxPoolCount(rate float64, requestInterval time.Duration) int {
+	switch {
+	case d.isActive:
+		return int(rate / stopRatePerPool)
+	case requestInterval > maxRoutedInterval:
+		return 0
+	default:
+		return int(rate / startRatePerPool)
+	}
+}
+
 // startPeriod uses the routes in the next period if they have at most maxNodeCount nodes.
 func (d *directRoutes) startPeriod(maxNodeCount int, now time.Duration) {
 	d.isActive = len(d.nearest) > 1 && len(d.nearest) <= maxNodeCount
+	if d.isActive && d.nextFetchAt != endOfTime {
+		d.nextFetchAt = min(d.nextFetchAt, d.fetchedAt+routeLifetime)
+	}
 	d.operationCount = 0
 	d.periodStartAt = now
 }
@@ -147,12 +173,10 @@ func (c *Client) fetchRoutes(maxNodeCount int) {
 	// After a failure the old routes stay. An overloaded node may refuse the call, and forwarding would add to its load.
 	if err == nil {
 		d.routeTable = c.buildRouteTable(response.Routes)
+		d.namesPools = response.NamesPools
 	}
-	lifetime := routeLifetime
-	if len(d.nearest) < 2 {
-		lifetime = unusedRouteLifetime
-	}
-	d.nextFetchAt = c.getElapsed() + lifetime
+	d.fetchedAt = c.getElapsed()
+	d.nextFetchAt = d.fetchedAt + unusedRouteLifetime
 }
 
 // buildRouteTable takes routes that are ascending and disjoint.

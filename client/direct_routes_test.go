@@ -175,6 +175,46 @@ func TestRequestIntervalLowersRateForRoutes(t *testing.T) {
 	}
 }
 
+func TestRoutesOfPoolsNeedLowerRate(t *testing.T) {
+	for _, namesPools := range []bool{false, true} {
+		c := &Client{endpoints: []*endpoint{{}}, primary: new(connection)}
+		c.directRoutes = directRoutes{routeTable: routeTable{namesPools: namesPools}, nextFetchAt: endOfTime}
+		for range 13 {
+			c.directRoutes.nearest = append(c.directRoutes.nearest, new(endpoint))
+		}
+		for index, step := range []struct {
+			rate            int
+			requestInterval time.Duration
+			isActive        bool
+		}{
+			{3000, 0, false},
+			{4000, 40 * time.Millisecond, false},
+			{4000, 0, true},
+			{2000, 40 * time.Millisecond, true},
+			{1900, 0, false},
+		} {
+			c.directRoutes.operationCount = step.rate
+			c.primary.window = window{requestInterval: step.requestInterval, intervalLimit: time.Second}
+			c.updateDirectRoutes(time.Duration(index+1) * time.Second)
+			if c.directRoutes.isActive != (step.isActive && namesPools) {
+				t.Errorf("isActive is %t after %+v, with namesPools %t", c.directRoutes.isActive, step, namesPools)
+			}
+		}
+	}
+}
+
+func TestRouteOfRemoteRangeIsNotRegional(t *testing.T) {
+	c := &Client{config: Config{FollowRedirects: true}}
+	c.directRoutes = directRoutes{isActive: true, routeTable: c.buildRouteTable([]*cutlinev1.KeyRoute{
+		{End: []byte("b"), Endpoint: "first"}, {Start: []byte("b"), Endpoint: "second", Remote: true},
+	})}
+	for key, expected := range map[string]bool{"a": true, "b": false} {
+		if route := c.directRoutes.findRoute([]byte(key)); len(route.replicas) != 1 || route.isRegional != expected {
+			t.Errorf("the route of %q is %+v; expected one node, and isRegional %t", key, route, expected)
+		}
+	}
+}
+
 func TestScansOfFastClientUseRoutes(t *testing.T) {
 	var isRefusing atomic.Bool
 	nodes := startRoutedNodes(t, new(fakeNode))

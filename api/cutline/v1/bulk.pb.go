@@ -607,7 +607,9 @@ func (x *ListRoutesRequest) GetMaxNodeCount() uint32 {
 type ListRoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Disjoint and in key order, possibly with gaps.
-	Routes        []*KeyRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*KeyRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The routes name one node of each pool, and no replicas.
+	NamesPools    bool `protobuf:"varint,2,opt,name=names_pools,json=namesPools,proto3" json:"names_pools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +649,13 @@ func (x *ListRoutesResponse) GetRoutes() []*KeyRoute {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *ListRoutesResponse) GetNamesPools() bool {
+	if x != nil {
+		return x.NamesPools
+	}
+	return false
 }
 
 type KeyRoute struct {
@@ -1277,9 +1286,11 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
 	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"9\n" +
 	"\x11ListRoutesRequest\x12$\n" +
-	"\x0emax_node_count\x18\x01 \x01(\rR\fmaxNodeCount\"B\n" +
+	"\x0emax_node_count\x18\x01 \x01(\rR\fmaxNodeCount\"c\n" +
 	"\x12ListRoutesResponse\x12,\n" +
-	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\"\x8f\x01\n" +
+	"\x06routes\x18\x01 \x03(\v2\x14.cutline.v1.KeyRouteR\x06routes\x12\x1f\n" +
+	"\vnames_pools\x18\x02 \x01(\bR\n" +
+	"namesPools\"\x8f\x01\n" +
 	"\bKeyRoute\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +

@@ -11,11 +11,11 @@ import (
 
 // ListDirectRoutes returns routes in key order. They name the voters, or else a mirror, in the region of this node. If the
 // nearest of those are on more than maxNodeCount nodes, and that is not 0, they name one paired node for each pool instead.
-func (g *Gateway) ListDirectRoutes(maxNodeCount int) []*cutlinev1.KeyRoute {
+func (g *Gateway) ListDirectRoutes(maxNodeCount int) *cutlinev1.ListRoutesResponse {
 	return listDirectRoutes(g.routes.Load().pairing, maxNodeCount, g.config.Endpoint.IsLive)
 }
 
-func listDirectRoutes(p *pairing, maxNodeCount int, isLive func(directory.NodeID) bool) (routes []*cutlinev1.KeyRoute) {
+func listDirectRoutes(p *pairing, maxNodeCount int, isLive func(directory.NodeID) bool) *cutlinev1.ListRoutesResponse {
 	current, local := p.cluster, p.self
 	nearestNodes := make([]*directory.Node, len(current.Cells))
 	distinctNodes := make(map[*directory.Node]bool)
@@ -27,6 +27,7 @@ func listDirectRoutes(p *pairing, maxNodeCount int, isLive func(directory.NodeID
 	ownPools := p.candidatesByRegion[local.Region]
 	// A client that sends no maxNodeCount would take a remote key with a route for a regional one.
 	mayNamePools := maxNodeCount > 0 && len(ownPools) > 1
+	response := &cutlinev1.ListRoutesResponse{NamesPools: mayNamePools && len(distinctNodes) > maxNodeCount}
 	for index, nearest := range nearestNodes {
 		cell := &current.Cells[index]
 		route := &cutlinev1.KeyRoute{Start: cell.Range.Start, End: cell.Range.End}
@@ -38,15 +39,15 @@ func listDirectRoutes(p *pairing, maxNodeCount int, isLive func(directory.NodeID
 			}
 			route.Endpoint = current.GetNode(ownPools[p.findEntryPoolIndex(remoteIndex)][0]).ClientAddress
 			route.Remote = true
-		case mayNamePools && len(distinctNodes) > maxNodeCount:
+		case response.NamesPools:
 			route.Endpoint = current.GetNode(ownPools[p.poolIndexes[nearest.ID]][0]).ClientAddress
 		default:
 			route.Endpoint = nearest.ClientAddress
 			route.OtherEndpoints = listOtherEndpoints(current, cell, local, nearest)
 		}
-		routes = appendRoute(routes, route)
+		response.Routes = appendRoute(response.Routes, route)
 	}
-	return routes
+	return response
 }
 
 // appendRoute extends the last of routes instead if added continues it.

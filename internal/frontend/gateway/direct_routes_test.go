@@ -31,7 +31,7 @@ func TestDirectRoutesPreferVoterOfOwnZone(t *testing.T) {
 		4: {"[,a) node4 [node3 node2]", "[a,b) node4 [node6 node5]", "[c,d) node4 [node6 node5]", "[d,e) node1 [node3 node2]", "[e,) node3 [node5 node2]"},
 	} {
 		var actual []string
-		for _, route := range listDirectRoutes(newPairing(cluster, 1), 0, func(node directory.NodeID) bool { return node != downNode }) {
+		for _, route := range listDirectRoutes(newPairing(cluster, 1), 0, func(node directory.NodeID) bool { return node != downNode }).Routes {
 			actual = append(actual, fmt.Sprintf("[%s,%s) %s %s", route.Start, route.End, route.Endpoint, route.OtherEndpoints))
 		}
 		if !slices.Equal(actual, expected) {

@@ -83,5 +83,5 @@ type storeBackend struct {
 
 	diagnostics    DiagnosticsBackend
 	listBoundaries func(keys keyspace.Range) [][]byte
-	listRoutes     func(maxNodeCount int) []*cutlinev1.KeyRoute
+	listRoutes     func(maxNodeCount int) *cutlinev1.ListRoutesResponse
 }

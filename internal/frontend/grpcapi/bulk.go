@@ -60,7 +60,7 @@ func (b *bulkService) ListRoutes(
 	ctx context.Context, request *cutlinev1.ListRoutesRequest,
 ) (*cutlinev1.ListRoutesResponse, error) {
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListRoutesResponse, error)) {
-		done(&cutlinev1.ListRoutesResponse{Routes: backend.listRoutes(int(request.MaxNodeCount))}, nil)
+		done(backend.listRoutes(int(request.MaxNodeCount)), nil)
 	})
 }
 

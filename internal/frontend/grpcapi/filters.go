@@ -65,7 +65,7 @@ func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesRespons
 
 // hideRoutes narrows the routes to the keys that the caller may read, because a boundary can be any key.
 func hideRoutes(rights *access.Rights, full *cutlinev1.ListRoutesResponse) *cutlinev1.ListRoutesResponse {
-	visible := new(cutlinev1.ListRoutesResponse)
+	visible := &cutlinev1.ListRoutesResponse{NamesPools: full.NamesPools}
 	for _, route := range full.Routes {
 		for _, part := range rights.ListGrantedParts(access.Read, keyspace.Range{Start: route.Start, End: route.End}) {
 			narrowed := route.CloneVT()

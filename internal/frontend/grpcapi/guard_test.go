@@ -71,7 +71,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
 	f.setBackend(&storeBackend{
 		keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t, f.memory), namespaces: defaultNamespaceBackend{},
-		listRoutes: func(int) []*cutlinev1.KeyRoute { return nil },
+		listRoutes: func(int) *cutlinev1.ListRoutesResponse { return new(cutlinev1.ListRoutesResponse) },
 	})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
