@@ -29,7 +29,7 @@ func TestAnyMajorityMutations(t *testing.T) {
 		},
 		{
 			name: "sample_below_floor", path: multiraftPath + "read_status.go", scenario: "TestScripts",
-			original: "!g.admission.isElectable(sampled) || ", replacement: "",
+			original: "!g.admission.isPreferred(sampled) || ", replacement: "",
 		},
 		{
 			name: "sample_beside_unapplied_change", path: multiraftPath + "read_status.go", scenario: "TestScripts",

@@ -86,6 +86,7 @@ type admission struct {
 	voteFloor entryID
 	// floorEpoch is the newest epoch of the replies, and so that of the log in which voteFloor names an entry.
 	floorEpoch directory.Epoch
+	preferred  preferredLog
 }
 
 type witness struct {
@@ -440,6 +441,9 @@ func (g *Group) findCommittedMembership() directory.Membership {
 func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
 	// A delayed reply to an earlier start omits what its sender has seen of this disk since.
 	isOfCurrentRound := reply.startID == a.getQueryID()
+	if isOfCurrentRound && a.group.GetMembership().IsVoter(sender) {
+		a.preferred.recordReply(sender, reply.lastEntry, a.group.loop.getNow())
+	}
 	if a.group.IsAdmitted() || !isOfCurrentRound && reply.startID != a.group.host.config.Endpoint.GetStartID() {
 		return
 	}

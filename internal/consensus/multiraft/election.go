@@ -220,7 +220,7 @@ func (e *election) canLead() bool {
 		return false
 	}
 	isNodeAvailable := !g.loop.isStalled && !g.host.isDraining.Load()
-	return isNodeAvailable && g.IsServing() && g.admission.isElectable(g.getLastEntry())
+	return isNodeAvailable && g.IsServing() && g.admission.isPreferred(g.getLastEntry())
 }
 
 // isReadyToLead reports whether the replica could win an election, and take over
@@ -300,7 +300,7 @@ func (e *election) isAwaitingSuccessor(now time.Duration) bool {
 func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration) {
 	g := e.group
 	candidateEntry := entryID{term: request.LogTerm, index: request.Index}
-	if !g.admission.isElectable(candidateEntry) {
+	if !g.admission.isPreferred(candidateEntry) {
 		return
 	}
 	if request.Type == raftpb.MsgPreVote && e.isLeaderSilent() {

@@ -101,7 +101,7 @@ func (g *Group) getSample() uint64 {
 		sampled = g.loadedEntry
 	}
 	// A restored disk may have acknowledged any entry through its floor.
-	if sampled.term != g.hardState.Term || !g.admission.isElectable(sampled) || !g.hasStableVoters() {
+	if sampled.term != g.hardState.Term || !g.admission.isPreferred(sampled) || !g.hasStableVoters() {
 		return 0
 	}
 	return sampled.index

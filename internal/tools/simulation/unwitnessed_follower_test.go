@@ -8,9 +8,9 @@ import (
 )
 
 // A follower acknowledges a write to its client before any peer has seen the WAL sequence of that write. Its rollback
-// in place is then undetected, although both peers have kept running and answer its queries.
-func TestKnownBugRollbackOfAcknowledgingFollowerIsUndetected(t *testing.T) {
-	runSeeds(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+// in place is then undetected, so it must not form a majority with the lagging voter while it reaches the former leader.
+func TestRollbackOfAcknowledgingFollowerLosesNoWriteOfReachableVoter(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 12}, func(s *scenario) {
 		s.StopLoad()
 		s.Scheduler.RunFor(2 * time.Second)
 		leader, followers := s.getRoles(s.cell.ID)
@@ -39,5 +39,7 @@ func TestKnownBugRollbackOfAcknowledgingFollowerIsUndetected(t *testing.T) {
 			return victim.AbandonCount > 0 || group != nil && group.IsAdmitted()
 		})
 		s.require(victim.AbandonCount == 0, "the rollback was detected")
+		s.waitForPut(4*failoverTimeout, formatKey(s.cell, "after"), victim)
+		s.requireValue(write, victim)
 	})
 }
