@@ -69,16 +69,22 @@ func requireState(t *testing.T, description string, lines []jsonObject, expected
 	}
 }
 
-func TestWalkthrough(t *testing.T) {
-	t.Parallel()
-	page, err := os.ReadFile("../docs/walkthrough.md")
+// readPageCommands returns the lines of a page in docs that start with "cutline ", without that word.
+func readPageCommands(t *testing.T, name string) (commands []string) {
+	page, err := os.ReadFile("../docs/" + name)
 	requireNoError(t, err)
-	w := &walkthrough{testCluster: startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{Retention: 3 * time.Second}})}
 	for line := range strings.Lines(string(page)) {
 		if command, isCommand := strings.CutPrefix(line, "cutline "); isCommand {
-			w.commands = append(w.commands, command)
+			commands = append(commands, command)
 		}
 	}
+	return commands
+}
+
+func TestWalkthrough(t *testing.T) {
+	t.Parallel()
+	w := &walkthrough{testCluster: startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{Retention: 3 * time.Second}})}
+	w.commands = readPageCommands(t, "walkthrough.md")
 	w.runAudit()
 	w.runBilling()
 	w.runPolicyCache()

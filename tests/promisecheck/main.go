@@ -29,7 +29,7 @@ type Settings struct {
 	basePort, benchRate, fastRate          int
 	keepDirectory, useTLS, useMirrors      bool
 	skipMutations, useProxy, usesRecovery  bool
-	usesRestore                            bool
+	usesRestore, usesArchive               bool
 	nodesPerRegion, replicaCount           int
 	processorCounts                        string
 }
@@ -71,6 +71,7 @@ func parseFlags() *Settings {
 		"mirror all keys and omit the continuous feeds, as the faults "+strings.Join(recoveryFaults, ", ")+" need")
 	flag.IntVar(&maxPrintedViolations, "max-printed", 12, "maximum number of printed violations of each check")
 	flag.BoolVar(&settings.usesRestore, "restore", false, "back up during the faults, and restore into a new cluster")
+	flag.BoolVar(&settings.usesArchive, "archive", false, "archive each region, and read the archives during and after the faults")
 	flag.IntVar(&roundTripMilliseconds, "round-trip-ms", 70, "shortest round trip between regions")
 	flag.Parse()
 	return settings

@@ -185,7 +185,7 @@ func (o *Observers) scanSnapshot(
 
 func readChanges(
 	ctx context.Context,
-	store *client.Client,
+	store client.SnapshotSource,
 	keys client.Range,
 	fromCut, toCut uint64,
 ) ([]Change, error) {

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/client"
 )
 
 // recordHistory runs a cluster in directory with the workload and the faults of settings.
@@ -37,6 +39,12 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	if err := cluster.createRules(); err != nil {
 		return nil, err
 	}
+	var archive *client.Archive
+	if settings.usesArchive {
+		if archive, err = cluster.createArchives(); err != nil {
+			return nil, err
+		}
+	}
 
 	observers := &Observers{Workload: &Workload{Cluster: cluster}}
 	var streams, workers, bench sync.WaitGroup
@@ -51,6 +59,9 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 		observers.startSpaceStreams(streamContext, &streams)
 	}
 	observers.startRangeReaders(workerContext, &workers)
+	if settings.usesArchive {
+		observers.startArchiveReader(workerContext, &workers, archive)
+	}
 	if settings.usesReverts() {
 		observers.startReverts(workerContext, &workers)
 	}
@@ -101,6 +112,11 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 	bench.Wait()
 	if settings.useTLS {
 		cluster.requireConfirmedRevocation()
+	}
+	if settings.usesArchive {
+		if err := observers.checkFinalArchive(archive); err != nil {
+			recorder.addViolation("archive", "%v", err)
+		}
 	}
 	if settings.usesRestore {
 		if err := observers.restoreBackup(<-backups); err != nil {

@@ -54,17 +54,33 @@ func ListTimedObjects(ctx context.Context, store objectstore.Store, prefix strin
 
 // FindLatestManifest returns the name of the newest manifest, or "" if there is none. now only shortens the search.
 func FindLatestManifest(ctx context.Context, store objectstore.Store, now int64) (name string, _ error) {
-	for age := time.Minute.Microseconds(); ; age *= 4 {
-		for object, err := range ListTimedObjects(ctx, store, ManifestPrefix, now-age) {
+	// The search widens until it finds a manifest, and then bisects, because an archive may have stopped years ago.
+	// The newest manifest is not before start. None is from end on, unless end is now.
+	start, end := int64(-1), now
+	for age := time.Minute.Microseconds(); end-start > 10*time.Minute.Microseconds(); age *= 4 {
+		probedTime := (start + end) / 2
+		if start < 0 {
+			probedTime = max(now-age, 0)
+		}
+		foundTime := int64(-1)
+		for object, err := range ListTimedObjects(ctx, store, ManifestPrefix, probedTime) {
 			if err != nil {
 				return "", err
 			}
-			name = object.GetName()
+			foundTime = object.Time
+			break
 		}
-		if name != "" || age >= now {
-			return name, nil
+		if start = max(start, foundTime); foundTime < 0 {
+			end = probedTime
 		}
 	}
+	for object, err := range ListTimedObjects(ctx, store, ManifestPrefix, start) {
+		if err != nil {
+			return "", err
+		}
+		name = object.GetName()
+	}
+	return name, nil
 }
 
 // CutsObject holds the consecutive cuts from First through Last. Objects may overlap, and then agree.

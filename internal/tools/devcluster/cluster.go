@@ -90,7 +90,7 @@ func (c *Cluster) prepareDirectory() error {
 		return err
 	}
 	c.nodes = slices.DeleteFunc(c.nodes, isDecommissioned)
-	c.environment = buildEnvironment(config.CPUsPerNode, len(c.nodes))
+	c.environment = append(buildEnvironment(config.CPUsPerNode, len(c.nodes)), config.Environment...)
 	for index := range c.nodes {
 		c.setCommand(index)
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	UsesTLS bool
 	// ServerArguments are appended to the command of every node.
 	ServerArguments []string
+	// Environment holds NAME=VALUE pairs that are added to the environment of every node.
+	Environment []string
 	// Hosts is empty, or has one element for each node. It requires UsesTLS. The network between the hosts
 	// replaces the emulated links, so Partition and SetNodeDelay have no effect, and no node can be added.
 	Hosts []Host

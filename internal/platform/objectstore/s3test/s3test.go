@@ -66,7 +66,8 @@ func Start(t testing.TB, firstPort int) *Server {
 		"-master.volumeSizeLimitMB=1024", "-volume.max=64",
 		"-volume.minFreeSpace=100MiB", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	for index, service := range []string{"s3", "master", "volume", "filer"} {
+	services := []string{"s3", "master", "volume", "filer"}
+	for index, service := range services {
 		arguments = append(arguments,
 			fmt.Sprintf("-%s.port=%d", service, firstPort+2*index), fmt.Sprintf("-%s.port.grpc=%d", service, firstPort+2*index+1))
 	}
@@ -83,7 +84,12 @@ func Start(t testing.TB, firstPort int) *Server {
 		t.Fatal(err)
 	}
 	server.Process = command.Process
-	t.Cleanup(func() { _, _ = command.Wait(), logFile.Close() }) // The end of t.Context kills the process.
+	t.Cleanup(func() {
+		_, _ = command.Wait(), logFile.Close() // The end of t.Context kills the process.
+		for index, service := range services {
+			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, firstPort+2*index+1)) // No flag moves these.
+		}
+	})
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(100 * time.Millisecond) {
 		if err := server.prepareBucket(t); err == nil {
 			return server
@@ -94,13 +100,19 @@ func Start(t testing.TB, firstPort int) *Server {
 	}
 }
 
-// prepareBucket creates Bucket, and checks that it accepts a write.
+// prepareBucket creates Bucket, and checks that it accepts writes. A new server accepts one, and then delays the next
+// until 15 s after its start.
 func (s *Server) prepareBucket(t testing.TB) error {
 	client := s3.New(s3.Options{
 		BaseEndpoint: &s.Endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(AccessKey, SecretKey, ""),
 	})
 	_, _ = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(Bucket)}) // An earlier attempt may have created it.
-	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(Bucket), Key: new("probe"), Body: strings.NewReader("probe")})
-	return err
+	for range 3 {
+		input := &s3.PutObjectInput{Bucket: new(Bucket), Key: new("probe"), Body: strings.NewReader("probe")}
+		if _, err := client.PutObject(t.Context(), input); err != nil {
+			return err
+		}
+	}
+	return nil
 }
