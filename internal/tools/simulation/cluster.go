@@ -22,6 +22,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/objectstore/memorystore"
 	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
@@ -57,6 +58,8 @@ type Config struct {
 	FeatureLevel directory.FeatureLevel
 	// HasRecoveries permits RecoverGroups. The invariants then keep every entry.
 	HasRecoveries bool
+	// HasArchives makes a random run archive all regions under faults of the stores, and check the archives.
+	HasArchives bool
 	// IsRestored creates the cluster for a restore, which StartCluster completes without a row.
 	IsRestored bool
 	// Log, if set, receives the logs of the nodes and the injected faults.
@@ -81,6 +84,8 @@ type Cluster struct {
 	// nodesByName also has the nodes that were removed.
 	nodesByName     map[string]*Node
 	newestDirectory *directory.Directory
+	// stores holds the object stores by URL.
+	stores map[string]*memorystore.Store
 	// voterRuleRanges holds the keys for which a client has asked for voter regions or a replica count.
 	voterRuleRanges []keyspace.Range
 }
@@ -104,6 +109,7 @@ func StartCluster(reporter Reporter, config Config) *Cluster {
 	c := &Cluster{Scheduler: scheduler, Network: environment.NewNetwork(scheduler), config: config, reporter: reporter, random: scheduler.NewRandom()}
 	c.History.Retention = config.Retention
 	c.nodesByName = make(map[string]*Node)
+	c.stores = make(map[string]*memorystore.Store)
 	c.createNodes()
 	c.newestDirectory = c.Initial
 	c.ResetLinks()

@@ -119,6 +119,10 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	config.Tuning.Balancer = randomBalancerSettings
 	adjustConfig(&config)
 	c := StartCluster(reporter, config)
+	checkArchives := func() {}
+	if config.HasArchives {
+		checkArchives = c.startArchiveCheck()
+	}
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()
 	c.StartTxnLoad()
@@ -163,6 +167,7 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.Scheduler.RunFor(2 * time.Second)
 	c.Finish(1)
 	i.runCorrelatedFaults()
+	checkArchives()
 	report := c.Finish(1)
 	c.requireNoLeaks()
 	c.requireAuditLog()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/objectstore"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -150,7 +152,8 @@ func (n *Node) ClearDiskFaults() {
 }
 
 var diskExecutors = []string{
-	"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, node.FeedExecutor, node.FloorExecutor, "recovery", "disk",
+	"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, node.FeedExecutor, node.FloorExecutor, node.ArchiveExecutor,
+	"recovery", "disk",
 }
 
 // SetDiskDelay slows each task of the running process that does I/O.
@@ -234,6 +237,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
 		JoinEndpoints: n.JoinEndpoints, ExchangeAddresses: n.requestAddresses,
 		AcceptedTime: n.AcceptedTime,
+		OpenStore:    func(_ context.Context, url string) (objectstore.Store, error) { return c.GetStore(url), nil },
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID
