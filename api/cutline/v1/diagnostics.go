@@ -56,7 +56,7 @@ var auditActions = []string{
 	AuditNamespaceCreate, AuditNamespaceDelete, AuditNodeJoin, AuditNodeDecommission, AuditNodeCancel, AuditNodeConfirmStop,
 	AuditNodeRetire, AuditNodeReinstate, AuditNodeRevoke, AuditAddressChange, AuditRecoverCell, AuditRecoverRoot,
 	AuditLostChanges, AuditRestoreBegin, AuditRestoreFinish, AuditRetentionShrink, AuditClusterUpgrade,
-	AuditCellSplit, AuditCellMerge,
+	AuditCellSplit, AuditCellMerge, AuditArchiveSet, AuditArchiveDisable,
 }
 
 // GetAuditKind returns the part of action before its period.

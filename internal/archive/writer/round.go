@@ -40,18 +40,21 @@ const (
 	maxTimeoutShift  = 4
 	// A cell whose chains end over maxUploadLag before the round is incomplete. An idle cell advances once a second.
 	maxUploadLag = 3 * time.Second
-	maxGapCount  = 64
+	// A node whose upload has failed late is asked last for avoidanceDuration, so its timeouts delay few rounds.
+	avoidanceDuration = 5 * time.Minute
+	maxGapCount       = 64
 )
 
 // coordinator holds the fields of a Service that belong to Config.Loop.
 type coordinator struct {
-	uploads taskQueue
 	// archive holds the settings of the last round, which started at the elapsed time startedAt.
 	archive             directory.Archive
 	startedAt           time.Duration
 	isRunning           bool
 	failureCount        int
 	failureCountsByCell map[directory.GroupID]int
+	// avoidedUntil holds cluster times.
+	avoidedUntil map[directory.NodeID]int64
 	// deletionErr is the result of the last deletion of expired objects, which started at the cluster time deletedAt.
 	isDeleting  bool
 	deletedAt   int64
@@ -261,17 +264,13 @@ func (r *round) uploadCells() {
 			continue
 		}
 		failureCount := s.failureCountsByCell[cell.ID]
-		added := &cellUpload{request: uploadRequest{
+		added := &cellUpload{nodes: r.listUploaders(cell), request: uploadRequest{
 			target: r.target, Cell: cell.ID, Keys: cell.Range, Time: r.time, Timeout: minUploadTimeout << min(failureCount, maxTimeoutShift),
 		}}
 		for _, chain := range remaining {
 			if chain.Keys.Overlaps(cell.Range) {
 				added.request.Chains = append(added.request.Chains, chain.NarrowTo(cell.Range))
 			}
-		}
-		// The first voter is the preferred leader, so this order spreads the uploads as the balancer spreads the leaders.
-		for offset := range cell.Membership.Voters {
-			added.nodes = append(added.nodes, cell.Membership.Voters[(offset+failureCount)%len(cell.Membership.Voters)].GetNode())
 		}
 		r.cells = append(r.cells, added)
 	}
@@ -287,9 +286,24 @@ func (r *round) uploadCells() {
 	finishCell()
 }
 
+// listUploaders returns the voters of cell, with the avoided ones last. The first voter is the preferred leader, so this
+// order spreads the uploads as the balancer spreads the leaders.
+func (r *round) listUploaders(cell *directory.Cell) []directory.NodeID {
+	var preferred, avoided []directory.NodeID
+	for _, voter := range cell.Membership.Voters {
+		if node := voter.GetNode(); r.time < r.service.avoidedUntil[node] {
+			avoided = append(avoided, node)
+		} else {
+			preferred = append(preferred, node)
+		}
+	}
+	return append(preferred, avoided...)
+}
+
 func (r *round) uploadCell(cell *cellUpload, done func()) {
 	node := cell.nodes[cell.attemptCount%len(cell.nodes)]
 	cell.attemptCount++
+	startedAt := r.service.config.Clock.GetElapsed()
 	callJSON(r.service, node, peer.MethodUpload, &cell.request, cell.request.Timeout, func(response uploadResponse, err error) {
 		if err == nil {
 			err = r.applyResponse(cell, response)
@@ -298,6 +312,9 @@ func (r *round) uploadCell(cell *cellUpload, done func()) {
 			cell.err = nil
 			done()
 			return
+		}
+		if r.service.config.Clock.GetElapsed()-startedAt >= cell.request.Timeout/2 {
+			r.service.avoidedUntil[node] = r.time + avoidanceDuration.Microseconds()
 		}
 		// The error of a replica that has answered tells more than the silence of another one.
 		if cell.err == nil || !errors.Is(err, peer.ErrNoResponse) {

@@ -55,7 +55,7 @@ type Config struct {
 	TableBytes int
 }
 
-// Service uploads the tables of the replicas of one node, and coordinates rounds when it is its turn.
+// Service uploads the tables of the replicas of one node, and coordinates rounds if it is the first live node of its region.
 type Service struct {
 	config Config
 	ctx    context.Context
@@ -67,6 +67,8 @@ type Service struct {
 	uploadedBytes struct{ bases, versions, other atomic.Uint64 }
 	// requestedAt is the elapsed time of the last request for an upload.
 	requestedAt atomic.Int64
+
+	uploads taskQueue
 
 	storeMutex sync.Mutex
 	storeURL   string
@@ -82,6 +84,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config}
 	s.ctx, s.Stop = context.WithCancel(context.Background())
+	s.avoidedUntil = make(map[directory.NodeID]int64)
 	s.lastObjectID.Store(config.Random.Uint64())
 	serveJSON(config.Endpoint, peer.MethodOpenArchive, s.serveOpen)
 	serveJSON(config.Endpoint, peer.MethodUpload, s.serveUpload)

@@ -69,7 +69,7 @@ func (s *Service) serveUpload(request *uploadRequest, done func(uploadResponse, 
 	now := s.config.Clock.GetElapsed()
 	s.requestedAt.Store(int64(now))
 	// A view holds memory and files, so it is taken only once a worker is free.
-	s.uploads.addTask(s.config.Loop, func(finishTask func()) {
+	isQueued := s.uploads.addTask(s.config.Loop, func(finishTask func()) {
 		s.config.Replicas.SnapshotHistory(request.Cell, request.Keys, func(snapshot replica.HistorySnapshot, err error) {
 			if err != nil {
 				finishTask()
@@ -88,6 +88,9 @@ func (s *Service) serveUpload(request *uploadRequest, done func(uploadResponse, 
 			})
 		})
 	})
+	if !isQueued {
+		done(uploadResponse{}, newUnavailableError("%d uploads are waiting", maxTaskCount))
+	}
 }
 
 func (u *upload) buildResponse() (response uploadResponse) {

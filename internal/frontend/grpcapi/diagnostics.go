@@ -62,7 +62,7 @@ func checkListAuditRecords(call *checkedCall, request *cutlinev1.ListAuditRecord
 		return call.CheckAnyGrant()
 	default:
 		return call.NewDenial("has no admin grant for all keys; it may select its own records (--principal), " +
-			"or with a read grant for all keys those of one action (--action) other than grant, limit and principal")
+			"or with a read grant for all keys those of one action (--action) other than grant, limit, principal and archive")
 	}
 }
 

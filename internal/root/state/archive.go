@@ -71,30 +71,36 @@ func (s *State) updateArchive(authorID uint32, update *ArchiveUpdate) *cutlinev1
 	next := s.Directory.Clone()
 	next.Version++
 	next.Archives = slices.DeleteFunc(slices.Clone(next.Archives), func(other directory.Archive) bool { return other.Region == update.Region })
-	progress := slices.Clone(s.ArchiveProgress)
 	if update.URL != "" {
 		updated := *cmp.Or(previous, &directory.Archive{Region: update.Region, Interval: DefaultArchiveInterval})
 		updated.Retention = *cmp.Or(update.Retention, &updated.Retention)
 		updated.Interval = *cmp.Or(update.Interval, &updated.Interval)
 		if updated.URL != update.URL {
-			// A new URL also gets the cuts that are held for the previous one.
-			heldCut := s.GetOldestLoggedCut()
 			updated.URL = update.URL
 			updated.SetVersion = next.Version
-			progress = append(progress, ArchiveProgress{SetVersion: next.Version, CompleteThrough: s.Time, HeldCut: heldCut})
 		}
 		next.Archives = append(next.Archives, updated)
 		slices.SortFunc(next.Archives, func(left, right directory.Archive) int { return cmp.Compare(left.Region, right.Region) })
 	}
 	s.Directory = next
-	s.ArchiveProgress = slices.DeleteFunc(progress, func(listed ArchiveProgress) bool {
-		return !slices.ContainsFunc(next.Archives, func(archive directory.Archive) bool { return archive.SetVersion == listed.SetVersion })
-	})
-	if len(next.Archives) == 0 {
-		s.ArchiveProgress = nil
+	s.alignArchiveProgress()
+	return nil
+}
+
+// alignArchiveProgress gives each archive of the directory an element of a new ArchiveProgress. A new URL also gets the
+// cuts that are held for the previous one.
+func (s *State) alignArchiveProgress() {
+	var aligned []ArchiveProgress
+	for _, archive := range s.Directory.Archives {
+		progress := ArchiveProgress{SetVersion: archive.SetVersion, CompleteThrough: s.Time, HeldCut: s.GetOldestLoggedCut()}
+		if index := s.findArchiveProgress(archive.SetVersion); index >= 0 {
+			progress = s.ArchiveProgress[index]
+		}
+		aligned = append(aligned, progress)
+	}
+	if s.ArchiveProgress = aligned; aligned == nil {
 		s.ArchivedPositions = cut.Positions{}
 	}
-	return nil
 }
 
 func (s *State) findArchiveProgress(setVersion uint64) int {
@@ -103,11 +109,12 @@ func (s *State) findArchiveProgress(setVersion uint64) int {
 
 // recordArchiveReport merges by maximum, because reports may be repeated or reordered.
 func (s *State) recordArchiveReport(report *ArchiveReport) {
+	// A recovery of the root may have taken a newer directory than the rest of its state.
+	s.alignArchiveProgress()
 	index := s.findArchiveProgress(report.SetVersion)
 	if index < 0 {
 		return
 	}
-	s.ArchiveProgress = slices.Clone(s.ArchiveProgress)
 	progress := &s.ArchiveProgress[index]
 	progress.Error = report.Error
 	progress.CompleteThrough = max(progress.CompleteThrough, report.CompleteThrough)
@@ -125,7 +132,7 @@ func (s *State) releaseUnarchivedHistory() {
 		return
 	}
 	s.raiseArchivedPositions(s.buildFloorPositions(keyspace.Range{}))
-	s.ArchiveProgress = slices.Clone(s.ArchiveProgress)
+	s.alignArchiveProgress()
 	for index := range s.ArchiveProgress {
 		s.ArchiveProgress[index].HeldCut = max(s.ArchiveProgress[index].HeldCut, s.Floor.Number)
 	}

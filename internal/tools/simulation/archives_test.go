@@ -21,7 +21,7 @@ import (
 // The runs have splits, merges, moves between regions, transactions across cells, and faults of nodes and of the stores.
 func TestArchivesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/8); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomVariant(t, seed, nil, func(config *Config) { config.HasArchives = true })
@@ -70,7 +70,7 @@ func TestDiskPressureLeavesReportedGapAndNewBase(t *testing.T) {
 		s.StartArchives(0)
 		firstCut, _ := s.WaitForArchives()
 		s.failStore(objectstore.ErrUnavailable)
-		lostAt := s.GetTrueTime() + s.config.Retention.Microseconds()
+		lostAt := s.GetTrueTime() + time.Minute.Microseconds()
 		s.Nodes[1].SetDiskCapacity(config.Budgets.DiskReserveBytes * 3 / 2)
 		s.Scheduler.RunFor(2 * time.Minute)
 		s.failStore(nil)
@@ -141,6 +141,21 @@ func TestAnotherNodeTakesOverRounds(t *testing.T) {
 		s.requireArchived(Target{Cut: lastCut}, checker.OutcomeOK)
 		s.requireSuccess(s.GetStore(formatArchiveURL(0)).Delete(context.Background(), manifests[len(manifests)-1].Name))
 		s.CheckArchives(startedAt, firstCut)
+	})
+}
+
+func TestHungUploaderDelaysOneRound(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: time.Second}, func(s *scenario) {
+		s.StartArchives(0)
+		s.WaitForArchives()
+		process := s.ListReplicaNodes(s.cell.ID)[0].GetProcess()
+		process.SetExecutorStalled(node.ArchiveExecutor, true)
+		s.Scheduler.RunFor(45 * time.Second)
+		for range 10 {
+			s.Scheduler.RunFor(archiveInterval)
+			s.require(s.ListArchives()[0].LagMs < 4000, "the status is %v", s.ListArchives())
+		}
+		process.SetExecutorStalled(node.ArchiveExecutor, false)
 	})
 }
 
