@@ -60,6 +60,7 @@ type Cell struct {
 	timing commitTiming
 	// lostIntervals includes those of the cell's ancestors.
 	lostIntervals []directory.LostInterval
+	lineage       directory.Lineage
 
 	// entryCount increases with each Apply. It is not replicated.
 	entryCount uint64
@@ -169,6 +170,8 @@ func (c *Cell) applyEntry(entry *DecodedEntry, observer Observer) error {
 	switch {
 	case entry.err != nil:
 		return entry.err
+	case IsForkEntry(entry.data):
+		return c.applyForkEntry(entry.data)
 	case IsLossEntry(entry.data):
 		return c.applyLossEntry(entry.data)
 	case IsCompressedEntry(entry.data):

@@ -126,6 +126,7 @@ func (d *Divider) Finish() *Cell {
 	d.child.isFrozen = d.state.merge.IsFrozen()
 	d.child.commits = d.state.commits.BuildState()
 	d.child.lostIntervals = d.state.lostIntervals
+	d.child.lineage = d.state.lineage
 	d.state.Release()
 	return d.child
 }

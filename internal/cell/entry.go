@@ -187,6 +187,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 		entry, _ := compression.AppendDecompressed(nil, data[1:], maxCompressibleEntryBytes)
 		return max(directory.FeatureLevelCompressedEntries, GetFeatureLevel(entry))
 	}
+	if IsForkEntry(data) {
+		return directory.FeatureLevelLineages
+	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsCorrectedApply() }) {

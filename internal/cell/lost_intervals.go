@@ -36,8 +36,11 @@ func EncodeExactLossEntry(lostThrough int64, isDeferred bool) []byte {
 	return codec.AppendBool(EncodeLossEntry(lostThrough), isDeferred)
 }
 
-// IsLossEntry reports whether data is a result of EncodeLossEntry or EncodeExactLossEntry. Such an entry takes no revision.
-func IsLossEntry(data []byte) bool { return len(data) > 0 && data[0] == lossEntryType }
+// IsLossEntry reports whether data is a result of EncodeLossEntry, EncodeExactLossEntry or ForkEntry.Encode. Such an entry
+// changes the lost intervals, and takes no revision.
+func IsLossEntry(data []byte) bool {
+	return len(data) > 0 && data[0] == lossEntryType || IsForkEntry(data)
+}
 
 func (c *Cell) applyLossEntry(data []byte) error {
 	reader := codec.NewReader(data[1:])

@@ -98,6 +98,7 @@ func (c *Cell) absorbStagedCell() (*Export, error) {
 // absorbCell adds the keys of right, whose records are in export, at the current revision.
 func (c *Cell) absorbCell(right *Cell, export *Export) {
 	c.keys.End = right.keys.End
+	c.lineage = c.lineage.Extend(right.lineage)
 	if right.keyGroups.Version > c.keyGroups.Version {
 		c.keyGroups = right.keyGroups
 	}

@@ -86,6 +86,7 @@ func (c *Cell) captureChildState(keys keyspace.Range) *State {
 	childState := c.CaptureState()
 	childState.Range = keys
 	childState.Splits = nil
+	childState.lineage = c.lineage.SelectRange(keys)
 	childState.merge = MergeState{}
 	childState.commits = childState.commits.SelectRange(keys)
 	childState.expiry.leases.RetainRange(keys)

@@ -50,6 +50,7 @@ type State struct {
 	commits   twophase.Snapshot
 
 	lostIntervals []directory.LostInterval
+	lineage       directory.Lineage
 }
 
 // CaptureState returns the current state, in time proportional to the number of
@@ -58,7 +59,7 @@ func (c *Cell) CaptureState() *State {
 	return &State{
 		Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits,
 		expiry: c.expiry.cloneState(), results: c.results.captureLogs(),
-		lostIntervals: c.lostIntervals, commits: c.commits.CaptureSnapshot(), merge: c.merge,
+		lostIntervals: c.lostIntervals, lineage: c.lineage, commits: c.commits.CaptureSnapshot(), merge: c.merge,
 	}
 }
 
@@ -100,6 +101,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		buffer = s.expiry.appendEncoding(buffer, buffer[0])
 	}
 	buffer = prependLostIntervals(buffer, s.lostIntervals)
+	buffer = prependLineage(buffer, s.lineage)
 	buffer = prependCommitState(buffer, s.commits)
 	buffer = prependMergeState(buffer, s.merge)
 	var previousDeadline, previousRevision int64
@@ -154,6 +156,7 @@ func readResultCode(reader *codec.Reader) (code uint64, decoded fingerprint) {
 func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error) {
 	merge, encoded := cutMergeState(encoded)
 	commits, encoded := cutCommitState(encoded)
+	lineage, encoded := cutLineage(encoded)
 	lostIntervals, encoded := cutLostIntervals(encoded)
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
@@ -177,6 +180,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		restored.assumeSlowCommits()
 	}
 	restored.lostIntervals = lostIntervals
+	restored.lineage = lineage
 	restored.merge = merge
 	restored.isFrozen = merge.IsFrozen()
 	restored.commits = commits.BuildState()

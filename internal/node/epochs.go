@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type epochState struct {
 func (n *Node) startRecoveryService() {
 	n.Recovery = recovery.New(recovery.Config{
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
+		Random:       rand.New(rand.NewPCG(n.record.Starts[len(n.record.Starts)-1].StartID, uint64(n.endpoint.GetNodeID()))),
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,

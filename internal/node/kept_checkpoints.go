@@ -304,6 +304,7 @@ func (n *Node) deriveKeptSource(cell *directory.Cell, done func(error)) {
 				request := multiraft.Derivation{
 					Keys: first.Keys, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
 					FeatureLevel: n.GetDirectory().FeatureLevel, LaterParts: exports, FailedRequests: cell.Recovery.FailedRequests,
+					SharedRevision: cell.Recovery.SharedRevision,
 				}
 				err := n.useKeptReplica(first.Name, func(kept replica.KeptReplica) error { return n.Replicas.DeriveFromKeptReplica(kept, request) })
 				if observe := n.config.ObserveDerivation; observe != nil && err == nil {
@@ -322,7 +323,7 @@ func (n *Node) exportKeptCheckpoint(part directory.CheckpointPart, planned *dire
 		if n.kept.exports[key] == nil {
 			request := multiraft.Derivation{
 				Keys: part.Keys, LostThrough: planned.LostThrough, FeatureLevel: n.GetDirectory().FeatureLevel,
-				FailedRequests: planned.FailedRequests,
+				FailedRequests: planned.FailedRequests, SharedRevision: planned.SharedRevision,
 			}
 			var encoded []byte
 			err := n.useKeptReplica(part.Name, func(kept replica.KeptReplica) (err error) {

@@ -85,7 +85,11 @@ func deriveState(versions *history.History, donor *cell.Cell, committed [][]byte
 	versions.SetRange(request.Keys)
 	appender := historyAppender{versions: versions, keys: request.Keys, source: donor}
 	uncommitted := cell.ExpireRequests(request.Uncommitted, request.FailedRequests)
-	return donor.DeriveState(request.Keys, uncommitted, request.LostThrough, request.FeatureLevel, appender)
+	state, err := donor.DeriveState(request.Keys, uncommitted, request.LostThrough, request.FeatureLevel, appender)
+	if err == nil {
+		state.ExtendLostInterval(request.SharedRevision)
+	}
+	return state, err
 }
 
 // historyAppender is a cell.Observer that appends the versions of keys to a history.

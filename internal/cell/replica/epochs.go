@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -28,7 +29,7 @@ func (*replica) MayKeepUncommitted(proposal []byte) bool {
 //     leader may have replaced them: a read at their revisions could then differ from an earlier one. The writes
 //     themselves do not see the mark, so each gets the result of its own epoch, unless this replica knows that it has
 //     acknowledged none. Another leader may then have given those results to other writes. A write that a surviving
-//     node has seen fail its condition has no effect.
+//     node has seen fail its condition has no effect. A cell.ForkEntry follows them.
 //  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3), and reopen
 //     the etcd namespaces.
 //  4. They repeat the merge, the key groups and the splits that the directory has and this replica lacks.
@@ -55,10 +56,18 @@ func (r *replica) BuildEpochEntries(
 		return other.Recovery != nil && other.Recovery.SourceCell == r.id && other.Membership.Generation == first.Generation
 	}
 	uncommitted = cell.ExpireRequests(uncommitted, described.Recovery.FailedRequests)
+	fork := cell.ForkEntry{Lineage: cluster.Forks.SelectRange(described.Range), SharedRevision: described.Recovery.SharedRevision}
 	for _, child := range cluster.ListCellsInside(keys) {
 		if isContinued(&child) {
 			uncommitted = cell.ExpireRequests(uncommitted, child.Recovery.FailedRequests)
+			fork.Lineage = fork.Lineage.Extend(cluster.Forks.SelectRange(child.Range))
+			if shared := child.Recovery.SharedRevision; shared != 0 {
+				fork.SharedRevision = min(shared, cmp.Or(fork.SharedRevision, shared))
+			}
 		}
+	}
+	if described.Recovery.ForkID != 0 {
+		uncommitted = append(slices.Clip(uncommitted), fork.Encode())
 	}
 	reopenings := r.buildReopeningEntries(cluster, firstRevision, func(owner *directory.Cell) bool {
 		return owner.ID == r.id || isContinued(owner) && keys.Includes(owner.Range)

@@ -30,7 +30,7 @@ func (k *KeptReplica) divideTail() (committed, remaining [][]byte) {
 	return committed, slices.Concat(k.Tail.Committed[len(committed):], k.Tail.Uncommitted)
 }
 
-// ReadOutline returns the Outline of the checkpoint, with the keys that a committed merge has added since.
+// ReadOutline returns the Outline of the checkpoint, with the keys and the forks that committed entries have added since.
 func (k *KeptReplica) ReadOutline() (Outline, error) {
 	outline, err := ReadOutline(k.Store)
 	committed, _ := k.divideTail()
@@ -38,6 +38,9 @@ func (k *KeptReplica) ReadOutline() (Outline, error) {
 		if cell.IsMergeEntry(entry) {
 			outline.ApplyMerge(entry)
 		}
+	}
+	for _, entry := range k.Tail.Committed {
+		outline.ApplyFork(entry)
 	}
 	return outline, err
 }

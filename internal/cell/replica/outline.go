@@ -19,6 +19,7 @@ type Outline struct {
 	// Position is at most the last committed revision.
 	Position      int64
 	LostIntervals []directory.LostInterval
+	Lineage       directory.Lineage
 	// LogTime is the revision that the log would have reached by now if the cell had kept running, or 0 if the replica
 	// has applied no entry since it was loaded.
 	LogTime int64
@@ -50,6 +51,7 @@ func (m *Manager) GetOutline(id directory.GroupID) Outline {
 		LogTime:          hosted.logClock.getTime(m.config.Clock.GetElapsed()),
 		ResolvedRevision: min(position, hosted.cell.GetResolvedRevision(descriptor.keys)),
 		Intents:          hosted.cell.GetCommitState().ListTxnIntents(),
+		Lineage:          hosted.cell.GetLineage(),
 		OpenMerge:        descriptor.merge.Open,
 	}
 }
@@ -67,6 +69,7 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 		LostIntervals:    restored.ListLostIntervals(),
 		ResolvedRevision: restored.GetResolvedRevision(restored.GetRange()),
 		Intents:          restored.GetCommitState().ListTxnIntents(),
+		Lineage:          restored.GetLineage(),
 		OpenMerge:        restored.GetMergeState().Open,
 	}, nil
 }
@@ -75,6 +78,16 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 func ReadSplits(store *checkpoint.Store) ([]directory.Split, error) {
 	outline, err := ReadOutline(store)
 	return outline.Splits, err
+}
+
+// ApplyFork follows a committed fork entry, and ignores any other entry.
+func (o *Outline) ApplyFork(data []byte) {
+	if !cell.IsForkEntry(data) {
+		return
+	}
+	if entry, err := cell.DecodeForkEntry(data); err == nil {
+		o.Lineage = entry.Lineage
+	}
 }
 
 // ApplyMerge follows a committed merge entry. It ignores the steps that open a merge, which commits only after each
@@ -99,11 +112,12 @@ func (o *Outline) ApplyMerge(data []byte) {
 // ApplySplit narrows o by a committed split entry, and returns the child. children is the result of ReplaySplits for
 // the log of entry. childID is 0 if the entry has no effect.
 func (o *Outline) ApplySplit(entry []byte, children Children) (childID directory.GroupID, child Outline) {
-	_, split, err := cell.DecodeSplitEntry(entry)
+	entryTime, split, err := cell.DecodeSplitEntry(entry)
 	if err != nil || children[split.Child] == nil {
 		return 0, Outline{}
 	}
 	child = *o
+	child.Position = max(o.Position+1, entryTime)
 	child.Keys.Start, child.Splits = split.Key, nil
 	child.OpenMerge = nil
 	split.Generation, split.Revision = uint32(len(o.Splits)+1), o.Position

@@ -21,10 +21,11 @@ type Donor interface {
 // Derivation describes the first checkpoint of a source.
 type Derivation struct {
 	Keys keyspace.Range
-	// LostThrough is directory.Recovery.LostThrough.
-	LostThrough int64
-	Path        string
-	Metadata    checkpoint.Metadata
+	// LostThrough and SharedRevision are those of directory.Recovery.
+	LostThrough, SharedRevision int64
+
+	Path     string
+	Metadata checkpoint.Metadata
 	// DonorIndex is the applied index of the donor, and Uncommitted holds the proposals after it.
 	DonorIndex  uint64
 	Uncommitted [][]byte
@@ -64,7 +65,7 @@ func (g *Group) DeriveSource(cell *directory.Cell, level directory.FeatureLevel,
 			request := Derivation{
 				Keys: cell.Range, LostThrough: cell.Recovery.LostThrough, Path: path, Metadata: metadata,
 				DonorIndex: g.applied.index, Uncommitted: g.ListUncommitted(), FeatureLevel: level,
-				FailedRequests: cell.Recovery.FailedRequests,
+				FailedRequests: cell.Recovery.FailedRequests, SharedRevision: cell.Recovery.SharedRevision,
 			}
 			if observe := g.host.config.ObserveDerivation; observe != nil {
 				observe(cell.ID, g, request)

@@ -28,7 +28,11 @@ func (s *Service) ReportLosses() {
 		// The first membership of an epoch precedes its loss entry, and the higher position follows that.
 		if lostThrough > 0 && outline.Position > lostThrough || hasLeftStart {
 			losses := directory.Losses{Epoch: epoch, Intervals: outline.LostIntervals}
-			reports = append(reports, state.CellLosses{Cell: cell.ID, Losses: losses})
+			report := state.CellLosses{Cell: cell.ID, Losses: losses}
+			if cluster.FeatureLevel >= directory.FeatureLevelLineages {
+				report.Forks = outline.Lineage.SelectRange(cell.Range).Subtract(cluster.Forks)
+			}
+			reports = append(reports, report)
 		}
 	}
 	if len(reports) > 0 && !s.isReportingLosses.Swap(true) {

@@ -31,6 +31,16 @@ type plan struct {
 
 func (p *plan) hasWork() bool { return len(p.cells) > 0 || p.root != nil }
 
+// setForkID completes the forks that p adds.
+func (p *plan) setForkID(id directory.ForkID) {
+	for index := range p.cells {
+		if planned := &p.cells[index]; len(planned.Forks) > 0 {
+			planned.Recovery.ForkID = id
+			planned.Forks[len(planned.Forks)-1].ID = id
+		}
+	}
+}
+
 // isRecordedIn reports whether cluster has the source of each cell of p. The root also reports success if it has
 // recorded none, because another command has started the epoch of one.
 func (p *plan) isRecordedIn(cluster *directory.Directory) bool {

@@ -233,6 +233,9 @@ func (s *survey) planCell(
 	}
 	recovery.Recovery.FailedRequests = s.listFailedRequests(planned, lost.Range, described.LostAfter)
 	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
+	if s.cluster.FeatureLevel >= directory.FeatureLevelLineages {
+		recovery.Forks = directory.Lineage{{Epoch: epoch, Keys: lost.Range, LostAfter: described.LostAfter}}
+	}
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()
 	planned.cells = append(planned.cells, recovery)

@@ -10,6 +10,7 @@ package recovery
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type Config struct {
 	Replicas *replica.Manager
 	Root     *root.Client
 	Clock    *clock.Cluster
+	// Random belongs to Loop.
+	Random *rand.Rand
 	// FeatureLevel is the level that this node supports.
 	FeatureLevel directory.FeatureLevel
 	// Loop may be busy for milliseconds at a time.
@@ -202,6 +205,7 @@ func (c *command) executePlan(planned *plan) {
 
 func (c *command) recoverCells(planned *plan, deadline time.Duration) {
 	timeout := deadline - c.config.Clock.GetElapsed()
+	planned.setForkID(directory.ForkID(max(1, c.config.Random.Uint64())))
 	c.config.Root.RecoverCellsAs(c.authorID, planned.cells, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			c.done(nil, err)

@@ -131,6 +131,7 @@ func (s *Service) replaySplits(
 	result *inspection, id directory.GroupID, outline replica.Outline, entries [][]byte, children replica.Children,
 ) {
 	for _, entry := range entries {
+		outline.ApplyFork(entry)
 		if cell.IsMergeEntry(entry) {
 			outline.ApplyMerge(entry)
 		} else if !cell.IsSplitEntry(entry) {

@@ -129,6 +129,9 @@ type Directory struct {
 	// RetryBarrier is 0 unless the root was recovered below FeatureLevelBoundIdentities, which it needs. It is then a time
 	// after which no node admits a write of a principal that the recovery has lost, or PendingRetryBarrier.
 	RetryBarrier int64 `json:"retry_barrier,omitempty"`
+	// Forks holds the recoveries of cells, and those of other histories that one of them has given up. Clones share it. It
+	// needs FeatureLevelLineages.
+	Forks Lineage `json:"forks,omitempty"`
 	// LostCuts holds the cut numbers that recoveries of the root have skipped, in order.
 	LostCuts []LostInterval `json:"lost_cuts,omitempty"`
 	// RootRecoveryIDs holds the last recovery of the root, after those that its survivors knew. It omits the recoveries

@@ -84,6 +84,11 @@ type Recovery struct {
 	LostThrough int64 `json:"lost_through,omitempty"`
 	// MergePartner is the other cell of a merge that was undecided, or 0. It needs FeatureLevelCellMerges.
 	MergePartner GroupID `json:"merge_partner,omitempty"`
+	// ForkID identifies the recovery of a cell in Directory.Forks. Like SharedRevision, it needs FeatureLevelLineages.
+	ForkID ForkID `json:"fork_id,omitempty"`
+	// SharedRevision is 0 unless the recovery gives up another lineage than that of its source. The lost interval then
+	// starts at or below this revision, through which those histories are equal.
+	SharedRevision int64 `json:"shared_revision,omitempty"`
 }
 
 // CheckpointPart is the kept checkpoint with Name on Node, from which a recovered cell gets Keys.

@@ -119,6 +119,9 @@ const (
 	// FeatureLevelArchive adds the archives in the directory, their root calls and changes, and the peer calls of uploads.
 	FeatureLevelArchive
 
+	// FeatureLevelLineages adds the forks of the directory and of a cell, and the ID of a pending recovery of the root.
+	FeatureLevelLineages
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

@@ -13,6 +13,8 @@ import (
 type CellLosses struct {
 	Cell   directory.GroupID `json:"cell"`
 	Losses directory.Losses  `json:"losses"`
+	// Forks is the lineage of the cell, which a recovery of the root may have lost.
+	Forks directory.Lineage `json:"forks,omitempty"`
 }
 
 func (s *State) recordLosses(reports []CellLosses) {
@@ -23,6 +25,7 @@ func (s *State) recordLosses(reports []CellLosses) {
 		cell := &next.Cells[index]
 		if isKnown && !cell.HasCurrentLosses() && cell.Membership.GetEpoch() == report.Losses.Epoch {
 			cell.Losses, s.Directory = &report.Losses, next
+			next.Forks = next.Forks.Extend(report.Forks)
 		}
 	}
 }

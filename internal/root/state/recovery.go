@@ -24,6 +24,8 @@ type CellRecovery struct {
 	SplitCount uint32 `json:"split_count,omitempty"`
 	// Recovery has a lower bound of its LostThrough, and gets the final value when the change is applied.
 	Recovery directory.Recovery `json:"recovery"`
+	// Forks extends directory.Directory.Forks, and ends with the fork of this recovery.
+	Forks directory.Lineage `json:"forks,omitempty"`
 }
 
 // getSourceID returns the cell of the source, or the cell of r if that starts without keys.
@@ -72,6 +74,7 @@ func (s *State) recoverCells(recoveries []CellRecovery) *cutlinev1.Error {
 				cell.ID, sourceKeys.End)
 		}
 		next.SetMembership(index, recovery.Membership)
+		next.Forks = next.Forks.Extend(recovery.Forks)
 		cell.Generation = recovery.SplitCount
 		cell.Recovery = new(recovery.Recovery)
 		cell.Recovery.LostThrough = intervalEnds[recovery.getSourceID()]

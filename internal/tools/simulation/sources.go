@@ -36,6 +36,7 @@ func (i *invariants) recordDerivation(holder *Node, group directory.GroupID, don
 			request.Keys, cell.ExpireRequests(request.Uncommitted, request.FailedRequests), request.LostThrough,
 			request.FeatureLevel, observer)
 		i.cluster.requireSuccess(err)
+		derived.ExtendLostInterval(request.SharedRevision)
 		return copyCell(replayed, derived)
 	}
 	log := &referenceLog{memberships: []directory.Membership{request.Metadata.Membership}}
