@@ -19,7 +19,7 @@ const (
 // Recover continues the cells of a prefix, or the root, that have lost their majority. Without
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
 // It fails with ErrConditionFailed if no group needs a recovery or has had one, or if request.StoppedNodes lacks one of
-// the SilentNodes of the plan or names a node that answers.
+// the SilentNodes of the plan or names a node that answers, or if request.Sources lacks a choice that the plan needs.
 // It may be repeated after any error. If the root has its majority, a request for it with StoppedNodes and without
 // AcceptDataLoss confirms that those nodes have not recovered it, and returns no groups.
 // If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.

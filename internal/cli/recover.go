@@ -21,7 +21,8 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 		Short: "Continue cells or the root that have lost their majority",
 		Long: `Continue the cells of a prefix, or the root, that have lost their majority for good.
 
-Each group continues from its surviving replica or mirror with the most recent log. Without
+Each group continues from its most recent copy. If each copy of a cell lacks something that another may
+have, the plan lists them, and --source must name one. Without
 --accept-data-loss the command prints its plan and changes nothing. With it, --stopped must name each
 silent node that can have a replica of those groups. You assert that these nodes are stopped for good,
 and not only cut off.
@@ -42,6 +43,9 @@ been recovered on those nodes. A restarted root then accepts changes again, and 
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "let cells without any replica start again without keys")
 	flags.BoolVar(&request.ReplaceSource, "replace-source", false,
 		"also lose everything since an earlier recovery whose source does not answer")
+	flags.StringSliceVar(&request.Sources, "source", nil,
+		"the `COPIES` from which the cells in the state needs_source continue, as NODE or NODE:PATH, in order of preference")
+	command.MarkFlagsMutuallyExclusive("source", "root")
 	command.MarkFlagsOneRequired("prefix", "root")
 	command.MarkFlagsMutuallyExclusive("prefix", "root")
 	command.MarkFlagsMutuallyExclusive("allow-empty", "root")
@@ -100,6 +104,9 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 		if len(group.Checkpoints) > 0 {
 			fields = append(fields, object{{"checkpoints", group.Checkpoints}, {"source_checkpoint_count", group.SourceCheckpointCount}}...)
 		}
+		if group.Refusal != "" {
+			fields = append(fields, object{{"refusal", group.Refusal}, {"choices", convertAll(group.Choices, describeChoice)}}...)
+		}
 		if pinLoss != nil && index == len(groups)-1 {
 			fields = append(fields, object{
 				{"pins_lost_after", pinLoss.LostAfterTime},
@@ -119,7 +126,7 @@ func (o *globalOptions) printRecoveries(response *cutlinev1.RecoverResponse) err
 	if o.isJSON() {
 		return nil
 	}
-	return o.printResult(nil, formatTable(table)+formatCheckpoints(groups)+formatPinLoss(pinLoss)+formatTransactions(response))
+	return o.printResult(nil, formatTable(table)+formatCheckpoints(groups)+formatChoices(groups)+formatPinLoss(pinLoss)+formatTransactions(response))
 }
 
 // formatCheckpoints returns the paragraph about the fenced and abandoned replicas of groups, if there are any.
@@ -134,8 +141,31 @@ func formatCheckpoints(groups []*cutlinev1.GroupRecovery) string {
 	if len(table) == 1 {
 		return ""
 	}
-	return "\n\nFenced or abandoned replicas have keys of these cells, which no running replica may have; " +
-		"`cutline inspect` prints them:\n" + formatTable(table)
+	return "\n\nFenced or abandoned replicas have keys of these cells; `cutline inspect` prints them:\n" + formatTable(table)
+}
+
+func describeChoice(choice *cutlinev1.SourceChoice) object {
+	return object{
+		{"name", choice.Name}, {"start", string(choice.Start)}, {"end", string(choice.End)}, {"revision", choice.Revision},
+		{"has_unknown_recovery", choice.HasUnknownRecovery}, {"lacks_history", choice.LacksHistory},
+	}
+}
+
+// formatChoices returns a paragraph for each of groups that needs a source from the operator.
+func formatChoices(groups []*cutlinev1.GroupRecovery) (text string) {
+	for _, group := range groups {
+		table := [][]string{{"SOURCE", "REVISION", "UNKNOWN RECOVERY", "LACKS HISTORY", "RANGE"}}
+		for _, choice := range group.Choices {
+			table = append(table, []string{
+				formatText(choice.Name), fmt.Sprintf("%d (%s)", choice.Revision, formatTime(choice.Revision)),
+				fmt.Sprint(choice.HasUnknownRecovery), fmt.Sprint(choice.LacksHistory), formatRange(client.Between(string(choice.Start), string(choice.End))),
+			})
+		}
+		if group.Refusal != "" {
+			text += fmt.Sprintf("\n\nCell %d needs a choice, because %s:\n%s", group.Id, formatText(group.Refusal), formatTable(table))
+		}
+	}
+	return text
 }
 
 func describeTransaction(part *cutlinev1.TransactionInDoubt) object {
@@ -220,6 +250,9 @@ func (o *globalOptions) summarizeRecovery(
 	if plannedCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED]; plannedCount > 0 {
 		fmt.Fprintf(o.stderr, "Nothing was changed. %d groups would lose what they committed after LOST AFTER.\n%s\n",
 			plannedCount, formatAcceptance(response, flags))
+	}
+	if refusedCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_NEEDS_SOURCE]; refusedCount > 0 {
+		fmt.Fprintf(o.stderr, "No cell is recovered until --source names a copy of each of the %d cells that need a choice.\n", refusedCount)
 	}
 	if len(response.SilentSources) > 0 && !request.AcceptDataLoss {
 		fmt.Fprintf(o.stderr, "Everything since an earlier recovery is only on %s. Start those nodes, "+

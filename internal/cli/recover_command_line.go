@@ -19,7 +19,7 @@ var shellWordPattern = regexp.MustCompile(`^[A-Za-z0-9_@%+=:,./-]+$`)
 func addCorrectedCommand(
 	ctx context.Context, refusal error, store *client.Client, request *cutlinev1.RecoverRequest, flags *pflag.FlagSet,
 ) error {
-	planned, err := store.Recover(ctx, &cutlinev1.RecoverRequest{Target: request.Target, AllowEmpty: request.AllowEmpty})
+	planned, err := store.Recover(ctx, &cutlinev1.RecoverRequest{Target: request.Target, AllowEmpty: request.AllowEmpty, Sources: request.Sources})
 	isPlanned := func(group *cutlinev1.GroupRecovery) bool {
 		return group.State == cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED
 	}

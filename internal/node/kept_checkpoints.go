@@ -176,9 +176,9 @@ func (d *keptData) openReplica(path string) (kept replica.KeptReplica, _ error) 
 	var hasReplica bool
 	kept.Tail, hasReplica = multiraft.ReadLogTail(group, records[group], filepath.Base(path), version.Manifest.Metadata)
 	parent := filepath.Dir(path)
-	isFenced := !hasReplica && filepath.Base(parent) == multiraft.FencedDirectoryName
+	kept.IsFenced = !hasReplica && filepath.Base(parent) == multiraft.FencedDirectoryName
 	// The group of a diverged replica has gone on without it, possibly with other entries.
-	kept.MayHaveUncommitted = isFenced || parent == d.disk.getDivergedPath(d.diskID)
+	kept.MayHaveUncommitted = kept.IsFenced || parent == d.disk.getDivergedPath(d.diskID)
 	return kept, nil
 }
 
@@ -196,6 +196,7 @@ func (d *keptData) inspectCheckpoint(path string) (*recovery.KeptCheckpoint, err
 	described := &recovery.KeptCheckpoint{
 		Name: d.getCheckpointName(path), Path: path, Keys: outline.Keys, Position: outline.Position,
 		Epoch: kept.Tail.Epoch, LastTerm: kept.Tail.LastTerm, LastIndex: kept.Tail.LastIndex,
+		Lineage: outline.Lineage, IsFenced: kept.IsFenced, LacksHistory: outline.LacksHistory,
 	}
 	described.Group, _ = parseStoreName(filepath.Base(path))
 	if !kept.MayHaveUncommitted {
@@ -271,7 +272,7 @@ func (n *Node) readKeptCheckpoints(keys []keyspace.Range) (described []*recovery
 	return described, nil
 }
 
-// readKeptCheckpoint returns nil unless the checkpoint at path has some of keys.
+// readKeptCheckpoint describes the checkpoint at path, and verifies it if it has some of keys.
 func (n *Node) readKeptCheckpoint(data *keptData, path string, keys []keyspace.Range) (kept *recovery.KeptCheckpoint, err error) {
 	if kept = n.kept.inspected[path]; kept == nil {
 		if kept, err = data.inspectCheckpoint(path); kept == nil {
@@ -279,8 +280,8 @@ func (n *Node) readKeptCheckpoint(data *keptData, path string, keys []keyspace.R
 		}
 		kept.IsDiverged, n.kept.inspected[path] = slices.Contains(n.kept.divergedDiskIDs, data.diskID), kept
 	}
-	if !slices.ContainsFunc(keys, kept.Keys.Overlaps) {
-		return nil, nil
+	if !slices.ContainsFunc(keys, kept.Keys.Overlaps) && n.kept.verified[path] == nil {
+		return kept, nil
 	}
 	err, isKnown := n.kept.verified[path]
 	if !isKnown {

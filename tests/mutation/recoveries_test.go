@@ -17,10 +17,10 @@ var recoveryMutations = []mutation{
 		replacement: "lost.SourceRevision = c.revision + 100_000",
 	},
 	{
-		name: "select_oldest_replica_as_source", path: "internal/control/recovery/plan.go",
+		name: "select_oldest_replica_as_source", path: "internal/control/recovery/sources/sources.go",
 		scenario: "TestRandomDisasters", needsViolation: true,
-		original:    "compareSources(survivor, source) > 0",
-		replacement: "compareSources(survivor, source) < 0",
+		original:    "compareLogs(other, candidate) > 0",
+		replacement: "compareLogs(other, candidate) < 0",
 	},
 	{
 		name: "accept_messages_of_another_lineage", path: "internal/network/peer/recovery_ids.go",

@@ -33,6 +33,9 @@ const (
 	RecoveryState_RECOVERY_STATE_STARTING RecoveryState = 3
 	// The group has had a leader since its last recovery.
 	RecoveryState_RECOVERY_STATE_RECOVERED RecoveryState = 4
+	// The cell has no majority, and each of its copies lacks something that another may have. A request with
+	// accept_data_loss fails as CONDITION_FAILED until its sources name one of GroupRecovery.choices.
+	RecoveryState_RECOVERY_STATE_NEEDS_SOURCE RecoveryState = 5
 )
 
 // Enum value maps for RecoveryState.
@@ -43,13 +46,15 @@ var (
 		2: "RECOVERY_STATE_NO_SOURCE",
 		3: "RECOVERY_STATE_STARTING",
 		4: "RECOVERY_STATE_RECOVERED",
+		5: "RECOVERY_STATE_NEEDS_SOURCE",
 	}
 	RecoveryState_value = map[string]int32{
-		"RECOVERY_STATE_UNSPECIFIED": 0,
-		"RECOVERY_STATE_PLANNED":     1,
-		"RECOVERY_STATE_NO_SOURCE":   2,
-		"RECOVERY_STATE_STARTING":    3,
-		"RECOVERY_STATE_RECOVERED":   4,
+		"RECOVERY_STATE_UNSPECIFIED":  0,
+		"RECOVERY_STATE_PLANNED":      1,
+		"RECOVERY_STATE_NO_SOURCE":    2,
+		"RECOVERY_STATE_STARTING":     3,
+		"RECOVERY_STATE_RECOVERED":    4,
+		"RECOVERY_STATE_NEEDS_SOURCE": 5,
 	}
 )
 
@@ -950,7 +955,10 @@ type RecoverRequest struct {
 	// The names of the nodes that are stopped for good. A request with accept_data_loss fails as CONDITION_FAILED unless
 	// it lists all RecoverResponse.silent_nodes, and no node that answers.
 	// Without accept_data_loss, and for a root that has its majority, they confirm that none of them has recovered it.
-	StoppedNodes  []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	StoppedNodes []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	// The copies from which the cells that would be in RECOVERY_STATE_NEEDS_SOURCE continue, in order of preference. NODE
+	// names a running replica, and NODE:PATH the checkpoints at or below that path. Other cells ignore them.
+	Sources       []string `protobuf:"bytes,7,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1046,13 @@ func (x *RecoverRequest) GetStoppedNodes() []string {
 	return nil
 }
 
+func (x *RecoverRequest) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type isRecoverRequest_Target interface {
 	isRecoverRequest_Target()
 }
@@ -1071,15 +1086,18 @@ type GroupRecovery struct {
 	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// The intervals of the earlier recoveries of these keys, in order.
 	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
-	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no running replica, or a member on
-	// an abandoned disk. The cell continues from the first source_checkpoint_count of them.
+	// NODE:PATH of each fenced or abandoned checkpoint with keys of a cell that has no majority. The cell continues from
+	// the first source_checkpoint_count of them.
 	Checkpoints           []string `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	SourceCheckpointCount uint32   `protobuf:"varint,18,opt,name=source_checkpoint_count,json=sourceCheckpointCount,proto3" json:"source_checkpoint_count,omitempty"`
 	// Set once a cell is recovered, if only the keys in doubt have lost the revisions above lost_after through source_revision.
 	SourceRevision int64       `protobuf:"varint,16,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
 	KeysInDoubt    []*KeyRange `protobuf:"bytes,17,rep,name=keys_in_doubt,json=keysInDoubt,proto3" json:"keys_in_doubt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in RECOVERY_STATE_NEEDS_SOURCE: why no copy is selected, and the most recent copies of each kind.
+	Refusal       string          `protobuf:"bytes,19,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Choices       []*SourceChoice `protobuf:"bytes,20,rep,name=choices,proto3" json:"choices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
@@ -1203,6 +1221,109 @@ func (x *GroupRecovery) GetKeysInDoubt() []*KeyRange {
 	return nil
 }
 
+func (x *GroupRecovery) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *GroupRecovery) GetChoices() []*SourceChoice {
+	if x != nil {
+		return x.Choices
+	}
+	return nil
+}
+
+// SourceChoice is a copy of some keys of a cell.
+type SourceChoice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value for RecoverRequest.sources.
+	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The copy has committed at least this revision.
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The copy is from a recovery that the directory lacks.
+	HasUnknownRecovery bool `protobuf:"varint,5,opt,name=has_unknown_recovery,json=hasUnknownRecovery,proto3" json:"has_unknown_recovery,omitempty"`
+	// The copy has the current rows, but not all of their older versions.
+	LacksHistory  bool `protobuf:"varint,6,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceChoice) Reset() {
+	*x = SourceChoice{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceChoice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceChoice) ProtoMessage() {}
+
+func (x *SourceChoice) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceChoice.ProtoReflect.Descriptor instead.
+func (*SourceChoice) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SourceChoice) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SourceChoice) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SourceChoice) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SourceChoice) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SourceChoice) GetHasUnknownRecovery() bool {
+	if x != nil {
+		return x.HasUnknownRecovery
+	}
+	return false
+}
+
+func (x *SourceChoice) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
+}
+
 // RecoveryInterval holds the fields of a GroupRecovery with the same names.
 type RecoveryInterval struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1216,7 +1337,7 @@ type RecoveryInterval struct {
 
 func (x *RecoveryInterval) Reset() {
 	*x = RecoveryInterval{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1349,7 @@ func (x *RecoveryInterval) String() string {
 func (*RecoveryInterval) ProtoMessage() {}
 
 func (x *RecoveryInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[17]
+	mi := &file_cutline_v1_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1362,7 @@ func (x *RecoveryInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryInterval.ProtoReflect.Descriptor instead.
 func (*RecoveryInterval) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{17}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryInterval) GetLostAfter() int64 {
@@ -1294,7 +1415,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[18]
+	mi := &file_cutline_v1_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1427,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[18]
+	mi := &file_cutline_v1_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1440,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{18}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverResponse) GetGroups() []*GroupRecovery {
@@ -1381,7 +1502,7 @@ type TransactionInDoubt struct {
 
 func (x *TransactionInDoubt) Reset() {
 	*x = TransactionInDoubt{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[19]
+	mi := &file_cutline_v1_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1514,7 @@ func (x *TransactionInDoubt) String() string {
 func (*TransactionInDoubt) ProtoMessage() {}
 
 func (x *TransactionInDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[19]
+	mi := &file_cutline_v1_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1527,7 @@ func (x *TransactionInDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionInDoubt.ProtoReflect.Descriptor instead.
 func (*TransactionInDoubt) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{19}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransactionInDoubt) GetKey() []byte {
@@ -1453,7 +1574,7 @@ type PinLoss struct {
 
 func (x *PinLoss) Reset() {
 	*x = PinLoss{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[20]
+	mi := &file_cutline_v1_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1586,7 @@ func (x *PinLoss) String() string {
 func (*PinLoss) ProtoMessage() {}
 
 func (x *PinLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[20]
+	mi := &file_cutline_v1_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1599,7 @@ func (x *PinLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinLoss.ProtoReflect.Descriptor instead.
 func (*PinLoss) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{20}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PinLoss) GetLostAfterTime() int64 {
@@ -1574,7 +1695,7 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x11CheckStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12#\n" +
 	"\rproblem_count\x18\x02 \x01(\rR\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xe1\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xfb\x01\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\x06prefix\x18\x01 \x01(\fH\x00R\x06prefix\x12\x14\n" +
 	"\x04root\x18\x02 \x01(\bH\x00R\x04root\x12(\n" +
@@ -1582,8 +1703,9 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12%\n" +
 	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSource\x12#\n" +
-	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodesB\b\n" +
-	"\x06target\"\xf0\x03\n" +
+	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodes\x12\x18\n" +
+	"\asources\x18\a \x03(\tR\asourcesB\b\n" +
+	"\x06target\"\xbe\x04\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1598,7 +1720,16 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x0f \x03(\tR\vcheckpoints\x126\n" +
 	"\x17source_checkpoint_count\x18\x12 \x01(\rR\x15sourceCheckpointCount\x12'\n" +
 	"\x0fsource_revision\x18\x10 \x01(\x03R\x0esourceRevision\x128\n" +
-	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\"\xb7\x01\n" +
+	"\rkeys_in_doubt\x18\x11 \x03(\v2\x14.cutline.v1.KeyRangeR\vkeysInDoubt\x12\x18\n" +
+	"\arefusal\x18\x13 \x01(\tR\arefusal\x122\n" +
+	"\achoices\x18\x14 \x03(\v2\x18.cutline.v1.SourceChoiceR\achoices\"\xbd\x01\n" +
+	"\fSourceChoice\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x120\n" +
+	"\x14has_unknown_recovery\x18\x05 \x01(\bR\x12hasUnknownRecovery\x12#\n" +
+	"\rlacks_history\x18\x06 \x01(\bR\flacksHistory\"\xb7\x01\n" +
 	"\x10RecoveryInterval\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
@@ -1621,13 +1752,14 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\aPinLoss\x12&\n" +
 	"\x0flost_after_time\x18\x01 \x01(\x03R\rlostAfterTime\x12\x12\n" +
 	"\x04pins\x18\x02 \x03(\tR\x04pins\x12\x1c\n" +
-	"\tschedules\x18\x03 \x03(\tR\tschedules*\xa4\x01\n" +
+	"\tschedules\x18\x03 \x03(\tR\tschedules*\xc5\x01\n" +
 	"\rRecoveryState\x12\x1e\n" +
 	"\x1aRECOVERY_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RECOVERY_STATE_PLANNED\x10\x01\x12\x1c\n" +
 	"\x18RECOVERY_STATE_NO_SOURCE\x10\x02\x12\x1b\n" +
 	"\x17RECOVERY_STATE_STARTING\x10\x03\x12\x1c\n" +
-	"\x18RECOVERY_STATE_RECOVERED\x10\x042\xdc\x04\n" +
+	"\x18RECOVERY_STATE_RECOVERED\x10\x04\x12\x1f\n" +
+	"\x1bRECOVERY_STATE_NEEDS_SOURCE\x10\x052\xdc\x04\n" +
 	"\tPlacement\x127\n" +
 	"\aSetRule\x12\x1a.cutline.v1.SetRuleRequest\x1a\x10.cutline.v1.Rule\x12H\n" +
 	"\tListRules\x12\x1c.cutline.v1.ListRulesRequest\x1a\x1d.cutline.v1.ListRulesResponse\x12K\n" +
@@ -1652,7 +1784,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
 	(*Rule)(nil),                     // 1: cutline.v1.Rule
@@ -1672,46 +1804,48 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*CheckStopResponse)(nil),        // 15: cutline.v1.CheckStopResponse
 	(*RecoverRequest)(nil),           // 16: cutline.v1.RecoverRequest
 	(*GroupRecovery)(nil),            // 17: cutline.v1.GroupRecovery
-	(*RecoveryInterval)(nil),         // 18: cutline.v1.RecoveryInterval
-	(*RecoverResponse)(nil),          // 19: cutline.v1.RecoverResponse
-	(*TransactionInDoubt)(nil),       // 20: cutline.v1.TransactionInDoubt
-	(*PinLoss)(nil),                  // 21: cutline.v1.PinLoss
-	(*ChangeId)(nil),                 // 22: cutline.v1.ChangeId
-	(*KeyRange)(nil),                 // 23: cutline.v1.KeyRange
+	(*SourceChoice)(nil),             // 18: cutline.v1.SourceChoice
+	(*RecoveryInterval)(nil),         // 19: cutline.v1.RecoveryInterval
+	(*RecoverResponse)(nil),          // 20: cutline.v1.RecoverResponse
+	(*TransactionInDoubt)(nil),       // 21: cutline.v1.TransactionInDoubt
+	(*PinLoss)(nil),                  // 22: cutline.v1.PinLoss
+	(*ChangeId)(nil),                 // 23: cutline.v1.ChangeId
+	(*KeyRange)(nil),                 // 24: cutline.v1.KeyRange
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
 	2,  // 1: cutline.v1.SetRuleRequest.voter_regions:type_name -> cutline.v1.RegionList
-	22, // 2: cutline.v1.SetRuleRequest.change_id:type_name -> cutline.v1.ChangeId
+	23, // 2: cutline.v1.SetRuleRequest.change_id:type_name -> cutline.v1.ChangeId
 	1,  // 3: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
 	0,  // 4: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
-	18, // 5: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
-	23, // 6: cutline.v1.GroupRecovery.keys_in_doubt:type_name -> cutline.v1.KeyRange
-	23, // 7: cutline.v1.RecoveryInterval.keys_in_doubt:type_name -> cutline.v1.KeyRange
-	17, // 8: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	21, // 9: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
-	20, // 10: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
-	3,  // 11: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 12: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 13: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 14: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 15: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
-	12, // 16: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	14, // 17: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	16, // 18: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 19: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 20: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 21: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 22: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 23: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
-	13, // 24: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	15, // 25: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	19, // 26: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 5: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
+	24, // 6: cutline.v1.GroupRecovery.keys_in_doubt:type_name -> cutline.v1.KeyRange
+	18, // 7: cutline.v1.GroupRecovery.choices:type_name -> cutline.v1.SourceChoice
+	24, // 8: cutline.v1.RecoveryInterval.keys_in_doubt:type_name -> cutline.v1.KeyRange
+	17, // 9: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	22, // 10: cutline.v1.RecoverResponse.pin_loss:type_name -> cutline.v1.PinLoss
+	21, // 11: cutline.v1.RecoverResponse.transactions:type_name -> cutline.v1.TransactionInDoubt
+	3,  // 12: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 13: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 14: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 15: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 16: cutline.v1.Placement.MergeCell:input_type -> cutline.v1.MergeCellRequest
+	12, // 17: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	14, // 18: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	16, // 19: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 20: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 21: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 22: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 23: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 24: cutline.v1.Placement.MergeCell:output_type -> cutline.v1.MergeCellResponse
+	13, // 25: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	15, // 26: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	20, // 27: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -1732,7 +1866,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,8 @@ type KeptReplica struct {
 	// MayHaveUncommitted is set for a fenced replica. Its checkpoint includes entries that another leader may have
 	// replaced, and does not tell the first of them.
 	MayHaveUncommitted bool
+	// IsFenced is set if it has applied such entries itself, so that its last term is not that of a leader.
+	IsFenced bool
 }
 
 // divideTail returns the committed entries before the first split, and all later ones. Those belong to the lost interval,

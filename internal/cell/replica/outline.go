@@ -26,6 +26,8 @@ type Outline struct {
 	// ResolvedRevision is the revision above which a recovery from this replica may lose writes.
 	ResolvedRevision int64
 	Intents          []*twophase.Intent
+	// LacksHistory is set only by ReadOutline, for a checkpoint with a gap in its older history.
+	LacksHistory bool
 	// OpenMerge is cell.MergeState.Open.
 	OpenMerge *directory.Merge
 }
@@ -70,6 +72,7 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 		ResolvedRevision: restored.GetResolvedRevision(restored.GetRange()),
 		Intents:          restored.GetCommitState().ListTxnIntents(),
 		Lineage:          restored.GetLineage(),
+		LacksHistory:     versions.GetGap().IsOpen(),
 		OpenMerge:        restored.GetMergeState().Open,
 	}, nil
 }

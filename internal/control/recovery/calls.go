@@ -25,8 +25,10 @@ type call struct {
 	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// ListPartsOf asks for a partReport. Releases up to 0.4 respond with a nodeReport.
 	ListPartsOf []lostKeys `json:"list_parts_of,omitempty"`
-	// CheckpointKeys adds the Checkpoints that overlap them to a nodeReport.
-	CheckpointKeys []keyspace.Range `json:"checkpoint_keys,omitempty"`
+	// ListsCheckpoints adds Checkpoints to a nodeReport. Those that overlap CheckpointKeys are read in full, and omitted if
+	// they are corrupt. Release 0.5 lists only those.
+	ListsCheckpoints bool             `json:"lists_checkpoints,omitempty"`
+	CheckpointKeys   []keyspace.Range `json:"checkpoint_keys,omitempty"`
 	// Export needs directory.FeatureLevelCorrectedApply.
 	Export *exportCall `json:"export,omitempty"`
 	// Commit names entries that the replicas on copied directories may commit.
@@ -164,7 +166,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 				switch {
 				case request.WithHeldPins:
 					s.addPins(report, func() { respond(json.Marshal(report)) })
-				case len(request.CheckpointKeys) > 0:
+				case request.ListsCheckpoints || len(request.CheckpointKeys) > 0:
 					s.config.InspectCheckpoints(request.CheckpointKeys, func(kept []*KeptCheckpoint, err error) {
 						if report.Checkpoints = kept; err != nil {
 							report.CheckpointError = err.Error()

@@ -1,63 +1,99 @@
 package recovery
 
 import (
-	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/recovery/sources"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// The source of a cell is the most recent replica that has its keys, whichever cell that replica belongs to. A replica
-// of the cell itself is more recent than one of an ancestor, which has not applied the split. An ancestor that is the
-// source of its own cell repeats the split in the new epoch. Any other is a donor (multiraft.Donor).
+// Package sources selects among the copies of a cell. A running replica of an ancestor, which has not applied the split,
+// is such a copy too. If it is also the source of its own cell, it repeats the split in the new epoch. Otherwise it is a
+// donor (multiraft.Donor).
 
 // selectCellSource returns cell with its source, if it has one. preceding holds the lost cells with lower keys.
 func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) lostCell {
 	lost := lostCell{Cell: cell}
+	running, err := s.listRunningCopies(cell, preceding)
+	lost.hasRunningCopy, lost.err = len(running) > 0, err
+	lost.candidates = s.newCandidateSet(cell.Range, running)
+	if err != nil {
+		return lost
+	}
+	// The keys of such a replica are known to the next command. It may be more recent than any copy that is known now.
+	hasUninspectedAncestor := slices.ContainsFunc(preceding, func(ancestor lostCell) bool {
+		return ancestor.source != nil && ancestor.source.hasAssumedKeys && s.mayBeAncestor(ancestor.ID, cell)
+	})
+	if !hasUninspectedAncestor || lost.hasRunningCopy {
+		s.addCheckpoints(lost.candidates, cell)
+	}
+	lost.candidates.Recorded, lost.candidates.Names = s.cluster.Forks.SelectRange(cell.Range), s.sourceNames
+	for _, candidate := range lost.candidates.Candidates {
+		if survivor := lost.candidates.replicas[candidate]; survivor != nil && survivor.isUninspected() {
+			// It has the recoveries through its epoch, as far as this command can tell.
+			candidate.Lineage = slices.DeleteFunc(slices.Clone(lost.candidates.Recorded), func(fork directory.Fork) bool { return fork.Epoch > candidate.Epoch })
+		}
+	}
+	lost.selection = sources.Select(lost.candidates.Request)
+	lost.applySelection()
+	switch source := lost.source; {
+	case source == nil || lost.isDerived:
+	case source.Group == cell.ID:
+		lost.err = s.prepareOwnSource(cell, source)
+	case slices.ContainsFunc(preceding, func(ancestor lostCell) bool { return ancestor.source == source && !ancestor.isDerived }):
+		// Of equal replicas of one cell, both selections return the first.
+		lost.err = s.checkRepeatedSplit(cell, source)
+	case hasUninspectedAncestor || source.hasStagedKeys(cell.Range):
+		lost.source, lost.selection = nil, sources.Selection{}
+	default:
+		lost.isDerived = true
+	}
+	return lost
+}
+
+// listRunningCopies returns the replicas that can be the source of cell. Those of other cells are older than any of its
+// own, so they matter only if there is none, or for their history.
+func (s *survey) listRunningCopies(cell *directory.Cell, preceding []lostCell) (own []*replicaReport, err error) {
 	isAbsorbed := s.isAbsorbedAfterLostMerge(cell)
 	if !isAbsorbed {
-		lost.source, lost.err = s.selectSource(cell.ID)
+		own, err = s.listUsableReplicas(cell.ID)
 	}
-	if source := lost.source; source != nil && source.Data == multiraft.DataUnverified && !source.hasKnownKeys() {
+	lacksHistory := slices.ContainsFunc(own, func(survivor *replicaReport) bool { return survivor.LacksHistory })
+	if err != nil || (len(own) > 0 && !lacksHistory) || (cell.ID < directory.FirstChildID && !isAbsorbed) {
+		return own, err
+	}
+	for _, ancestor := range preceding {
+		if ancestor.err != nil && s.mayBeAncestor(ancestor.ID, cell) {
+			// The source of that cell is not known yet, and may hold these keys.
+			return nil, ancestor.err
+		}
+	}
+	ancestors, err := s.listAncestors(cell)
+	return append(own, ancestors...), err
+}
+
+// prepareOwnSource returns an error unless source, a replica of cell, can start an epoch now.
+func (s *survey) prepareOwnSource(cell *directory.Cell, source *replicaReport) error {
+	if source.HasUnappliedSplit {
+		// The root records a split only before the recovery of its cell.
+		return newUnavailableError("the replica of group %d on node %s has yet to apply a split; "+
+			"that needs memory, or a disk on which it can flush", cell.ID, s.cluster.GetNode(source.ID.GetNode()).Name)
+	}
+	if source.isUninspected() {
 		// The parent of this child is still deriving its Machine. If this assumption is wrong, the source does not
 		// start. It is loaded by then, so the next plan is right.
 		source.Keys, source.hasAssumedKeys = cell.Range, true
 		source.SplitCount = int(cell.Generation)
 	}
-	if lost.source != nil || lost.err != nil || cell.ID < directory.FirstChildID && !isAbsorbed {
-		return lost
-	}
-	hasUninspectedAncestor := false
-	for _, ancestor := range preceding {
-		if ancestor.err != nil && s.mayBeAncestor(ancestor.ID, cell) {
-			// The source of that cell is not known yet, and may hold these keys.
-			lost.err = ancestor.err
-			return lost
-		}
-		if ancestor.source != nil && ancestor.source.hasAssumedKeys && s.mayBeAncestor(ancestor.ID, cell) {
-			hasUninspectedAncestor = true
-		}
-	}
-	if lost.source, lost.err = s.selectAncestor(cell); lost.source == nil {
-		return lost
-	}
-	for _, ancestor := range preceding {
-		// Of equal replicas of one cell, both selections return the first.
-		if ancestor.source == lost.source && !ancestor.isDerived {
-			lost.err = s.checkRepeatedSplit(cell, lost.source)
-			return lost
-		}
-	}
-	if hasUninspectedAncestor || lost.source.hasStagedKeys(cell.Range) {
-		// That replica may be more recent than the donor. The next command knows its keys.
-		return lostCell{Cell: cell, mayGetSource: true}
-	}
-	lost.isDerived = true
-	return lost
+	return nil
+}
+
+// isUninspected reports whether r is a child on a restored disk that has yet to get its state from its parent.
+func (r *replicaReport) isUninspected() bool {
+	return r.hasAssumedKeys || (r.Data == multiraft.DataUnverified && !r.hasKnownKeys())
 }
 
 // hasKnownKeys reports whether r.Keys is set. The zero Range is also that of a cell with all keys.
@@ -111,8 +147,8 @@ func (s *survey) hasKeysInLostChild(cell *directory.Cell) bool {
 	return false
 }
 
-// selectAncestor returns the most recent replica of another cell that has all keys of cell, or nil.
-func (s *survey) selectAncestor(cell *directory.Cell) (best *replicaReport, _ error) {
+// listAncestors returns the replicas of other cells that have all keys of cell.
+func (s *survey) listAncestors(cell *directory.Cell) (ancestors []*replicaReport, _ error) {
 	for _, group := range slices.Sorted(maps.Keys(s.replicas)) {
 		if group == directory.RootGroupID || group == cell.ID {
 			continue
@@ -127,12 +163,12 @@ func (s *survey) selectAncestor(cell *directory.Cell) (best *replicaReport, _ er
 			case !survivor.Keys.Includes(cell.Range) || s.isIncompleteSource(survivor):
 			case survivor.Position == 0 && !s.mayBeAncestor(group, cell):
 				// A replica that has closed during the survey reports the zero Range.
-			case best == nil || compareAncestors(survivor, best) > 0:
-				best = survivor
+			default:
+				ancestors = append(ancestors, survivor)
 			}
 		}
 	}
-	return best, nil
+	return ancestors, nil
 }
 
 // mayBeAncestor reports whether cell may have split off from group. The cells between them have then split off too.
@@ -144,16 +180,6 @@ func (s *survey) mayBeAncestor(group directory.GroupID, cell *directory.Cell) bo
 		}
 	}
 	return false
-}
-
-// compareAncestors orders replicas that have a common key. Within an epoch, the one with the higher first key belongs
-// to a cell that has split off after the last entry of the other.
-func compareAncestors(left, right *replicaReport) int {
-	return cmp.Or(
-		cmp.Compare(left.Membership.GetEpoch(), right.Membership.GetEpoch()),
-		bytes.Compare(left.Keys.Start, right.Keys.Start),
-		compareLogs(left, right),
-	)
 }
 
 // checkRepeatedSplit returns an error unless source can create the replica of cell on its node.

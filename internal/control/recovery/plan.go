@@ -7,16 +7,18 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/recovery/sources"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
 const (
-	statePlanned   = cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED
-	stateNoSource  = cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE
-	stateStarting  = cutlinev1.RecoveryState_RECOVERY_STATE_STARTING
-	stateRecovered = cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
+	statePlanned     = cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED
+	stateNoSource    = cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE
+	stateNeedsSource = cutlinev1.RecoveryState_RECOVERY_STATE_NEEDS_SOURCE
+	stateStarting    = cutlinev1.RecoveryState_RECOVERY_STATE_STARTING
+	stateRecovered   = cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
 )
 
 // plan holds the epochs that a command would start, and its response.
@@ -25,7 +27,9 @@ type plan struct {
 	// root is the first membership of a new epoch of the root, or nil.
 	root     *directory.Membership
 	response *cutlinev1.RecoverResponse
-	// checkpointKeys has the range of each planned cell whose keys, or their most recent state, may be in no running replica.
+	// hasLostCells is set if the plan depends on the kept checkpoints. checkpointKeys has the range of each planned cell that
+	// does not simply continue from a running replica.
+	hasLostCells   bool
 	checkpointKeys []keyspace.Range
 }
 
@@ -63,7 +67,11 @@ func (p *plan) markStarting() *cutlinev1.RecoverResponse {
 
 // planRecovery is a function of the survey and of request alone.
 func (s *survey) planRecovery(request *cutlinev1.RecoverRequest) (*plan, error) {
+	if err := s.checkSourceNames(request.Sources); err != nil {
+		return nil, err
+	}
 	s.indexReplicas()
+	s.sourceNames = request.Sources
 	planned := &plan{response: new(cutlinev1.RecoverResponse)}
 	var err error
 	subject := "the root"
@@ -101,11 +109,13 @@ func (s *survey) planRoot(planned *plan) error {
 	planned.response.Groups = append(planned.response.Groups, described)
 	planned.response.SilentNodes = s.listSilentHosts(membership, func(*directory.Node) bool { return true })
 	described.EarlierIntervals = convertIntervals(s.cluster.LostCuts)
-	source, err := s.selectSource(id)
-	if source == nil {
+	running, err := s.listUsableReplicas(id)
+	if len(running) == 0 {
 		described.State = stateNoSource
 		return err
 	}
+	candidates := s.newCandidateSet(keyspace.Range{}, running)
+	source := candidates.replicas[sources.Select(candidates.Request).Parts[0].Source]
 	planned.response.SilentSources = s.listSilentSources(membership, source)
 	undecidedEpoch := s.planUndecidedRoots(planned, membership)
 	epoch, err := s.findUnusedEpoch(id, max(s.cluster.Root.GetEpoch(), undecidedEpoch))
@@ -276,51 +286,22 @@ func (s *survey) findLedReplica(group directory.GroupID, epoch directory.Epoch) 
 	return nil
 }
 
-// selectSource returns the replica of group with the most recent log, or nil if none has data. The group has no
-// majority among the nodes that answer.
-func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _ error) {
+// listUsableReplicas returns the replicas of group that can be its source. The group has no majority among the nodes
+// that answer.
+func (s *survey) listUsableReplicas(group directory.GroupID) (usable []*replicaReport, _ error) {
 	for _, survivor := range s.replicas[group] {
-		name := s.cluster.GetNode(survivor.ID.GetNode()).Name
 		switch {
 		case survivor.HasLeader && !s.isBlockedByMerge(group):
 			// A leader without a majority steps down within two seconds, and the client tries again.
-			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
+			return nil, newUnavailableError("the replica of group %d on node %s still has a leader",
+				group, s.cluster.GetNode(survivor.ID.GetNode()).Name)
 		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
 			return nil, s.newLoadingError(survivor)
-		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt || s.lacksKeys(survivor):
-		case source == nil || compareSources(survivor, source) > 0:
-			source = survivor
+		case survivor.Data != multiraft.DataAbsent && !survivor.IsCorrupt && !s.lacksKeys(survivor):
+			usable = append(usable, survivor)
 		}
 	}
-	if source != nil && source.HasUnappliedSplit {
-		// The root records a split only before the recovery of its cell.
-		return nil, newUnavailableError("the replica of group %d on node %s has yet to apply a split; "+
-			"that needs memory, or a disk on which it can flush", group, s.cluster.GetNode(source.ID.GetNode()).Name)
-	}
-	return source, nil
-}
-
-// compareSources is compareLogs, except that of equal logs it prefers one with the older history, which the others would lose.
-func compareSources(left, right *replicaReport) int {
-	hasSameLog := left.Membership.GetEpoch() == right.Membership.GetEpoch() && compareLastEntries(left, right) == 0
-	switch {
-	case !hasSameLog || left.LacksHistory == right.LacksHistory:
-		return compareLogs(left, right)
-	case left.LacksHistory:
-		return -1
-	default:
-		return 1
-	}
-}
-
-// compareLogs orders replicas as a Raft election does. Of equal logs, the one that is known to be committed
-// further has the shorter lost interval.
-func compareLogs(left, right *replicaReport) int {
-	return cmp.Or(
-		cmp.Compare(left.Membership.GetEpoch(), right.Membership.GetEpoch()),
-		compareLastEntries(left, right),
-		cmp.Compare(left.Position, right.Position),
-	)
+	return usable, nil
 }
 
 func compareLastEntries(left, right *replicaReport) int {

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/recovery/sources"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
@@ -20,12 +21,12 @@ type lostCell struct {
 	source *replicaReport
 	// isDerived is set if source is a donor: it gives its keys to a new replica, and is not the source of its own cell.
 	isDerived bool
-	// isOutdated is set if a kept checkpoint replaces source.
-	isOutdated bool
 	// keptParts is set if source only stands for those kept checkpoints.
 	keptParts []keptPart
-	// mayGetSource is set if source is nil, but the next command may find one.
-	mayGetSource bool
+	// selection is the result for candidates, and hasRunningCopy is set if a replica is among those.
+	candidates     *candidateSet
+	selection      sources.Selection
+	hasRunningCopy bool
 	// err tells why the source cannot be selected yet.
 	err error
 }
@@ -50,21 +51,21 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		}
 		epoch = max(epoch, unused)
 	}
-	s.markOutdatedSources(lostCells)
-	isListed, allowsCheckpoint := s.selectRecoveredCells(keys), true
+	planned.hasLostCells = len(lostCells) > 0
+	isListed := s.selectRecoveredCells(keys)
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		described := &cutlinev1.GroupRecovery{Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End}
 		switch {
 		case len(lostCells) > 0 && lostCells[0].Cell == cell:
-			if lost := &lostCells[0]; lost.source == nil && !lost.mayGetSource && allowsCheckpoint || s.hasAbandonedMember(lost) {
-				planned.checkpointKeys = append(planned.checkpointKeys, lost.Range)
-				s.selectCheckpoint(lost, described)
+			if s.needsVerifiedCheckpoints(&lostCells[0]) {
+				planned.checkpointKeys = append(planned.checkpointKeys, cell.Range)
 			}
+			lostCells[0].describeCandidates(described)
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty && !s.hasKeysInLostChild(cell))
 			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {
 				// It may hold the keys of the following cells.
-				allowsEmpty, allowsCheckpoint = false, false
+				allowsEmpty = false
 			}
 			described.EarlierIntervals = convertIntervals(s.listLostIntervals(cell))
 			lostCells = lostCells[1:]
@@ -76,6 +77,13 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		planned.response.Groups = append(planned.response.Groups, described)
 	}
 	return nil
+}
+
+// needsVerifiedCheckpoints reports whether the plan of lost depends on checkpoints that may be corrupt. A node of release
+// 0.5 lists only those that it verifies.
+func (s *survey) needsVerifiedCheckpoints(lost *lostCell) bool {
+	return !lost.hasRunningCopy || len(lost.keptParts) > 0 || len(lost.selection.UnknownForks) > 0 || lost.selection.Refusal != "" ||
+		s.cluster.FeatureLevel < directory.FeatureLevelLineages
 }
 
 // selectLostCells returns the lost cells that overlap keys, in key order. A source drops the keys that it does not
@@ -100,7 +108,7 @@ func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 	}
 	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool { return !isPlanned[lost.ID] })
 	for _, lost := range lostCells {
-		if lost.source == nil && lost.err == nil {
+		if (lost.source == nil || !lost.hasRunningCopy) && lost.err == nil {
 			lost.err = s.checkLostSplitsAreKept(lost.Cell)
 		}
 		if err := cmp.Or(lost.err, s.checkSplitsAreRecorded(lost.Cell)); err != nil {
@@ -234,15 +242,31 @@ func (s *survey) planCell(
 	recovery.Recovery.FailedRequests = s.listFailedRequests(planned, lost.Range, described.LostAfter)
 	recovery.Recovery.MergePartner = s.findMergePartner(lost.ID)
 	if s.cluster.FeatureLevel >= directory.FeatureLevelLineages {
-		recovery.Forks = directory.Lineage{{Epoch: epoch, Keys: lost.Range, LostAfter: described.LostAfter}}
+		recordForks(&recovery, described, lost, epoch)
 	}
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()
 	planned.cells = append(planned.cells, recovery)
 	silentSources := s.listSilentSources(membership, lost.source)
 	planned.response.SilentSources = append(planned.response.SilentSources, silentSources...)
+	if lost.selection.Refusal != "" {
+		described.State, described.LostAfter = stateNeedsSource, 0
+		return
+	}
 	described.State = statePlanned
 	described.Source = s.cluster.GetNode(voter.GetNode()).Name
+}
+
+// recordForks adds the fork of epoch to recovery, after those that it gives up. It extends the lost interval of recovery and
+// of described to the writes of all those histories.
+func recordForks(recovery *state.CellRecovery, described *cutlinev1.GroupRecovery, lost lostCell, epoch directory.Epoch) {
+	if shared := lost.selection.SharedRevision; shared != 0 {
+		recovery.Recovery.SharedRevision, described.LostAfter = shared, min(described.LostAfter, shared)
+		for _, candidate := range lost.candidates.Candidates {
+			recovery.Recovery.LostThrough = max(recovery.Recovery.LostThrough, candidate.Revision+1)
+		}
+	}
+	recovery.Forks = append(slices.Clone(lost.selection.UnknownForks), directory.Fork{Epoch: epoch, Keys: lost.Range, LostAfter: described.LostAfter})
 }
 
 // selectEmptyNode returns the node on which cell starts again without keys. It prefers active nodes, and among

@@ -1,6 +1,6 @@
 // Package recovery continues groups that have lost their majority, at the command of an operator. It runs on every
 // node. The node that receives the command surveys all replicas (survey.go), selects a source for each group
-// (plan.go, plan_cells.go), and makes that decision durable, after pending.go:
+// (plan.go, plan_cells.go, package sources), and makes that decision durable, after pending.go:
 //
 //   - For cells, in one change of the root. Each node then acts on the directory by itself.
 //   - For the root, on its surviving replicas.
@@ -58,7 +58,7 @@ type Config struct {
 	ListPending func() []Pending
 	// KnowsRootRecoveries reports whether the directory has each recovery of the root that preceded the start of the node.
 	KnowsRootRecoveries func() bool
-	// InspectCheckpoints calls done, on any goroutine, with the intact kept checkpoints of the node that overlap keys.
+	// InspectCheckpoints calls done, on any goroutine, with the kept checkpoints of the node. It verifies those that overlap keys.
 	InspectCheckpoints func(keys []keyspace.Range, done func([]*KeptCheckpoint, error))
 	// ExportCheckpoint calls done, on any goroutine, with the keys of part in a kept checkpoint of the node.
 	ExportCheckpoint func(part directory.CheckpointPart, recovery *directory.Recovery, done func(*KeptExport, error))
@@ -106,8 +106,9 @@ type command struct {
 	firstSurveyAt time.Duration
 	// hasCommittedTails is set once commitTailsOfCopies has sent its call.
 	hasCommittedTails bool
-	// checkpointKeys holds plan.checkpointKeys of all plans so far. The nodes verify only the kept checkpoints of those keys.
-	checkpointKeys []keyspace.Range
+	// listsCheckpoints and checkpointKeys are the fields of call for all plans so far.
+	listsCheckpoints bool
+	checkpointKeys   []keyspace.Range
 }
 
 // Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
@@ -140,30 +141,30 @@ func (s *Service) newCommand(
 	return c
 }
 
-func (c *command) start() { c.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) }) }
+func (c *command) start() { c.config.Loop.Post(func() { c.surveyAndPlan(allNodes, c.confirmPlan) }) }
 
 // surveyAndPlan passes a plan that needs to be carried out to next, and otherwise ends the command.
-func (c *command) surveyAndPlan(next func(*plan)) {
-	c.surveyNodes(func() {
+func (c *command) surveyAndPlan(scope surveyScope, next func(*plan)) {
+	c.surveyNodes(scope, func() {
 		planned, err := c.survey.planRecovery(c.request)
 		if c.survey.isLimitedToCopies && !c.survey.isFirstWaitingCopy(c.config.Endpoint.GetNodeID()) {
 			c.done(new(cutlinev1.RecoverResponse), nil)
 			return
 		}
-		if c.commitTailsOfCopies(func() { c.surveyAndPlan(next) }) {
+		if c.commitTailsOfCopies(func() { c.surveyAndPlan(allNodes, next) }) {
 			return
 		}
 		if c.isRootConfirmation() {
 			c.sendRootConfirmation()
 			return
 		}
-		if err == nil && c.addCheckpointKeys(planned.checkpointKeys) {
-			c.surveyAndPlan(next)
+		if err == nil && c.extendSurvey(planned) {
+			c.surveyAndPlan(answeringNodes, next)
 			return
 		}
 		isAccepted := err == nil && c.request.AcceptDataLoss && planned.hasWork()
 		if isAccepted {
-			err = c.survey.checkStoppedNodes(c.request.StoppedNodes, planned.response)
+			err = cmp.Or(c.survey.checkStoppedNodes(c.request.StoppedNodes, planned.response), checkRefusals(planned.response))
 		}
 		if isAccepted && err == nil && !c.request.GetRoot() {
 			err = c.survey.checkClusterTime()
@@ -186,7 +187,7 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 func (c *command) confirmPlan(planned *plan) {
 	c.firstSurveyAt = c.config.Clock.GetElapsed()
 	c.config.Loop.PostAfter(max(confirmationDelay, c.survey.findVoteDelay(planned)), func() {
-		c.surveyAndPlan(c.executePlan)
+		c.surveyAndPlan(allNodes, c.executePlan)
 	})
 }
 

@@ -63,7 +63,8 @@ type replicaReport struct {
 	LastLoss      directory.LostInterval   `json:"last_loss,omitzero"`
 	EarlierLosses []directory.LostInterval `json:"earlier_losses,omitempty"`
 
-	OpenMerge *directory.Merge `json:"open_merge,omitempty"`
+	Lineage   directory.Lineage `json:"lineage,omitempty"`
+	OpenMerge *directory.Merge  `json:"open_merge,omitempty"`
 	// UnrecordedSplits holds the splits and merges of the cell that the directory of its node lacks.
 	UnrecordedSplits []directory.Split `json:"unrecorded_splits,omitempty"`
 
@@ -79,6 +80,7 @@ func (r *replicaReport) setOutline(outline replica.Outline, cluster *directory.D
 	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
 	r.LogTime = outline.LogTime
 	r.OpenMerge = outline.OpenMerge
+	r.Lineage = outline.Lineage
 	r.UnrecordedSplits = slices.DeleteFunc(slices.Clone(outline.Splits), cluster.HasRecordedSplit)
 	r.ResolvedRevision = outline.ResolvedRevision
 	r.setIntents(outline.Intents)
@@ -140,6 +142,8 @@ type survey struct {
 	// tombstones holds the newest one of each group in reports.
 	tombstones      map[directory.GroupID]directory.Membership
 	undecidedMerges []directory.Merge
+	// sourceNames is RecoverRequest.Sources.
+	sourceNames []string
 	// isLimitedToCopies treats every group as intact unless hasAcceptedCopies holds for it.
 	isLimitedToCopies bool
 }
@@ -176,17 +180,27 @@ func (s *survey) mergeHeldPins() []state.HeldPin {
 	return state.MergeHeldPins(parts)
 }
 
-// surveyNodes adds the present reports of all nodes to the survey, and then calls done or fails the command.
-func (c *command) surveyNodes(done func()) {
+// surveyScope tells which nodes a survey asks.
+type surveyScope uint8
+
+const (
+	allNodes surveyScope = iota
+	// answeringNodes have answered an earlier survey of the command, so this one does not wait for a timeout.
+	answeringNodes
+)
+
+// surveyNodes adds the present reports of the nodes in scope to the survey, and then calls done or fails the command.
+func (c *command) surveyNodes(scope surveyScope, done func()) {
 	cluster := c.survey.cluster
 	var asked []directory.NodeID
 	for index := range cluster.Nodes {
 		// A retired node runs for as long as a group may need it.
-		if node := &cluster.Nodes[index]; !node.Retired || cluster.HasReplicaOn(node.ID) {
+		node := &cluster.Nodes[index]
+		if (!node.Retired || cluster.HasReplicaOn(node.ID)) && (scope == allNodes || c.survey.reports[node.ID] != nil) {
 			asked = append(asked, node.ID)
 		}
 	}
-	request := &call{WithHeldPins: c.request.GetRoot(), CheckpointKeys: c.checkpointKeys}
+	request := &call{WithHeldPins: c.request.GetRoot(), ListsCheckpoints: c.listsCheckpoints, CheckpointKeys: c.checkpointKeys}
 	c.callNodes(asked, request, func(responses map[directory.NodeID][]byte) {
 		newestNode, newestVersion := directory.NodeID(0), cluster.Version
 		for _, node := range asked {
@@ -226,7 +240,7 @@ func (c *command) fetchDirectory(node directory.NodeID, done func()) {
 		c.survey.cluster = newest
 		c.config.AcceptDirectory(newest)
 		if hasNewNodes {
-			c.surveyNodes(done)
+			c.surveyNodes(allNodes, done)
 		} else {
 			done()
 		}

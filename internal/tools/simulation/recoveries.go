@@ -84,6 +84,8 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 	isPending := func(group *cutlinev1.GroupRecovery) bool {
 		return group.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
 	}
+	// A replica may still be copying its older history, which ends the refusal.
+	choiceAt := calledAt + recoverTimeout
 	var pollDeadline time.Duration
 	for deadline := c.Scheduler.GetTime() + 4*RecoveryTimeout; ; c.Scheduler.RunFor(200 * time.Millisecond) {
 		sent := proto.CloneOf(request)
@@ -97,6 +99,9 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 			if c.runRecovery(newRootRecovery(), true, gateways) != nil {
 				call = c.GetTimestamp()
 			}
+		}
+		if err != nil && strings.Contains(err.Error(), "needs a choice") && c.Scheduler.GetTime() >= choiceAt {
+			request = c.chooseSources(request, gateways)
 		}
 		if err == nil && sent.AcceptDataLoss {
 			pollDeadline = c.Scheduler.GetTime() + recoverTimeout
@@ -113,6 +118,29 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 			c.Failf("the recovery still returns {%v} and error %v; health: %v", response, err, c.CheckHealth())
 		}
 	}
+}
+
+// chooseSources returns request with the choices of its plan. Like an operator, it prefers running replicas, then the
+// recorded lineage, and then the latest revision.
+func (c *Cluster) chooseSources(request *cutlinev1.RecoverRequest, gateways []*Node) *cutlinev1.RecoverRequest {
+	chosen := proto.CloneOf(request)
+	chosen.AcceptDataLoss = false
+	planned, _ := c.requestRecovery(chosen, gateways...)
+	chosen.AcceptDataLoss = request.AcceptDataLoss
+	for _, isPreferred := range []func(*cutlinev1.SourceChoice) bool{
+		func(choice *cutlinev1.SourceChoice) bool { return !strings.Contains(choice.Name, ":") },
+		func(choice *cutlinev1.SourceChoice) bool { return !choice.HasUnknownRecovery },
+		func(*cutlinev1.SourceChoice) bool { return true },
+	} {
+		for _, group := range planned.GetGroups() {
+			for _, choice := range group.Choices {
+				if isPreferred(choice) && !slices.Contains(chosen.Sources, choice.Name) {
+					chosen.Sources = append(chosen.Sources, choice.Name)
+				}
+			}
+		}
+	}
+	return chosen
 }
 
 // requireSurvivingCut fails if n has delivered data of the cut with number, although that is in lostCuts, which its
