@@ -47,7 +47,7 @@ func TestLineageFollowsCheckpointAndSplit(t *testing.T) {
 	if err := parent.Apply(ForkEntry{Lineage: lineage}.Encode(), nil); err != nil {
 		t.Fatal(err)
 	}
-	_, childState, err := parent.ApplySplit(EncodeSplitEntry(50, directory.Split{Key: []byte("m"), Child: directory.FirstChildID}))
+	_, childState, err := parent.ApplySplit(encodeSplit(50, "m"))
 	if err != nil {
 		t.Fatal(err)
 	}
