@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -68,13 +69,42 @@ func (c *testCluster) waitForKeyValue(name, expected string) {
 	})
 }
 
+// abandonSupersededNode waits until the node with name has stopped serving, and then lets it join the later recovery.
+func (c *testCluster) abandonSupersededNode(name string) {
+	c.t.Helper()
+	c.waitForLogRecord(name, "the root was recovered again")
+	if err := os.WriteFile(filepath.Join(c.getNode(name).DataDirectory, node.AbandonFileName), nil, 0o600); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func TestOperatorCanKeepEarlierRecoveryOfRoot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	earlierNames := c.recoverRootTwice(func() []string { return nil })
+	laterNames := []string{c.listNames()[1], c.listNames()[len(c.listNames())-1]}
+	c.restartNodes(earlierNames...)
+	for _, returned := range earlierNames {
+		c.waitForLogRecord(returned, "the root was recovered again")
+	}
+	c.killNodes(slices.Concat(laterNames, earlierNames)...)
+	for _, returned := range earlierNames {
+		paths, err := filepath.Glob(filepath.Join(c.getNode(returned).DataDirectory, "data-*", node.SupersededFileName))
+		if err != nil || len(paths) != 1 || os.Remove(paths[0]) != nil {
+			t.Fatalf("node %s has the marks %q (error %v); expected to remove one", returned, paths, err)
+		}
+	}
+	c.restartNodes(earlierNames...)
+	c.waitForKeyValue(earlierNames[0], "earlier")
+}
+
 // Both added nodes have the same ID, so the certificate of the earlier one fails each handshake.
 func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{UsesTLS: true})
 	for _, returned := range c.recoverRootTwice(func() []string { return nil }) {
 		c.restartNodes(returned)
-		c.waitForLogRecord(returned, "the root was recovered again")
+		c.abandonSupersededNode(returned)
 		c.waitForKeyValue(returned, "later")
 	}
 }
@@ -85,7 +115,7 @@ func TestNodesOfMissedRecoveryOfRootReturnTogether(t *testing.T) {
 	earlierNames := c.recoverRootTwice(func() []string { return nil })
 	c.restartNodes(earlierNames...)
 	for _, returned := range earlierNames {
-		c.waitForLogRecord(returned, "the root was recovered again")
+		c.abandonSupersededNode(returned)
 		c.waitForKeyValue(returned, "later")
 	}
 }
@@ -106,7 +136,7 @@ func (c *testCluster) waitForSavedDirectory(name, text string) {
 }
 
 // The earlier recovery has revoked the certificates of the later one, and so believes none of its messages.
-func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *testing.T) {
+func TestRecoveriesOfRootThatRefuseEachOthersCertificatesStayApart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{UsesTLS: true})
 	names := c.listNames()
@@ -125,6 +155,8 @@ func TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing(t *tes
 	c.restartNodes(earlierNames...)
 	c.waitForLogRecord(names[0], "rejected peer handshake")
 	c.waitForKeyValue(names[0], "earlier")
+	c.restartNodes(c.listNames()[len(c.listNames())-1])
+	c.waitForKeyValue(names[1], "later")
 }
 
 // The earlier nodes know no other node of the later recovery than its source.

@@ -45,8 +45,3 @@ func (c *Cell) DeriveState(
 func (s *State) ExtendLostInterval(sharedRevision int64) {
 	s.lostIntervals = extendLastInterval(s.lostIntervals, sharedRevision)
 }
-
-// MarkHistoryLost makes the lost interval of DeriveState include all revisions of c.
-func (c *Cell) MarkHistoryLost() {
-	c.lostIntervals = []directory.LostInterval{{Through: max(1, c.revision)}}
-}

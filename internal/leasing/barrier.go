@@ -11,8 +11,7 @@ type Barrier struct {
 	RecoveryVersion uint64
 	// minLiveRevision is the lowest revision of a lease check that is not stale.
 	minLiveRevision int64
-	// SettledThrough is the end of the last lost interval whose barrier is complete, plus 1 if that
-	// barrier has reached every cell, instead of timing out.
+	// SettledThrough is the end of the last lost interval whose barrier is complete. Release 0.5 may have added 1.
 	SettledThrough int64
 }
 

@@ -50,7 +50,7 @@ func (n *Node) acceptDirectory(current *directory.Directory) {
 func (n *Node) setDirectory(current *directory.Directory) {
 	if own := n.GetDirectory(); own.HasDivergedFrom(current) {
 		if own.IsSupersededBy(current) {
-			n.leaveSupersededRecovery(current)
+			n.stopSupersededNode(current)
 		}
 		return
 	}

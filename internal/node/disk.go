@@ -70,7 +70,7 @@ type identity struct {
 	JoinEndpoints []string `json:"join_endpoints,omitempty"`
 	// JoinClusterID is the cluster of the abandoned data.
 	JoinClusterID string `json:"join_cluster_id,omitempty"`
-	// DivergedDiskIDs name the abandoned data that AbandonAfter keeps.
+	// DivergedDiskIDs name the abandoned data that is kept even once it is replaced.
 	DivergedDiskIDs []string `json:"diverged_disk_ids,omitempty"`
 	// SupersedingRecoveryIDs are those of the directory that has superseded the abandoned data, until the node has joined.
 	SupersedingRecoveryIDs []uint64 `json:"superseding_recovery_ids,omitempty"`

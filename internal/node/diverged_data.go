@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
@@ -16,60 +15,17 @@ import (
 // divergedLogName is the WAL of diverged data, beside its checkpoints.
 const divergedLogName = "log"
 
-// errSupersededRecovery is the cause of ErrDataLost if the directory has diverged from that of a later recovery.
-var errSupersededRecovery = errors.New("the root was recovered again by nodes that had missed the recovery that this node follows")
-
-// supersededError wraps errSupersededRecovery, and has the RootRecoveryIDs of the later directory.
-type supersededError struct {
-	error
-	laterIDs []directory.RecoveryID
-}
-
-func (e supersededError) Unwrap() error { return e.error }
-
-// GetSupersedingRecoveryIDs returns the field of a JoinRequest to the cluster with clusterID.
-func (d *Disk) GetSupersedingRecoveryIDs(clusterID string) []uint64 {
-	if clusterID != d.identity.JoinClusterID {
-		return nil
-	}
-	return d.identity.SupersedingRecoveryIDs
-}
-
-// CheckSupersedingRecoveries fails if ids, which a joining node has sent, supersede the directory of this node. It then
-// leaves too: the joining node may be the only one that reaches it and has heard of the later recovery.
-func (n *Node) CheckSupersedingRecoveries(ids []uint64) error {
-	later := new(directory.Directory)
-	for _, id := range ids {
-		later.RootRecoveryIDs = append(later.RootRecoveryIDs, directory.RecoveryID(id))
-	}
-	if !n.GetDirectory().IsSupersededBy(later) {
-		return nil
-	}
-	n.acceptDirectory(later)
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errSupersededRecovery)
-}
-
-// leaveSupersededRecovery makes this node join again, unless later, the directory of the later recovery, has decommissioned it.
-func (n *Node) leaveSupersededRecovery(later *directory.Directory) {
-	self := later.FindNodeByDisk(n.config.Disk.GetID())
-	if self != nil && self.IsDecommissioned() && !later.HasReplicaOn(self.ID) {
-		n.reportFailure(ErrDecommissioned)
-	} else {
-		n.reportDataLoss(supersededError{errSupersededRecovery, later.RootRecoveryIDs})
-	}
-}
-
 // AbandonAfter is Abandon for cause, which wraps ErrDataLost. An intact disk whose older copy has run since looks like a
 // rolled-back one. It may have the only copy of acknowledged writes, so its data is kept even once it is replaced.
 func (d *Disk) AbandonAfter(cause error) error {
-	if errors.Is(cause, peer.ErrUnknownStart) || errors.Is(cause, errSupersededRecovery) {
-		d.identity.DivergedDiskIDs = append(d.identity.DivergedDiskIDs, d.GetID())
+	if errors.Is(cause, peer.ErrUnknownStart) {
+		return d.abandonDivergedData()
 	}
-	if superseded, isSuperseded := errors.AsType[supersededError](cause); isSuperseded {
-		for _, id := range superseded.laterIDs {
-			d.identity.SupersedingRecoveryIDs = append(d.identity.SupersedingRecoveryIDs, uint64(id))
-		}
-	}
+	return d.Abandon()
+}
+
+func (d *Disk) abandonDivergedData() error {
+	d.identity.DivergedDiskIDs = append(d.identity.DivergedDiskIDs, d.GetID())
 	return d.Abandon()
 }
 

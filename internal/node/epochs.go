@@ -153,7 +153,7 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	// Each replica whose node is silent may have become the source of a later epoch.
 	n.isolationWarning.Do(func() {
 		n.config.Logger.Warn("mirrored cells wait for the nodes of their replicas and for one node of each region, " +
-			"because they may have been recovered")
+			"because they may have been recovered; if no `recover` has run on the silent nodes, confirm that with `cutline recover --root --stopped NODES`")
 	})
 	return true
 }

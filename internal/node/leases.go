@@ -19,10 +19,7 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 		ReleaseLease: func(id int64, ended lease.Lease, recoveryVersion uint64) int {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
-		AdvanceBarrier: func(recoveryVersion uint64) (bool, bool) { return n.Leases.AdvanceBarrier(recoveryVersion) },
-		AnnounceRecovery: func(recovery lease.Recovery, ranges []keyspace.Range) lease.AnnouncementState {
-			return n.Leases.AnnounceRecovery(recovery, ranges)
-		},
+		AdvanceBarrier: func(recoveryVersion uint64) bool { return n.Leases.AdvanceBarrier(recoveryVersion) },
 		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome)) {
 			n.Leases.RepairAttachments(attachments, cellKeys, done)
 		},

@@ -31,7 +31,7 @@ func TestAbandonedDiskYieldsRevocationThatItHadNotReported(t *testing.T) {
 	unreported := &directory.LostChanges{Revocations: map[string][]directory.Grant{"alice": {{}}}, AccessVersion: 2}
 	superseded := &Node{config: Config{Disk: disk}}
 	if err := errors.Join(superseded.saveLostChanges([]*directory.LostChanges{unreported}),
-		disk.saveDirectory(buildRecovered(1)), disk.AbandonAfter(errSupersededRecovery)); err != nil {
+		disk.saveDirectory(buildRecovered(1)), disk.abandonDivergedData()); err != nil {
 		t.Fatal(err)
 	}
 	disk = machine.reopenDisk(t)

@@ -184,6 +184,13 @@ func (e *enrollment) openChannel(endpoint string) (*grpc.ClientConn, error) {
 
 // requestJoin asks endpoint to add this node, if it belongs to the cluster with clusterID.
 func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string) ([]byte, error) {
+	e.mutex.Lock()
+	request := &cutlinev1.JoinRequest{Identity: e.getIdentity(), SupersedingRecoveryIds: e.disk.GetSupersedingRecoveryIDs(clusterID)}
+	e.mutex.Unlock()
+	return e.sendJoin(ctx, endpoint, clusterID, request)
+}
+
+func (e *enrollment) sendJoin(ctx context.Context, endpoint, clusterID string, request *cutlinev1.JoinRequest) ([]byte, error) {
 	// Another cluster may run a release that ignores the header.
 	switch actualID, _ := e.queryCluster(ctx, endpoint); {
 	case actualID == "" || clusterID == "":
@@ -198,9 +205,6 @@ func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string
 	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout+time.Second)
 	defer cancel()
-	e.mutex.Lock()
-	request := &cutlinev1.JoinRequest{Identity: e.getIdentity(), SupersedingRecoveryIds: e.disk.GetSupersedingRecoveryIDs(clusterID)}
-	e.mutex.Unlock()
 	response, err := cutlinev1.NewClusterClient(connection).Join(ctx, request, grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
 	return response.GetDirectory(), errors.Join(err, connection.Close())
 }

@@ -104,12 +104,27 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 			return err
 		}
 	}
+	superseded, err := disk.FindSupersededMark()
+	if err != nil {
+		return fmt.Errorf("open the data directory: %w", err)
+	}
 	for {
 		current := &instance{
 			options: options, identity: identity, disk: disk, limiters: limiters, memory: flow.NewNodeMemory(),
 			guard: guard, running: &running, caughtUp: &caughtUp,
 		}
+		if superseded != nil {
+			if err := current.waitWhileSuperseded(ctx, superseded); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
 		err := current.runInstance(ctx)
+		if superseded, _ = errors.AsType[*node.SupersededError](err); superseded != nil {
+			if err := disk.MarkSuperseded(superseded); err != nil {
+				options.Logger.Warn("could not store that this node is superseded; do not restart it", "error", err)
+			}
+			continue
+		}
 		if !errors.Is(err, node.ErrDataLost) {
 			return err
 		}

@@ -31,14 +31,14 @@ var recoveryMutations = []mutation{
 	{
 		name: "let_earlier_recovery_of_root_prevail", path: "internal/model/directory/root_recoveries.go",
 		scenario: "TestLaterRecoveryOfRootSupersedesOneThatItHasMissed", needsViolation: true,
-		original:    "id&offsetMask < other&offsetMask",
-		replacement: "id&offsetMask > other&offsetMask",
+		original:    "cmp.Compare(id.GetTime(), other.GetTime())",
+		replacement: "cmp.Compare(other.GetTime(), id.GetTime())",
 	},
 	{
 		name: "ignore_divergence_of_root", path: "internal/model/directory/root_recoveries.go",
 		scenario: "TestLaterRecoveryOfRootSupersedesOneThatItHasMissed", needsViolation: true,
-		original:    "own.getEpoch() == foreign.getEpoch() &&",
-		replacement: "own == foreign &&",
+		original:    "len(other.RootRecoveryIDs) > 0 &&",
+		replacement: "len(other.RootRecoveryIDs) < 0 &&",
 	},
 }
 

@@ -26,9 +26,7 @@ type Attempt struct {
 	channel *writeChannel
 	// requestBytes is set while a queueUsage counts the attempt.
 	requestBytes int
-	// isUnconfirmedRenewal replaces a successful result by OUTCOME_UNKNOWN; see classifyRenewal.
-	isUnconfirmedRenewal bool
-	// isUnconfirmedResolve does the same for a Resolve on one disk, after which the home must keep its decision.
+	// isUnconfirmedResolve replaces a successful result by OUTCOME_UNKNOWN for a Resolve on one disk, after which the home must keep its decision.
 	isUnconfirmedResolve bool
 	// lockWaitCount is how often the attempt has waited for a lock.
 	lockWaitCount uint8
@@ -40,10 +38,7 @@ type AttemptHandler interface {
 }
 
 func (a *Attempt) finishWithResult(result *cutlinev1.Result) {
-	if a.isUnconfirmedRenewal && result.Error == nil {
-		result = &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"cell %d was recovered, and confirms a renewal only once the cells of its keys have learned that", a.Cell)}
-	} else if a.isUnconfirmedResolve && result.Error == nil {
+	if a.isUnconfirmedResolve && result.Error == nil {
 		result = &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"cell %d has resolved the transaction on its only voter", a.Cell)}
 	}

@@ -38,11 +38,8 @@ type ExpiryConfig struct {
 	// the lease is gone. recoveryVersion is that of a directory in which the leader's epoch is current.
 	ReleaseLease func(id int64, ended lease.Lease, recoveryVersion uint64) (cellCount int)
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
-	// is complete, and whether that is because every cell has applied it. It must not block.
-	AdvanceBarrier func(recoveryVersion uint64) (isComplete, hasReachedAllCells bool)
-	// AnnounceRecovery continues the announcement of recovery to the cells of ranges, and returns its state. It must
-	// not block or retain ranges.
-	AnnounceRecovery func(recovery lease.Recovery, ranges []keyspace.Range) lease.AnnouncementState
+	// is complete. It must not block.
+	AdvanceBarrier func(recoveryVersion uint64) (isComplete bool)
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
 	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(lease.RepairOutcome))
@@ -70,11 +67,9 @@ type expiryState struct {
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
 	nextLeaseID int64
-	// reportedLoss is cell.Cell.FindUnannouncedLoss if all available cells had reported their ends at the last tick.
-	reportedLoss int64
-	repair       attachmentRepair
-	timing       expiryTiming
-	stalls       stallDetector
+	repair      attachmentRepair
+	timing      expiryTiming
+	stalls      stallDetector
 }
 
 func (r *replica) leadsExpiries() bool { return r.cell.HasExpiries() && r.mayProposeLeaseCommands() }

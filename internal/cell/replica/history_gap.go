@@ -16,7 +16,9 @@ func (r *replica) GetHistoryGap() multiraft.HistoryGap {
 	return multiraft.HistoryGap{IsOpen: gap.IsOpen(), After: gap.After, Before: gap.Before}
 }
 
-func (r *replica) PrepareFill(complete *checkpoint.Manifest) { r.history.PrepareFill(complete) }
+func (r *replica) PrepareFill(complete *checkpoint.Manifest) (isChanged bool) {
+	return r.history.PrepareFill(complete)
+}
 
 func (r *replica) FillGap(complete *checkpoint.Version, done func(error)) {
 	// This replaces a pending AbandonGap.

@@ -27,8 +27,7 @@ func (m *Manager) ExportKeptReplica(kept KeptReplica, request multiraft.Derivati
 	}
 	defer versions.Close()
 	defer donor.Release()
-	committed, remaining := kept.divideTail()
-	request.Uncommitted = remaining
+	committed := kept.completeDerivation(&request)
 	state, err := deriveState(versions, donor, committed, request)
 	if err != nil {
 		return nil, err

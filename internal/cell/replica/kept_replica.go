@@ -6,6 +6,7 @@ import (
 
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
@@ -81,11 +82,16 @@ func (m *Manager) openKeptDonor(kept KeptReplica, keys keyspace.Range) (*history
 		return nil, nil, fmt.Errorf("the kept replica has the keys %v, which do not include %v", outline.Keys, keys)
 	}
 	config := history.Config{Store: kept.Store, Memory: m.memory, SkipsCompression: m.config.UsesTLS}
-	stored, donor, err := openHistory(config, m.newRandom(0).Uint64())
-	if err == nil && kept.MayHaveUncommitted {
-		donor.MarkHistoryLost()
+	return openHistory(config, m.newRandom(0).Uint64())
+}
+
+// completeDerivation adds the log of k to request, and returns the entries that precede request.Uncommitted.
+func (k *KeptReplica) completeDerivation(request *multiraft.Derivation) (committed [][]byte) {
+	committed, request.Uncommitted = k.divideTail()
+	if k.MayHaveUncommitted {
+		request.SharedRevision = directory.MinSharedRevision
 	}
-	return stored, donor, err
+	return committed
 }
 
 // DeriveFromKeptReplica is multiraft.Donor.DeriveCheckpoint with kept as the donor. It blocks, and does not change kept.
@@ -96,8 +102,7 @@ func (m *Manager) DeriveFromKeptReplica(kept KeptReplica, request multiraft.Deri
 	}
 	defer stored.Close()
 	defer donor.Release()
-	committed, remaining := kept.divideTail()
-	request.Uncommitted = remaining
+	committed := kept.completeDerivation(&request)
 	versions, store, err := stored.Branch(donor.GetRange(), request.Path)
 	if err != nil {
 		return err

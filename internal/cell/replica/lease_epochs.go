@@ -4,7 +4,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/leasing"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -16,10 +15,9 @@ import (
 //  2. Until the recovery barrier (package leases) is complete, a recovered cell lets no lock change hands. It also
 //     refuses the write of any lease that was checked before the recovery, because it may have lost the end of that
 //     lease or the invalidation of its tokens.
-//  3. A recovered cell confirms no renewal of an earlier lease until the cells of its keys apply rule 1. The earlier
-//     epoch may still run in a partition with them, where it ends that lease one TTL after the last renewal that it has.
-//     If one of those cells has already deleted keys of the lease, the recovered cell ends the lease instead. If it cannot
-//     tell, the lease gets no confirmed renewal any more.
+//  3. A recovered cell renews no earlier lease, so that lease expires. For example, a lease attaches a key in another cell and
+//     is revoked, which deletes the key. The recovery loses both steps. A renewal would tell the holder that it still has the
+//     key, and nothing in the recovered cell names the cell that could disprove that.
 
 // findCurrentDirectory returns the directory of the node, or nil if that has another epoch of the cell than
 // this replica.
@@ -35,10 +33,14 @@ func findEpoch(cluster *directory.Directory, key []byte) directory.Epoch {
 	return cluster.Cells[cluster.FindCellIndex(key)].Membership.GetEpoch()
 }
 
-// checkLeaseEpochs applies the first two rules to a write.
+// checkLeaseEpochs applies the rules to a write.
 func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !operation.Type.IsTxn() && !operation.Type.HasLeaseArguments() {
 		return nil
+	}
+	if operation.Type == cutlinev1.OperationRenewLease && r.cell.HasUnrenewableLease(operation.Key) {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"the lease was granted before a recovery of cell %d, so it cannot be renewed, and expires; put its keys with a new lease", r.id)
 	}
 	cluster := r.manager.cluster.Load()
 	if cluster == nil || cluster.RecoveryVersion == 0 && r.cell.GetRecoveryVersion() == 0 && r.cell.FindUnsettledLoss() == 0 {
@@ -99,39 +101,6 @@ func (r *replica) newEarlierCheckError(id int64, version, latest uint64) *cutlin
 		cutlinev1.FormatLeaseID(id), version, r.id, latest)
 }
 
-// classifyRenewal applies rule 3 to attempt. The renewal takes effect in either case, so the lease keeps its other keys.
-func (r *replica) classifyRenewal(attempt *Attempt) {
-	recovered, isRecovered := r.cell.FindRecoveredLease(attempt.Operation.Key)
-	attempt.isUnconfirmedRenewal = false
-	if !isRecovered || !r.mayProposeLeaseCommands() {
-		return
-	}
-	isFirst := !recovered.IsConfirmed
-	attempt.isUnconfirmedRenewal = r.awaitsAnnouncement() && !r.mayConfirmRenewal(recovered.Ranges, isFirst)
-	if !isFirst || attempt.isUnconfirmedRenewal {
-		return
-	}
-	if arguments, err := lease.DecodeArguments(attempt.Operation.Value); err == nil {
-		arguments.Action = lease.ActionConfirmRenewal
-		attempt.Operation = attempt.Operation.CloneVT()
-		attempt.Operation.Value = arguments.Encode()
-	}
-}
-
-// mayConfirmRenewal takes the ranges of an earlier lease. The recovery may have lost further ones, so the first renewal
-// also waits for all other available cells.
-func (r *replica) mayConfirmRenewal(ranges []keyspace.Range, isFirst bool) bool {
-	cluster := r.findCurrentDirectory()
-	if len(ranges) > 0 && (cluster == nil || r.announceRecovery(cluster, ranges) != lease.AnnouncementComplete) {
-		return false
-	}
-	return !isFirst || r.expiry.reportedLoss == r.cell.FindUnannouncedLoss()
-}
-
-func (r *replica) announceRecovery(cluster *directory.Directory, ranges []keyspace.Range) lease.AnnouncementState {
-	return r.config.Expiry.AnnounceRecovery(r.cell.DescribeRecovery(cluster.RecoveryVersion), ranges)
-}
-
 func (r *replica) newUnsettledError() *cutlinev1.Error {
 	return newUnavailableError("cell %d was recovered, and its locks wait until the other cells have learned that", r.id)
 }
@@ -147,37 +116,13 @@ func (r *replica) awaitsBarrier() bool {
 	return r.cell.FindUnsettledLoss() != 0
 }
 
-// awaitsAnnouncement reports whether some cell may not know of the last recovery of this one. That outlasts
-// awaitsBarrier if the barrier has timed out.
-func (r *replica) awaitsAnnouncement() bool {
-	return r.cell.FindUnannouncedLoss() != 0
-}
-
-// settleRecovery drives the barrier of a recovered cell, and proposes its completion. After a timeout, a cell of leases
-// continues until the barrier has reached every cell, so that later leaders confirm renewals without other cells.
+// settleRecovery drives the barrier of a recovered cell, and proposes its completion.
 func (r *replica) settleRecovery(cluster *directory.Directory) {
-	if !r.awaitsBarrier() && (!r.awaitsAnnouncement() || !r.cell.GetRange().Overlaps(lease.Keys)) {
-		return
+	if r.awaitsBarrier() && r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion) && !r.expiry.isBusy {
+		r.proposeLeaseCommand(cutlinev1.OperationReleaseKeys, &lease.Arguments{
+			Action:          lease.ActionSettleRecovery,
+			EndRevision:     r.cell.FindUnsettledLoss(),
+			RecoveryVersion: cluster.RecoveryVersion,
+		})
 	}
-	isComplete, hasReachedAllCells := r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion)
-	endRevision := r.cell.FindUnsettledLoss()
-	announcement := lease.AnnouncementComplete
-	if r.cell.CountLeases() > 0 {
-		announcement = r.announceRecovery(cluster, []keyspace.Range{{}})
-	}
-	r.expiry.reportedLoss = 0
-	if announcement != lease.AnnouncementPending {
-		r.expiry.reportedLoss = r.cell.FindUnannouncedLoss()
-	}
-	if hasReachedAllCells && announcement == lease.AnnouncementComplete {
-		endRevision = r.cell.FindUnannouncedLoss()
-	}
-	if !isComplete || endRevision == 0 || r.expiry.isBusy {
-		return
-	}
-	r.proposeLeaseCommand(cutlinev1.OperationReleaseKeys, &lease.Arguments{
-		Action:          lease.ActionSettleRecovery,
-		EndRevision:     endRevision,
-		RecoveryVersion: cluster.RecoveryVersion,
-	})
 }

@@ -62,10 +62,7 @@ type waiter struct {
 }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
-	switch attempt.Operation.Type {
-	case cutlinev1.OperationRenewLease:
-		r.classifyRenewal(attempt)
-	case cutlinev1.OperationResolve:
+	if attempt.Operation.Type == cutlinev1.OperationResolve {
 		attempt.isUnconfirmedResolve = r.isSoleVoter()
 	}
 	if r.attachRetry(attempt) {

@@ -53,8 +53,9 @@ type HistoryGap struct {
 // HistoryMachine is a Machine that can run before it has its older history.
 type HistoryMachine interface {
 	GetHistoryGap() HistoryGap
-	// PrepareFill announces FillGap, once the Machine has applied the index of complete. A checkpoint follows it.
-	PrepareFill(complete *checkpoint.Manifest)
+	// PrepareFill announces FillGap, once the Machine has applied the index of complete. If it has changed the Machine, a
+	// checkpoint of a later index follows it.
+	PrepareFill(complete *checkpoint.Manifest) (isChanged bool)
 	// FillGap takes the older files of complete, and calls done on a worker.
 	FillGap(complete *checkpoint.Version, done func(error))
 	// AbandonGap gives up the older history, because no replica has it. It may be repeated.
@@ -90,6 +91,8 @@ type backfill struct {
 	complete *checkpoint.Store
 	// awaitedIndex ends those two states.
 	awaitedIndex uint64
+	// hasChangedMachine is the result of PrepareFill.
+	hasChangedMachine bool
 	// minIndex is that of the first checkpoint of the Machine. A source must have reached it.
 	minIndex uint64
 	// firstAttemptAt is the time of the first call of startCopy for the Machine.
@@ -127,8 +130,11 @@ func (b *backfill) handleTick(now time.Duration) {
 	case b.state == backfillIdle && now >= b.nextAttemptAt && b.removalCount == 0 && !g.recovery.isPending():
 		b.startCopy(now)
 	case b.state == backfillApplying && g.applied.index >= b.awaitedIndex:
-		machine.PrepareFill(b.complete.GetManifest())
+		b.hasChangedMachine = machine.PrepareFill(b.complete.GetManifest())
 		b.state, b.awaitedIndex = backfillFlushing, g.applied.index+1
+	case b.state == backfillFlushing && b.awaitedIndex > g.applied.index && !b.hasChangedMachine && g.getRole() == roleLeaderless:
+		// No further entry may come before a recovery, which waits for this history.
+		b.awaitedIndex = g.applied.index
 	case b.state == backfillFlushing && g.base.Index >= b.awaitedIndex:
 		b.fillGap(machine)
 	case b.state == backfillFlushing && g.applied.index >= b.awaitedIndex && !g.truncation.isCheckpointRunning:

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -20,8 +21,8 @@ import (
 // copyRecoveryTimeout is that of one attempt.
 const copyRecoveryTimeout = 30 * time.Second
 
-// cutOffsetOrigin is 2026-01-01T00:00:00Z in Unix microseconds.
-const cutOffsetOrigin = 1_767_225_600_000_000
+// errOtherCopyIsFirst ends the attempts of all nodes but one. Their barriers at the root would make its recovery fail.
+var errOtherCopyIsFirst = errors.New("a node with a lower ID recovers the groups on confirmed copies")
 
 // copyRecovery is the state of RecoverAcceptedCopies.
 type copyRecovery struct {
@@ -92,7 +93,9 @@ func (s *Service) RecoverAcceptedCopies(logger *slog.Logger) {
 			next()
 			return
 		}
-		if s.copies.lastFailure.Swap(err.Error()) != err.Error() {
+		if errors.Is(err, errOtherCopyIsFirst) {
+			s.copies.lastFailure.Store("")
+		} else if s.copies.lastFailure.Swap(err.Error()) != err.Error() {
 			logger.Warn("the groups on confirmed copies cannot be recovered yet", "error", err)
 		}
 		s.copies.isRunning.Store(false)
@@ -226,15 +229,4 @@ func (s *Service) commitProvenEntries(entries []provenEntry) {
 	}
 	// The entries may be splits.
 	clear(s.inspections)
-}
-
-// computeCutOffset returns state.RootRecovery.CutOffset for a recovery at the time now. An earlier recovery that no survivor
-// knows, as on the same copies, has had the same epoch. The offset grows faster than that root can have published cuts.
-func (s *survey) computeCutOffset(now int64) uint64 {
-	const microsecondsPerNumber = 2000
-	// After a long downtime, cluster time continues from the last record, which is the same in each start of a copy.
-	_, wallTime := s.findMedianTimes()
-	now = max(now, wallTime)
-	// A gap of half an epoch identifies the start of the next one.
-	return min(uint64(max(0, now-cutOffsetOrigin))/microsecondsPerNumber, directory.NumbersPerEpoch*2/5)
 }

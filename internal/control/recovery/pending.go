@@ -26,6 +26,8 @@ type Pending struct {
 	Epoch directory.Epoch   `json:"epoch"`
 	// Source is set if Cell is the root.
 	Source directory.NodeID `json:"source,omitempty"`
+	// ID is set then too, from directory.FeatureLevelLineages on.
+	ID directory.RecoveryID `json:"id,omitempty"`
 }
 
 // storedPending is the response to call.StorePending.
@@ -59,20 +61,13 @@ func (c *command) storeCellPending(planned *plan, next func(deadline time.Durati
 		return
 	}
 	pending := Pending{Cell: planned.cells[0].Cell, Epoch: planned.cells[0].Membership.GetEpoch()}
-	c.storePending(planned, pending, slices.Sorted(maps.Keys(c.survey.reports)), next)
+	c.storePending(planned, pending, next)
 }
 
-// storeRootPending is storePending for the root of planned.
-func (c *command) storeRootPending(planned *plan, next func(deadline time.Duration)) {
-	pending := Pending{Cell: directory.RootGroupID, Epoch: planned.root.GetEpoch(), Source: planned.root.Voters[0].GetNode()}
-	c.storePending(planned, pending, slices.Sorted(maps.Keys(c.survey.reports)), next)
-}
-
-// storePending sends pending to survivors. It calls next, with the deadline for the decision, once all of them have
+// storePending sends pending to the nodes that have answered. It calls next, with the deadline for the decision, once all of them have
 // stored it, and otherwise fails the command. A returning node may rely on any one.
-func (c *command) storePending(
-	planned *plan, pending Pending, survivors []directory.NodeID, next func(deadline time.Duration),
-) {
+func (c *command) storePending(planned *plan, pending Pending, next func(deadline time.Duration)) {
+	survivors := slices.Sorted(maps.Keys(c.survey.reports))
 	deadline := min(c.deadline, c.config.Clock.GetElapsed()+decisionTimeout)
 	// StartInterval begins between the surveys, so it omits the last queries of nodes that stopped before the command.
 	request := &call{StorePending: &pending, StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2}

@@ -38,3 +38,43 @@ func (s *survey) planUndecidedRoots(planned *plan, membership directory.Membersh
 	}
 	return highest
 }
+
+// newRootPending returns the Pending of first, the membership of a new epoch of the root, at cutOffset. A repeated command
+// gets that of its predecessor, which a slow disk has stored meanwhile.
+func (s *survey) newRootPending(first *directory.Membership, cutOffset uint64) Pending {
+	pending := Pending{Cell: directory.RootGroupID, Epoch: first.GetEpoch(), Source: first.Voters[0].GetNode()}
+	if s.cluster.FeatureLevel < directory.FeatureLevelLineages {
+		return pending
+	}
+	pending.ID = pending.Epoch.NewRecoveryID(cutOffset)
+	for _, earlier := range s.listIdentifiedRoots() {
+		if earlier.Epoch == pending.Epoch && earlier.Source == pending.Source {
+			pending.ID = earlier.ID
+		}
+	}
+	return pending
+}
+
+// listIdentifiedRoots returns the pending recoveries of the root that have an ID.
+func (s *survey) listIdentifiedRoots() (identified []Pending) {
+	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		identified = append(identified, s.reports[node].PendingRoots...)
+	}
+	return slices.DeleteFunc(identified, func(pending Pending) bool { return pending.ID == 0 })
+}
+
+// addRecoveryIDs returns cluster with the ID of started, after those of the attempts that it gives up. The source of such an
+// attempt then follows started when it returns, like any node of an earlier epoch.
+func (s *survey) addRecoveryIDs(cluster *directory.Directory, started Pending) *directory.Directory {
+	if started.ID == 0 {
+		return cluster
+	}
+	cluster = cluster.Clone()
+	for _, pending := range s.listIdentifiedRoots() {
+		if pending.ID != started.ID {
+			cluster.RootRecoveryIDs = directory.AppendRecoveryIDs(cluster.RootRecoveryIDs, pending.ID)
+		}
+	}
+	cluster.RootRecoveryIDs = directory.AppendRecoveryIDs(cluster.RootRecoveryIDs, started.ID)
+	return cluster
+}

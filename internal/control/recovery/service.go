@@ -148,7 +148,7 @@ func (c *command) surveyAndPlan(scope surveyScope, next func(*plan)) {
 	c.surveyNodes(scope, func() {
 		planned, err := c.survey.planRecovery(c.request)
 		if c.survey.isLimitedToCopies && !c.survey.isFirstWaitingCopy(c.config.Endpoint.GetNodeID()) {
-			c.done(new(cutlinev1.RecoverResponse), nil)
+			c.done(nil, errOtherCopyIsFirst)
 			return
 		}
 		if c.commitTailsOfCopies(func() { c.surveyAndPlan(allNodes, next) }) {
@@ -222,8 +222,17 @@ func (c *command) recoverCells(planned *plan, deadline time.Duration) {
 }
 
 func (c *command) recoverRoot(planned *plan) {
-	cluster := c.survey.buildEpochDirectory()
-	c.storeRootPending(planned, func(deadline time.Duration) { c.startRoot(planned, cluster, deadline) })
+	pending := c.survey.newRootPending(planned.root, c.computeCutOffset())
+	cluster := c.survey.addRecoveryIDs(c.survey.buildEpochDirectory(), pending)
+	c.storePending(planned, pending, func(deadline time.Duration) { c.startRoot(planned, cluster, deadline) })
+}
+
+// computeCutOffset returns state.RootRecovery.CutOffset. An earlier recovery that no survivor knows, as on the same copies, has
+// had the same epoch and a lower offset.
+func (c *command) computeCutOffset() uint64 {
+	// After a long downtime, cluster time continues from the last record, which is the same in each start of a copy.
+	clusterTime, wallTime := c.survey.findMedianTimes()
+	return directory.ComputeCutOffset(max(cmp.Or(clusterTime, c.config.Clock.GetReading().WallTime), wallTime))
 }
 
 // startRoot reserves the epoch on every surviving replica before it starts it on the source. Without that, a
@@ -242,8 +251,7 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 		}
 		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
 		start.AuthorID = c.authorID
-		clusterTime, _ := c.survey.findMedianTimes()
-		start.CutOffset = c.survey.computeCutOffset(cmp.Or(clusterTime, c.config.Clock.GetReading().WallTime))
+		start.CutOffset = c.computeCutOffset()
 		start.AcknowledgedPins = c.survey.listAcknowledgedPinChanges(planned.root.Voters[0].GetNode())
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {

@@ -20,8 +20,6 @@ import (
 
 const (
 	barrierRetryDelay = 500 * time.Millisecond
-	// lateBarrierRetryDelay applies after maxCheckAge, when no request waits for the round.
-	lateBarrierRetryDelay = 10 * time.Second
 	// maxCheckAge exceeds the time from a lease check to the deadline of its write.
 	maxCheckAge = cutlinev1.MaxTimeout + 10*time.Second
 )
@@ -34,32 +32,30 @@ type recoveryBarrier struct {
 	// announcedAt and retryAt are elapsed times.
 	announcedAt, retryAt time.Duration
 	isBusy, isComplete   bool
-	announcements        map[announcementKey]recoveryAnnouncement
 }
 
 // getBarrier returns the barrier of recoveryVersion, or that of a later one. The caller holds s.mutex.
 func (s *Service) getBarrier(recoveryVersion uint64) *recoveryBarrier {
 	if s.barrier == nil || s.barrier.recoveryVersion < recoveryVersion {
-		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion, announcements: map[announcementKey]recoveryAnnouncement{}}
+		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion}
 	}
 	return s.barrier
 }
 
 // AdvanceBarrier implements replica.ExpiryConfig.AdvanceBarrier.
-func (s *Service) AdvanceBarrier(recoveryVersion uint64) (isComplete, hasReachedAllCells bool) {
+func (s *Service) AdvanceBarrier(recoveryVersion uint64) (isComplete bool) {
 	now := s.config.GetElapsed()
 	s.mutex.Lock()
 	barrier := s.getBarrier(recoveryVersion)
 	announcedRevision := barrier.announcedRevision
-	hasReachedAllCells = barrier.isComplete
-	isComplete = hasReachedAllCells || barrier.hasTimedOut(now)
-	isRoundDue := !hasReachedAllCells && !barrier.isBusy && now >= barrier.retryAt
+	isComplete = barrier.isComplete || barrier.hasTimedOut(now)
+	isRoundDue := !isComplete && !barrier.isBusy && now >= barrier.retryAt
 	barrier.isBusy = barrier.isBusy || isRoundDue
 	s.mutex.Unlock()
 	if isRoundDue {
 		s.startBarrierRound(barrier, announcedRevision)
 	}
-	return isComplete, hasReachedAllCells
+	return isComplete
 }
 
 func (b *recoveryBarrier) hasTimedOut(now time.Duration) bool {
@@ -86,8 +82,6 @@ func (s *Service) finishBarrierRound(barrier *recoveryBarrier, revision int64, e
 	defer s.mutex.Unlock()
 	barrier.isBusy = false
 	switch {
-	case err != nil && barrier.hasTimedOut(now):
-		barrier.retryAt = now + lateBarrierRetryDelay
 	case err != nil:
 		barrier.retryAt = now + barrierRetryDelay
 	case barrier.announcedRevision == 0:

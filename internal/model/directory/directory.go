@@ -134,8 +134,8 @@ type Directory struct {
 	Forks Lineage `json:"forks,omitempty"`
 	// LostCuts holds the cut numbers that recoveries of the root have skipped, in order.
 	LostCuts []LostInterval `json:"lost_cuts,omitempty"`
-	// RootRecoveryIDs holds the last recovery of the root, after those that its survivors knew. It omits the recoveries
-	// below FeatureLevelCorrectedApply.
+	// RootRecoveryIDs holds the last recovery of the root, after those that its survivors knew, even as pending. It omits the
+	// recoveries below FeatureLevelCorrectedApply.
 	RootRecoveryIDs []RecoveryID `json:"root_recovery_ids,omitempty"`
 }
 

@@ -18,6 +18,10 @@ import (
 // ForkID is the random ID of one recover command. It is 0 for a recovery below FeatureLevelLineages.
 type ForkID uint64
 
+// MinSharedRevision is the Recovery.SharedRevision of a source that shares no revision with the history that it replaces. A
+// lost interval that starts at 0 would instead mark a cell that has started again without rows.
+const MinSharedRevision = 1
+
 // Fork is the recovery of one cell.
 type Fork struct {
 	ID    ForkID         `json:"id"`

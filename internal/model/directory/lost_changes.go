@@ -51,7 +51,7 @@ func (d *Directory) FindLostRevocations(superseded *Directory) *LostChanges {
 	}
 	if d.HasDivergedFrom(superseded) {
 		// Both have also used the same versions. The grants that d has set since its own recovery count as the later ones.
-		lost.AccessVersion = uint64(d.findFirstEpochMissingFrom(superseded)) * NumbersPerEpoch
+		lost.AccessVersion = uint64(d.FindFirstRecoveryMissingFrom(superseded).GetEpoch()) * NumbersPerEpoch
 	}
 	formerGrants := former.indexGrants()
 	for _, principal := range d.Access.Principals {

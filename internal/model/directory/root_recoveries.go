@@ -1,27 +1,58 @@
 package directory
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The survivors of a recovery of the root may know nothing of an earlier one. Its epoch, and those of the cells that it
-// recovers, then equal the earlier ones, so neither fences the other. Only their times order such recoveries.
+// recovers, then say nothing about their order. Each directory therefore lists the recoveries that it continues or has given
+// up, and two directories have diverged if each lacks the last recovery of the other.
 
-// RecoveryID identifies a recovery of the root by its epoch and its cut offset, which grows with the time.
+// RecoveryID identifies a recovery of the root by its epoch and a cut offset, which encodes its time.
 type RecoveryID uint64
 
-// recoveryEpochShift leaves room for each cut offset, which is below NumbersPerEpoch.
-const recoveryEpochShift = 40
+const (
+	// recoveryEpochShift leaves room for each cut offset, which is below NumbersPerEpoch.
+	recoveryEpochShift = 40
+	cutOffsetMask      = 1<<recoveryEpochShift - 1
+	// cutOffsetOrigin is 2026-01-01T00:00:00Z in Unix microseconds.
+	cutOffsetOrigin          = 1_767_225_600_000_000
+	microsecondsPerCutOffset = 2000
+)
+
+// ComputeCutOffset returns the offset of a recovery at now, in Unix microseconds. It grows faster than a root publishes cuts.
+func ComputeCutOffset(now int64) uint64 {
+	// A gap of half an epoch identifies the start of the next one.
+	return min(uint64(max(0, now-cutOffsetOrigin))/microsecondsPerCutOffset, NumbersPerEpoch*2/5)
+}
 
 // NewRecoveryID returns the ID of a recovery into e.
 func (e Epoch) NewRecoveryID(cutOffset uint64) RecoveryID {
 	return RecoveryID(uint64(e)<<recoveryEpochShift | cutOffset)
 }
 
-func (id RecoveryID) getEpoch() Epoch { return Epoch(id >> recoveryEpochShift) }
+// GetEpoch returns the epoch that id has started.
+func (id RecoveryID) GetEpoch() Epoch { return Epoch(id >> recoveryEpochShift) }
 
-// Precedes reports whether id has an earlier time than other.
+// GetTime returns the time of id, in Unix microseconds.
+func (id RecoveryID) GetTime() int64 {
+	return cutOffsetOrigin + int64(id&cutOffsetMask)*microsecondsPerCutOffset
+}
+
+// Precedes reports whether id has an earlier time than other, or the same time and a lower epoch.
 func (id RecoveryID) Precedes(other RecoveryID) bool {
-	const offsetMask = 1<<recoveryEpochShift - 1
-	return id&offsetMask < other&offsetMask
+	return cmp.Or(cmp.Compare(id.GetTime(), other.GetTime()), cmp.Compare(id, other)) < 0
+}
+
+// AppendRecoveryIDs returns ids, followed by those of added that it lacks.
+func AppendRecoveryIDs(ids []RecoveryID, added ...RecoveryID) []RecoveryID {
+	for _, id := range added {
+		if !slices.Contains(ids, id) {
+			ids = append(slices.Clip(ids), id)
+		}
+	}
+	return ids
 }
 
 // GetLastRecoveryID returns 0 if ids is empty.
@@ -35,22 +66,18 @@ func GetLastRecoveryID(ids []RecoveryID) RecoveryID {
 // GetRootRecoveryID returns the last of d.RootRecoveryIDs, or 0.
 func (d *Directory) GetRootRecoveryID() RecoveryID { return GetLastRecoveryID(d.RootRecoveryIDs) }
 
-// HasDivergedFrom reports whether d and other each have a recovery into one epoch that the other lacks.
+// HasDivergedFrom reports whether d and other each lack the last recovery of the other.
 func (d *Directory) HasDivergedFrom(other *Directory) bool {
-	for _, own := range d.RootRecoveryIDs {
-		for _, foreign := range other.RootRecoveryIDs {
-			if own.getEpoch() == foreign.getEpoch() && !slices.Contains(other.RootRecoveryIDs, own) && !slices.Contains(d.RootRecoveryIDs, foreign) {
-				return true
-			}
-		}
-	}
-	return false
+	return d.lacksLastRecoveryOf(other) && other.lacksLastRecoveryOf(d)
 }
 
-// findFirstEpochMissingFrom returns the epoch of the first recovery of d that other lacks. d has diverged from other.
-func (d *Directory) findFirstEpochMissingFrom(other *Directory) Epoch {
-	index := slices.IndexFunc(d.RootRecoveryIDs, func(id RecoveryID) bool { return !slices.Contains(other.RootRecoveryIDs, id) })
-	return d.RootRecoveryIDs[index].getEpoch()
+func (d *Directory) lacksLastRecoveryOf(other *Directory) bool {
+	return len(other.RootRecoveryIDs) > 0 && !slices.Contains(d.RootRecoveryIDs, other.GetRootRecoveryID())
+}
+
+// FindFirstRecoveryMissingFrom returns the first recovery of d that other lacks. d has diverged from other.
+func (d *Directory) FindFirstRecoveryMissingFrom(other *Directory) RecoveryID {
+	return d.RootRecoveryIDs[slices.IndexFunc(d.RootRecoveryIDs, func(id RecoveryID) bool { return !slices.Contains(other.RootRecoveryIDs, id) })]
 }
 
 // IsSupersededBy reports whether d has diverged from other, and the last recovery of other is the later one.

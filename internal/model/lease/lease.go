@@ -120,31 +120,6 @@ const (
 	RepairUnanswered
 )
 
-// Recovery describes the leases of a recovered cell.
-type Recovery struct {
-	// Version is the directory.Directory.RecoveryVersion of a directory with that recovery.
-	Version uint64
-	// Keys has the records of the leases. The cell may lack their ends above the revision LostAfter.
-	Keys      keyspace.Range
-	LostAfter int64
-	// FindLostInterval returns the bounds of the first lost interval that may hold an end of a lease which was live at
-	// liveRevision, or zeros. It is safe for concurrent use.
-	FindLostInterval func(liveRevision int64) (after, through int64)
-}
-
-// AnnouncementState is how far a cell has answered the announcement of a Recovery. Several cells have the lowest of theirs.
-type AnnouncementState uint8
-
-const (
-	// AnnouncementPending means that an available cell may have deleted keys of a lease that still takes renewals.
-	AnnouncementPending AnnouncementState = iota
-	// AnnouncementRefused means that the last attempt has failed in that cell. If it serves reads, its ends are repeated.
-	AnnouncementRefused
-	// AnnouncementComplete means that the cell refuses the releases from before the recovery, and that each lease whose
-	// keys it may have deleted has ended or has Lease.MayHaveLostKeys.
-	AnnouncementComplete
-)
-
 // Lease is the value of a lease record.
 type Lease struct {
 	// Owner is the principal that granted the lease.

@@ -89,20 +89,15 @@ func (e *Endpoint) getRecoveryVersion() uint64 {
 func (e *Endpoint) KnowsAllRecoveries() bool { return e.recoveries.isComplete.Load() }
 
 // KnowsRecoveriesOf reports whether the directory has every recovery of the group with replicas that preceded the
-// start of this node, as far as a dead zone permits. It needs the replies of a majority of the root, because a cell can
-// also be recovered without any of its replicas. The silence of a replica is excused if the other zones of its region have
-// replied, because a recovered group needs a second zone there for a write.
+// start of this node. It needs the reply of each replica, because any one may have been the source. It also needs those of a
+// majority of the root, because a cell can be recovered without any of its replicas.
 func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
-	cluster := e.directory.Load()
-	hasReplies := e.hasRootMajorityReplied(cluster)
-	for _, silent := range e.querySilentNodes(directory.ListNodes(replicas)) {
-		hasReplies = e.haveOtherZonesReplied(cluster, cluster.GetNode(silent)) && hasReplies
-	}
-	return hasReplies && e.hasReportedRecoveries()
+	silentNodes := e.querySilentNodes(directory.ListNodes(replicas))
+	return e.hasRootMajorityReplied(e.directory.Load()) && len(silentNodes) == 0 && e.hasReportedRecoveries()
 }
 
 // KnowsRootRecoveries reports whether the directory has every recovery of the root that preceded the start of this node.
-// It excuses no dead zone, but an operator excuses a silent node by decommissioning it.
+// An operator excuses a silent node by decommissioning it.
 func (e *Endpoint) KnowsRootRecoveries() bool {
 	if e.recoveries.isRootConfirmed.Load() || e.KnowsAllRecoveries() {
 		return true
@@ -192,18 +187,6 @@ func (e *Endpoint) recordRootGeneration(generation uint64) {
 
 func (e *Endpoint) hasReplied(node directory.NodeID) bool {
 	return node == e.config.Self || e.getPeer(node).hasRecoveryReply.Load()
-}
-
-// haveOtherZonesReplied is false if silent is nil.
-func (e *Endpoint) haveOtherZonesReplied(cluster *directory.Directory, silent *directory.Node) bool {
-	if silent == nil {
-		return false
-	}
-	witnesses := slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(silent.Region)), func(node directory.NodeID) bool {
-		return cluster.GetNode(node).Zone == silent.Zone || e.IsRetired(node)
-	})
-	// A region of one zone may have got its second one since this directory.
-	return len(witnesses) > 0 && len(e.querySilentNodes(witnesses)) == 0
 }
 
 // HaveAllRegionsReplied reports whether each region with an active node has sent a reply, and the directory has the

@@ -205,7 +205,11 @@ func (s *State) BuildEpochEntries(
 		resetAdvertisedLevels(newest)
 	}
 	if cutOffset != 0 {
-		newest.RootRecoveryIDs = append(slices.Clip(surveyed.RootRecoveryIDs), first.GetEpoch().NewRecoveryID(cutOffset))
+		newest.RootRecoveryIDs = directory.AppendRecoveryIDs(s.Directory.RootRecoveryIDs, surveyed.RootRecoveryIDs...)
+		// From directory.FeatureLevelLineages on, the command has added the ID of its pending recovery.
+		if newest.GetRootRecoveryID().GetEpoch() != first.GetEpoch() {
+			newest.RootRecoveryIDs = directory.AppendRecoveryIDs(newest.RootRecoveryIDs, first.GetEpoch().NewRecoveryID(cutOffset))
+		}
 	}
 	entries = append(entries, s.buildExpiryRemovals(entries, heldPins)...)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.

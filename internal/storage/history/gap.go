@@ -148,10 +148,12 @@ func (h *History) dropExpiredGap(retention *cut.Retention) error {
 
 // PrepareFill makes later flushes describe the merges of cells that the files of complete need. The source of the first
 // copy may have forgotten them, because its own files were all newer. It belongs to the event loop.
-func (h *History) PrepareFill(complete *checkpoint.Manifest) {
+func (h *History) PrepareFill(complete *checkpoint.Manifest) (isChanged bool) {
 	if peer, _, err := decodeState(complete.State); err == nil && h.GetGap().IsOpen() && peer.absorbed.describesFilesOf(h.absorbed) {
+		isChanged = len(peer.absorbed.spans) > 0
 		h.absorbed.spans = peer.absorbed.spans
 	}
+	return isChanged
 }
 
 // FillGap replaces the files through the head of complete, an earlier checkpoint of the same log, with hard links to the

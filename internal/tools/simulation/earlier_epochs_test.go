@@ -175,6 +175,13 @@ func TestMirroredCellResumesWithRebuiltMirrorRegion(t *testing.T) {
 	})
 }
 
+// confirmSilentReplicas requires that s.cell waits for stoppedNodes, which may have recovered it, and then confirms that
+// they have not.
+func (s *scenario) confirmSilentReplicas(running []*Node, stoppedNodes ...*Node) {
+	s.requireNoPut(2*failoverTimeout, "", formatKey(s.cell, "key"), running...)
+	s.requireSuccess(s.confirmRoot(running[0], stoppedNodes...))
+}
+
 func TestMirroredCellResumesAfterClusterRestartWithoutOneNode(t *testing.T) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
 		s.MirrorPrefix("r02", "r01")
@@ -182,6 +189,9 @@ func TestMirroredCellResumesAfterClusterRestartWithoutOneNode(t *testing.T) {
 			rootNode.PowerLoss()
 			others := excludeNodes(s.Nodes, rootNode)
 			restartNodes(others...)
+			if s.GetMembership(s.cell.ID).HasNode(rootNode.GetID()) {
+				s.confirmSilentReplicas(others, rootNode)
+			}
 			s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), others...)
 			s.Heal()
 			s.waitForHealth()
@@ -217,6 +227,7 @@ func TestMirroredCellsResumeAfterClusterRestartWithoutMinorities(t *testing.T) {
 		others := excludeNodes(s.Nodes, append(deadNodes, findRootNode(2))...)
 		cutPower(s.Nodes)
 		restartNodes(others...)
+		s.confirmSilentReplicas(others, excludeNodes(s.Nodes, others...)...)
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), others...)
 	})
 }

@@ -156,14 +156,12 @@ func TestEarlierEpochDeletesNoKeyOfLiveLease(t *testing.T) {
 		holder.requirePut(key, &cutlinev1.PutRequest{Lease: id})
 		s.Scheduler.RunFor(time.Second)
 		s.partitionNodes(isolated.nodes...)
+		// The recovered cell excludes this outage from the TTL, and the earlier epoch does not.
+		s.Scheduler.RunFor(12 * time.Second)
 		s.RecoverGroups(newPrefixRecovery(""), s.ListRegionNodes(1)...)
-		for second := range 25 {
-			if second == 18 {
-				s.Network.Heal()
-			}
-			s.Scheduler.RunFor(time.Second)
-			s.requireSuccess(holder.RenewLease(id))
-		}
+		s.Scheduler.RunFor(3 * time.Second)
+		s.Network.Heal()
+		s.requireUnrenewableLease(holder, id, 7*time.Second)
 		s.requireSuccess(holder.GetKey(key))
 		s.requireLossOfLateWrites()
 	})

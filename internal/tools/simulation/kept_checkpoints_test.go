@@ -229,7 +229,10 @@ func TestRecoveryContinuesFromFencedReplica(t *testing.T) {
 			"a recovery without replace_source has returned %v; expected CONDITION_FAILED", err)
 		request.ReplaceSource = true
 		recovered := findRecovery(s.RecoverGroups(request, survivors...), s.cell.ID)
-		s.require(recovered.LostAfter == 0, "the result is {%v}; expected that the interval includes all history", recovered)
+		s.require(recovered.LostAfter == directory.MinSharedRevision, "the result is {%v}; expected that the interval includes all history", recovered)
+		s.Scheduler.RunFor(time.Second)
+		emptiedThrough := s.GetDirectory().FindCellByID(s.cell.ID).GetEmptiedThrough()
+		s.require(emptiedThrough == 0, "the cell counts as emptied through %d, which would close its namespaces", emptiedThrough)
 		s.requireValue(write, survivors...)
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), survivors...)
 	})

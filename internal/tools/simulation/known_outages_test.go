@@ -89,23 +89,3 @@ func TestKnownBugRestartedCellWaitsForRootAfterFailedRecovery(t *testing.T) {
 		})
 	}
 }
-
-// The lost nodes cannot tell this from a power loss that one zone has not survived.
-func TestKnownBugMirroredCellThatReturnsWithRootLosesWrites(t *testing.T) {
-	options := recoveryOptions
-	options.CellsPerRegion = 1
-	runSeeds(t, options, func(s *scenario) {
-		s.MirrorPrefix("r02", "r01")
-		s.StopLoad()
-		s.Scheduler.RunFor(time.Second)
-		survivors := []*Node{s.Nodes[0], s.findMirror(s.cell.ID)}
-		startLostNodes := cutPower(excludeNodes(s.Nodes, survivors...))
-		s.runRecovery(newRootRecovery(), true, survivors)
-		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
-		s.partitionNodes(survivors...)
-		startLostNodes()
-		voters := s.ListRegionNodes(2)
-		lostWrite := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "lost"), voters...)
-		s.requireFencedAfterHeal(lostWrite, voters)
-	})
-}

@@ -142,8 +142,11 @@ func TestLeasesOfMirrorRegionSurviveItsLoss(t *testing.T) {
 				}
 				s.RecoverGroups(newPrefixRecovery(cutlinev1.LeaseKeyPrefix), survivor.nodes...)
 				s.Scheduler.RunFor(2 * failoverTimeout)
-				s.requireSuccess(survivor.RenewLease(id))
+				s.requireUnrenewableLease(survivor, id, time.Second)
 				s.requireSuccess(survivor.GetKey(key))
+				// The data cells of the lost region stay unavailable, so the barrier of the recovery must time out.
+				s.WaitUntil(3*RecoveryTimeout, "the lease is revoked", func() bool { return survivor.RevokeLease(id) == nil })
+				s.require(survivor.isAbsent(key), "the key remains after the revocation of its lease")
 			})
 		})
 	}

@@ -131,8 +131,8 @@ func TestLaterRecoveryOfRootSupersedesOneThatItHasMissed(t *testing.T) {
 	}
 }
 
-// recoverFromSupersededCheckpoints returns the recovery of a cell that only the nodes of a superseded root have.
-func (s *scenario) recoverFromSupersededCheckpoints() *cutlinev1.GroupRecovery {
+// recoverFromSupersededCheckpoints recovers a cell that only the nodes of a superseded root have.
+func (s *scenario) recoverFromSupersededCheckpoints() {
 	earlier := s.waitForPut(failoverTimeout, "r00/earlier", s.Nodes...)
 	startOthers, others, _ := s.recoverRootTwice(0, func() {})
 	s.partitionNodes(others...)
@@ -145,28 +145,19 @@ func (s *scenario) recoverFromSupersededCheckpoints() *cutlinev1.GroupRecovery {
 	s.Scheduler.RunFor(4 * failoverTimeout)
 	request := newPrefixRecovery("r00")
 	request.ReplaceSource = true
-	recovered := findRecovery(s.RecoverGroups(request, s.Nodes...), s.FindCell([]byte("r00/earlier")).ID)
+	s.RecoverGroups(request, s.Nodes...)
 	s.waitForPut(RecoveryTimeout, "r00/later", s.Nodes...)
 	s.requireValue(earlier, s.Nodes...)
-	return recovered
 }
 
 func TestCellOfSupersededRootContinuesFromKeptCheckpoints(t *testing.T) {
-	runSeeds(t, recoveryOptions, func(s *scenario) { s.recoverFromSupersededCheckpoints() })
-}
-
-// The interval starts at the last revision of the superseded history, so it would omit the earlier writes of the other.
-func TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot(t *testing.T) {
-	runSeeds(t, recoveryOptions, func(s *scenario) {
-		recovered := s.recoverFromSupersededCheckpoints()
-		s.require(recovered.LostAfter > 0, "the result is {%v}, so the bug no longer shows", recovered)
-	})
+	runSeeds(t, recoveryOptions, (*scenario).recoverFromSupersededCheckpoints)
 }
 
 // recoverCellOfUnawareRegion lets the earlier of two recoveries of the root start a cell of region r01 empty, and runs
 // continueEarlier. The later one keeps the voters of that cell. It returns once the nodes of the earlier one have run in
-// isolation and joined again, with a put that the voters have acknowledged before that.
-func (s *scenario) recoverCellOfUnawareRegion(continueEarlier func()) (later *checker.Operation, others []*Node) {
+// isolation and joined again, with a put that the voters have acknowledged before that. afterContact precedes its check.
+func (s *scenario) recoverCellOfUnawareRegion(continueEarlier, afterContact func()) (later *checker.Operation, others []*Node) {
 	startOthers, others, _ := s.recoverRootTwice(0, func() {
 		request := newPrefixRecovery("r01!")
 		request.AllowEmpty = true
@@ -179,22 +170,43 @@ func (s *scenario) recoverCellOfUnawareRegion(continueEarlier func()) (later *ch
 	s.Scheduler.RunFor(4 * failoverTimeout)
 	s.Heal()
 	s.Scheduler.RunFor(8 * failoverTimeout)
+	afterContact()
 	s.requireValue(later, s.Nodes...)
 	return later, others
 }
 
 // No command has reported an interval for the cell, because it has kept its majority on the prevailing side.
-func TestKnownBugWriteOfSupersededRootIsInNoLostInterval(t *testing.T) {
+func TestSupersededNodesKeepTheirWritesUntilOperatorGivesThemUp(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		var earlier *checker.Operation
-		s.recoverCellOfUnawareRegion(func() { earlier = s.waitForPut(RecoveryTimeout, "r01!/-earlier", s.ListRegionNodes(2)...) })
+		holders := s.ListRegionNodes(2)
+		s.recoverCellOfUnawareRegion(func() {
+			earlier = s.waitForPut(RecoveryTimeout, "r01!/-earlier", holders...)
+			for _, holder := range holders {
+				holder.KeepsSupersededData = true
+			}
+		}, func() {
+			// They stay stopped when they restart without reaching the later recovery.
+			s.partitionNodes(holders...)
+			restartNodes(holders...)
+			s.Scheduler.RunFor(4 * failoverTimeout)
+			for _, holder := range holders {
+				s.require(holder.Superseded != nil && holder.GetRunning() == nil && holder.AbandonCount == 0,
+					"%s serves or has abandoned its data; its reason is %v", holder.Identity.Name, holder.Superseded)
+				s.require(holder.Superseded.DivergedAt < earlier.Revision, "%s reports %v, which omits the put at %d",
+					holder.Identity.Name, holder.Superseded, earlier.Revision)
+				holder.KeepsSupersededData = false
+			}
+			s.Heal()
+			s.Scheduler.RunFor(8 * failoverTimeout)
+		})
 		s.requireAbsent(string(earlier.Key), s.Nodes...)
 		s.requireUnreportedLosses(func(version committedVersion) bool { return version.key == string(earlier.Key) })
 	})
 }
 
 // The superseded lineage has run in isolation until its revision has exceeded that of the put of the prevailing one.
-func TestKnownBugSupersededSourceLosesPutBelowLostAfter(t *testing.T) {
+func TestSupersededSourceNeedsChoiceAndReportsWritesOfOtherLineage(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
 		later, others := s.recoverCellOfUnawareRegion(func() {
 			// Once the cells of an abandoned disk are all replaced, a recovery from it reports all history as lost.
@@ -203,16 +215,24 @@ func TestKnownBugSupersededSourceLosesPutBelowLostAfter(t *testing.T) {
 			operator := s.NewClient("operator", s.ListRegionNodes(2)...)
 			s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r01", "r00", done) }))
 			s.Scheduler.RunFor(2 * failoverTimeout)
-		})
+		}, func() {})
 		cutPower(s.ListRegionNodes(1))
 		s.runRecovery(newRootRecovery(), true, others)
 		request := newPrefixRecovery(string(later.Key))
 		request.ReplaceSource = true
-		s.requireViolation(fmt.Sprintf("%q at revision %d is lost outside", later.Key, later.Revision), func() {
-			s.RecoverGroups(request, others...)
-		})
+		s.requireRefusal(request, "that the directory lacks", others...)
+		recovered := findRecovery(s.RecoverGroups(request, others...), s.FindCell([]byte(later.Key)).ID)
 		s.requireAbsent(string(later.Key), others...)
-		s.requireUnreportedLosses(func(version committedVersion) bool { return version.key == string(later.Key) })
+		s.require(recovered.LostAfter < later.Revision, "the result is {%v}, which omits the put at %d", recovered, later.Revision)
+	})
+}
+
+// requireRefusal waits until request fails because a cell needs a choice with reason.
+func (s *scenario) requireRefusal(request *cutlinev1.RecoverRequest, reason string, gateways ...*Node) {
+	s.WaitUntil(RecoveryTimeout, "the recovery is refused", func() bool {
+		response, err := s.requestRecovery(request, gateways...)
+		s.require(err != nil, "the recovery has returned {%v}; expected a refusal", response)
+		return strings.Contains(err.Error(), "needs a choice") && strings.Contains(err.Error(), reason)
 	})
 }
 
@@ -227,13 +247,13 @@ func TestNodeThatOnlySupersededRootKnowsJoinsAgain(t *testing.T) {
 	})
 }
 
-// The higher epoch of the earlier recovery prevails, because no epoch of both shows that they have missed each other.
-// The nodes of the later one then replace their replicas, and lose its acknowledged put.
-func TestKnownBugSupersededRootThatHasSkippedEpochPrevails(t *testing.T) {
+// The two recoveries have no epoch in common, and the earlier one has the higher epoch.
+func TestRootThatHasSkippedEpochIsSuperseded(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		startOthers, _, _ := s.recoverRootTwice(1, func() {})
+		startOthers, _, later := s.recoverRootTwice(1, func() {})
 		startOthers()
-		s.requireViolation("to the superseded one", func() { s.Scheduler.RunFor(8 * failoverTimeout) })
+		s.Scheduler.RunFor(8 * failoverTimeout)
+		s.requireValue(later, s.Nodes...)
 	})
 }
 
@@ -332,5 +352,26 @@ func TestReplicasConvergeAfterRepeatedEpochs(t *testing.T) {
 				s.require(strings.Contains(string(row.Key), "later"), "%s has the row %v", replica.Identity.Name, row)
 			}
 		}
+	})
+}
+
+// The lost nodes include a majority of the earlier root, a node of each region, and the other zones of the source.
+func TestMirroredCellThatReturnsWithRootAwaitsItsMirror(t *testing.T) {
+	options := recoveryOptions
+	options.CellsPerRegion = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		s.Scheduler.RunFor(time.Second)
+		survivors := []*Node{s.Nodes[0], s.findMirror(s.cell.ID)}
+		startLostNodes := cutPower(excludeNodes(s.Nodes, survivors...))
+		s.runRecovery(newRootRecovery(), true, survivors)
+		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
+		s.partitionNodes(survivors...)
+		startLostNodes()
+		voters, key := s.ListRegionNodes(2), formatKey(s.cell, "key")
+		s.requireNoPut(RecoveryTimeout, "waiting for its peers to verify its disk", key, voters...)
+		s.Heal()
+		s.waitForPut(RecoveryTimeout, key, voters...)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/objectstore"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
@@ -40,6 +42,10 @@ type Node struct {
 	MayLoseData bool
 	// AbandonCount is how often the node has found its data untrustworthy.
 	AbandonCount int
+	// Superseded is the reason for which the node last waited for an operator, or nil. It requires MayLoseData. The operator
+	// lets the node abandon its data at once, unless KeepsSupersededData is set.
+	Superseded          *node.SupersededError
+	KeepsSupersededData bool
 	// JoinEndpoints is node.Config.JoinEndpoints for the next start.
 	JoinEndpoints []string
 	// AcceptedTime is node.Config.AcceptedTime for the next start.
@@ -184,9 +190,15 @@ func (n *Node) Start() {
 	n.hasRemovalFault = n.hasRemovalFault && n.Machine.GetDisk().HasFaults()
 	n.requests = process.NewExecutor("requests", 1)
 	disk, err := n.openDisk(process.GetFileSystem())
+	var superseded *node.SupersededError
+	if err == nil {
+		superseded, err = disk.FindSupersededMark()
+	}
 	switch {
 	case err != nil:
 		n.handleFailure(process, disk, err)
+	case superseded != nil:
+		n.handleFailure(process, disk, superseded)
 	case disk.IsInitialized():
 		n.startNode(process, disk)
 	default:
@@ -283,6 +295,10 @@ func (n *Node) handleFailure(process *environment.Process, disk *node.Disk, err 
 		n.Destroy()
 		return
 	}
+	if superseded, isSuperseded := errors.AsType[*node.SupersededError](err); isSuperseded && n.MayLoseData {
+		n.handleSupersededDisk(process, disk, superseded)
+		return
+	}
 	isDataLost := errors.Is(err, node.ErrDataLost)
 	if isDataLost && !n.MayLoseData || !isDataLost && !n.MayFail {
 		n.cluster.Failf("node %s stopped without an injected cause: %v", n.Identity.Name, err)
@@ -292,6 +308,20 @@ func (n *Node) handleFailure(process *environment.Process, disk *node.Disk, err 
 		n.AbandonCount++
 	}
 	process.Kill()
+}
+
+// handleSupersededDisk ends process. If a write fails, the next start repeats the call or learns of cause again.
+func (n *Node) handleSupersededDisk(process *environment.Process, disk *node.Disk, cause *node.SupersededError) {
+	defer process.Kill()
+	if n.Superseded = cause; disk.MarkSuperseded(cause) != nil {
+		return
+	}
+	if !n.KeepsSupersededData && durable.WriteFile(process.GetFileSystem(), path.Join(dataPath, node.AbandonFileName), 1, nil) != nil {
+		return
+	}
+	if isAbandoned, _ := disk.AbandonIfConfirmed(cause); isAbandoned {
+		n.AbandonCount++
+	}
 }
 
 // Errors of Request.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,76 @@ func TestFormerHolderStaysFencedAfterItsRevocationIsLost(t *testing.T) {
 		key := []byte(formatLeasedKey(s.Initial.Cells[0], "fenced"))
 		_, err := survivor.PutKey(&cutlinev1.PutRequest{Key: key, FenceLease: formerID})
 		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the fenced put has the error %v", err)
+	})
+}
+
+// requireUnrenewableLease tries to renew the lease with id each second, for duration. No attempt may succeed, and the last one
+// must be refused.
+func (s *scenario) requireUnrenewableLease(holder *leaseStore, id int64, duration time.Duration) {
+	var err error
+	for end := s.Scheduler.GetTime() + duration; s.Scheduler.GetTime() < end; s.Scheduler.RunFor(time.Second) {
+		err = holder.RenewLease(id)
+		s.require(err != nil, "a renewal of the recovered lease is confirmed")
+	}
+	s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the last renewal has the error %v; expected a refusal", err)
+}
+
+// The recovery loses the first key of a lease and its revocation. The cell of that key is isolated, and so tells nothing.
+func TestRevokedLeaseThatReturnsIsNeverRenewed(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		s.StopLoad()
+		isolated, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
+		id := isolated.requireLease(20 * time.Minute)
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(isolated.nodes...)
+		isolated.requirePut(formatLeasedKey(s.cell, "ended"), &cutlinev1.PutRequest{Lease: id})
+		s.requireSuccess(isolated.RevokeLease(id))
+		recovery := newPrefixRecovery(string(lease.BuildKey(id)))
+		for _, change := range []func(){
+			func() { s.RecoverGroups(recovery, holder.nodes...) },
+			func() { restartNodes(holder.nodes...) },
+			func() {
+				startLostVoters := cutPower(holder.nodes[1:])
+				s.RecoverGroups(recovery, holder.nodes[0])
+				startLostVoters()
+			},
+			s.Network.Heal,
+		} {
+			change()
+			s.requireUnrenewableLease(holder, id, 4*failoverTimeout)
+		}
+	})
+}
+
+// The cell of one key is cut off together with the earlier epoch of the lease, which deletes that key after one TTL.
+func TestRecoveredLeaseExpiresWithAllItsKeys(t *testing.T) {
+	options := newClockOptions(5)
+	options.HasRecoveries = true
+	runSeeds(t, options, func(s *scenario) {
+		const ttl = 30 * time.Second
+		s.MirrorPrefix("", "r01")
+		s.StopLoad()
+		isolated, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(1)...)
+		id, reachableCell := isolated.requireLease(ttl), s.Initial.Cells[s.config.CellsPerRegion]
+		keys := []string{formatLeasedKey(s.cell, "host"), formatLeasedKey(reachableCell, "host")}
+		for _, key := range keys {
+			isolated.requirePut(key, &cutlinev1.PutRequest{Lease: id})
+		}
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(slices.Concat(s.ListRegionNodes(4), isolated.nodes)...)
+		s.RecoverGroups(newPrefixRecovery(string(lease.BuildKey(id))), holder.nodes...)
+		s.requireUnrenewableLease(holder, id, ttl/3)
+		s.requireSuccess(holder.GetKey(keys[1]))
+		nextID := holder.requireLease(ttl)
+		s.WaitUntil(2*ttl, "the lease has ended", func() bool {
+			s.requireSuccess(holder.RenewLease(nextID))
+			err := holder.RenewLease(id)
+			s.require(err != nil, "a renewal of the recovered lease is confirmed")
+			return cutlinev1.FindError(err).IsLeaseNotFound()
+		})
+		s.Network.Heal()
+		s.WaitUntil(3*RecoveryTimeout, "its keys are deleted", func() bool { return holder.isAbsent(keys[0]) && holder.isAbsent(keys[1]) })
+		s.requireLossOfLateWrites()
 	})
 }

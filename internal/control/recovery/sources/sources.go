@@ -263,7 +263,7 @@ func (r *Request) listChoices() (choices []*Candidate) {
 }
 
 // findSharedRevision returns the lowest LostAfter of the unknown forks and of the recorded ones that a source lacks, or 0 if
-// there is none. It is at least 1, because a lost interval that starts at 0 marks a cell that has started without rows.
+// there is none.
 func (r *Request) findSharedRevision(selection Selection) int64 {
 	differing := slices.Clone(selection.UnknownForks)
 	for _, part := range selection.Parts {
@@ -276,5 +276,5 @@ func (r *Request) findSharedRevision(selection Selection) int64 {
 	for _, fork := range differing {
 		shared = min(shared, fork.LostAfter)
 	}
-	return max(1, shared)
+	return max(directory.MinSharedRevision, shared)
 }
