@@ -224,3 +224,25 @@ The replacement restores exactly the former condition, so the fault is the same 
 
 No limit, workload, seed or assertion has changed, but some tests now share the machine with others; see [the duration of CI](ci-duration.md). From 24 cores, more clusters with the race detector run at once, and
 four stages run beside the promise check. `TestTwoThousandNamespacesAreCreatedAndListed` is parallel. No independent review has read this change.
+
+## Recovery by lineages
+
+[Lineages](lineages.md) changes three behaviours on purpose: a recovered lease is not renewed, a restarted mirrored cell excuses no silent replica, and a superseded node waits for an operator.
+These changes have not been reviewed independently yet.
+
+| Former check | Replacement | Change |
+| --- | --- | --- |
+| `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` | `TestRootThatHasSkippedEpochIsSuperseded` | Each node must return the put of the later recovery. |
+| `TestKnownBugWriteOfSupersededRootIsInNoLostInterval` | `TestSupersededNodesKeepTheirWritesUntilOperatorGivesThemUp` | The nodes must keep their disks, stay stopped across an isolated restart, and report a time before the put. After the consent, exactly that put is in no interval, as before. |
+| `TestKnownBugSupersededSourceLosesPutBelowLostAfter`, `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot` | `TestSupersededSourceNeedsChoiceAndReportsWritesOfOtherLineage` | It requires the refusal, and then an interval that has the put. |
+| `TestKnownBugMirroredCellThatReturnsWithRootLosesWrites` | `TestMirroredCellThatReturnsWithRootAwaitsItsMirror` | No put may be acknowledged for 30 s. |
+| `tests.TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing` | `tests.TestRecoveriesOfRootThatRefuseEachOthersCertificatesStayApart` | **The behaviour is the same, and is now documented.** The test adds that the later side keeps its value. |
+| The six tests of `recovery/kept_checkpoints_test.go`, three of them known bugs | The scripts of `recovery/sources`, `TestRecoveryCombinesAbandonedHalfWithVoterThatMissedSplit`, `TestRecoveryPrefersAbandonedReplicaDuringMerge`, `recovery.TestCheckpointOfUnidentifiedRecoveryNeedsChoice` | Their functions are gone. Each case that silently passed over a checkpoint is now a refusal. |
+| `dropped_ends_test.go` (five tests, two of them known bugs), `recovered_renewals_test.go` (two), `leases/dropped_ends_test.go` | `TestRevokedLeaseThatReturnsIsNeverRenewed`, `TestRecoveredLeaseExpiresWithAllItsKeys` | They required that some renewals are confirmed and others not. Now none may be, through a restart, a second recovery and a heal, and the lease must expire with its keys. |
+| `TestLeasesOfMirrorRegionSurviveItsLoss`, `TestEarlierEpochDeletesNoKeyOfLiveLease` | The same | The renewal must be refused, and the key must exist. The second delays the recovery by 12 s, so that the lease outlives its end in the earlier epoch without a renewal. |
+| `TestMirroredCellResumesAfterClusterRestartWithoutOneNode`, `…WithoutMinorities` | The same | **Looser in availability:** if a replica of the cell is silent, the put must fail until the operator's confirmation, and then succeed within the former time. |
+| The tests of superseded roots, in both packages | The same | They create `CONFIRM_ABANDON` once the node has stopped. |
+| `TestRecoveryContinuesFromFencedReplica` | The same | `lost_after` is 1 instead of 0, and the cell must not count as emptied. |
+| `node.TestKeptCheckpointOfPlannedKeysIsVerified` | The same | A checkpoint of other keys is now listed. It still must not be verified. |
+| `runRecovery` | The same | It answers a refusal after 20 s with `--source`: running replicas first, then the recorded lineage. |
+| Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. |

@@ -63,8 +63,8 @@ func TestKeptCheckpointOfPlannedKeysIsVerified(t *testing.T) {
 	}
 	keys, n := keyspace.NewPrefixRange([]byte("a")), new(Node)
 	n.kept.inspected, n.kept.verified = map[string]*recovery.KeptCheckpoint{path: {Keys: keys}}, make(map[string]error)
-	if kept, err := n.readKeptCheckpoint(data, path, []keyspace.Range{keyspace.NewPrefixRange([]byte("b"))}); kept != nil || err != nil {
-		t.Errorf("the read for other keys has returned %v and the error %v", kept, err)
+	if kept, err := n.readKeptCheckpoint(data, path, []keyspace.Range{keyspace.NewPrefixRange([]byte("b"))}); kept == nil || err != nil {
+		t.Errorf("the read for other keys has returned %v and the error %v; expected a description without verification", kept, err)
 	}
 	if _, err := n.readKeptCheckpoint(data, path, []keyspace.Range{keys}); !errors.Is(err, codec.ErrCorrupt) {
 		t.Errorf("the read has the error %v; expected %v", err, codec.ErrCorrupt)

@@ -1,4 +1,4 @@
-# A lease takes renewals if both its end and its first key in a cell are lost (partly fixed)
+# A lease takes renewals if both its end and its first key in a cell are lost
 
 **Found by** independent testing of recoveries at 6e6244a2 and 8af96d97.
 
@@ -20,3 +20,5 @@ each cell has reported its ends or has failed to answer. The [search for dropped
 | Mark a lease with a confirmed renewal when that cell returns | Not built. Its holder may have replaced its keys since, so the search would select live leases. |
 
 **Test.** `TestLostEndIsRepeatedAfterLossOfAttachment`, and `TestKnownBugRenewalPrecedesRepeatedEndAfterLossOfAttachment` for the open part.
+
+**Since 0.6.** A recovered cell now renews no earlier lease, which replaces this mechanism and its tests. See [Lineages](../lineages.md).

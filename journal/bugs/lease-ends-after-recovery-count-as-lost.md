@@ -16,3 +16,5 @@ A live lease without a renewal since the recovery got `may have lost keys` for e
 | The recovered cell stores the ranges whose search is complete | Likewise. |
 
 **Test.** `TestKnownBugLeaseEndsAfterRecoveryCountAsLostEnds`. With 1,000 ends instead of 32,769, the renewal is confirmed.
+
+**Since 0.6.** A recovered cell now renews no earlier lease, which replaces this mechanism and its tests. See [Lineages](../lineages.md).

@@ -28,3 +28,5 @@ After an eviction of a lost end, a live lease of such an age is marked too if it
 
 **Test.** `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`, which used to require the renewal of that lease. `TestOnlyCorrectedReleaseRecordsItsLease` covers old logs.
 `TestRenewalIsUnconfirmedAfterCellOfItsKeyHasDroppedItsEnd` covers the eviction and each repetition of the search, and `TestKnownBugSearchSelectsLiveLeaseWithoutKey` the cost.
+
+**Since 0.6.** A recovered cell now renews no earlier lease, which replaces this mechanism and its tests. See [Lineages](../lineages.md).

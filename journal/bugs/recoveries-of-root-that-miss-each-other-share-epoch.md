@@ -36,3 +36,5 @@ The simulation has one reference log for an epoch, so these tests run without th
 | --- | --- | --- |
 | The earlier recovery has skipped an epoch. | It looks like the successor of an interrupted attempt. The pending record of each attempt could carry its ID, but a repeated command must find that record unchanged. | `TestKnownBugSupersededRootThatHasSkippedEpochPrevails` |
 | The earlier nodes have decommissioned all later ones that run. | They dial none of them. Under TLS they must not believe a revoked certificate, which could otherwise make a whole cluster abandon its disks. | `TestKnownBugSupersededRootThatHasDecommissionedSurvivorsKeepsServing` |
+
+**Since 0.6.** Divergence no longer depends on epochs, and a superseded node waits for an operator. Sides that have revoked each other still never meet. See [Lineages](../lineages.md).

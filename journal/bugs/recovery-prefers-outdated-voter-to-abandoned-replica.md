@@ -15,3 +15,5 @@ Independent testing of the first version found that it also [chose superseded ch
 **Cost.** One more survey for such a cell.
 
 **Tests.** `TestRecoveryPrefersAbandonedReplicaToOutdatedVoter`, `TestRecoveryPrefersAbandonedReplicasToVoterThatMissedSplit`, `recovery.TestKnownBugOutdatedVoterOutranksCheckpointsOfSomeOfItsCells`.
+
+**Since 0.6.** One rule now ranks all copies, which closes the open cases. See [Lineages](../lineages.md).

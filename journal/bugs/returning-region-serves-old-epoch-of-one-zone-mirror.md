@@ -11,3 +11,5 @@
 **Cost.** After a restart of the whole cluster, such a cell waits for its mirror.
 
 **Tests.** `TestReturningRegionAwaitsMirrorRegionOfOneZone`.
+
+**Since 0.6.** No silent replica is excused any more. See [Lineages](../lineages.md).

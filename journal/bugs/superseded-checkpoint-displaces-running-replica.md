@@ -22,3 +22,5 @@ The reports do not show whether the earlier epoch has acknowledged writes since.
 **Cost.** The later writes on a disk that the cell has already replaced are not used while a replica runs.
 
 **Tests.** `recovery.TestCheckpointOfSupersededRecoveryIsNoSource`, `recovery.TestKeptCheckpointsReplaceOnlyOlderSource`, `recovery.TestKnownBugOutdatedReplicaOutranksEpochOfSupersededRoot`.
+
+**Since 0.6.** Each checkpoint now names its forks, and an unknown one causes a refusal, which closes the open case. See [Lineages](../lineages.md).

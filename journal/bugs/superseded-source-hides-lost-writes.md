@@ -1,4 +1,4 @@
-# A source from a superseded recovery hides lost writes from the lost interval (open)
+# A source from a superseded recovery hides lost writes from the lost interval
 
 **Found by** independent testing of [the choice among kept checkpoints](superseded-checkpoint-displaces-running-replica.md).
 
@@ -16,3 +16,5 @@ They affected each recovery from a superseded disk:
 - A namespace without writes was closed as emptied, because `GetEmptiedThrough` takes an interval that starts at 0 for an empty start. From the code, a fenced source has that effect too.
 
 **Tests.** `TestKnownBugSupersededSourceLosesPutBelowLostAfter`, `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot`, `recovery.TestKnownBugCorruptDiskOfSupersededRootOutranksMember`.
+
+**Since 0.6.** Each checkpoint now names its forks, and the interval starts at the first that differs. A fenced source no longer counts as emptied. See [Lineages](../lineages.md).

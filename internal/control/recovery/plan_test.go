@@ -157,3 +157,26 @@ func TestEarlierIntervalKeepsItsKeysInDoubt(t *testing.T) {
 		t.Errorf("the recovery is {%v}; expected source_revision 5 and the keys %v only in the earlier interval", described, inDoubt)
 	}
 }
+
+// Below directory.FeatureLevelLineages, only the epoch and the disk of a checkpoint show that it may be of another history.
+func TestCheckpointOfUnidentifiedRecoveryNeedsChoice(t *testing.T) {
+	const epoch = directory.Epoch(1)
+	for name, test := range map[string]struct {
+		kept     KeptCheckpoint
+		expected cutlinev1.RecoveryState
+	}{
+		"member":        {KeptCheckpoint{Name: "member/2-1", Epoch: epoch, IsDiverged: true}, statePlanned},
+		"earlier_epoch": {KeptCheckpoint{Name: "other/2-1", IsDiverged: true}, statePlanned},
+		"other_disk":    {KeptCheckpoint{Name: "other/2-1", Epoch: epoch, IsDiverged: true}, stateNeedsSource},
+		"higher_epoch":  {KeptCheckpoint{Name: "member/2-1", Epoch: epoch + 1}, stateNeedsSource},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, membership := newSurvey(1), newMembership(epoch.GetFirstGeneration()+1, 1, 2, 3)
+			s.cluster.Cells[0].Membership, s.cluster.Nodes[1].DiskID = membership, "member"
+			s.addReplica(directory.FirstCellID, 1, membership, 10)
+			test.kept.Group, test.kept.LastTerm = directory.FirstCellID, 9
+			s.reports[7].Checkpoints = []*KeptCheckpoint{&test.kept}
+			requireState(t, s.planGroup(t, directory.FirstCellID), test.expected)
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -192,6 +193,67 @@ func TestRecoveryPrefersAbandonedReplicasToVoterThatMissedSplit(t *testing.T) {
 				s.waitForPut(failoverTimeout, formatKey(s.cell, "z"), running...),
 			}
 		})
+	})
+}
+
+// The outdated voter has missed a split, and the abandoned disk has only one of its halves.
+func TestRecoveryCombinesAbandonedHalfWithVoterThatMissedSplit(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"a", "z"}, {"z", "a"}} {
+		keptName, missingName := names[0], names[1]
+		t.Run("kept "+keptName, func(t *testing.T) {
+			runSeeds(t, recoveryOptions, func(s *scenario) {
+				s.StopLoad()
+				nodes, survivors := s.ListRegionNodes(2), s.ListRegionNodes(0)
+				early := s.waitForPut(failoverTimeout, formatKey(s.cell, missingName), nodes...)
+				s.Scheduler.RunFor(time.Second)
+				startOutdated := cutPower(nodes[2:])
+				s.splitAt(formatKey(s.cell, "m"), nodes[0])
+				late := s.waitForPut(failoverTimeout, formatKey(s.cell, keptName), nodes[:2]...)
+				missingID := s.FindCell([]byte(early.Key)).ID
+				nodes[0].GetRunning().Host.ReleaseLog([]directory.GroupID{missingID, s.FindCell([]byte(late.Key)).ID})
+				s.Scheduler.RunFor(2 * time.Second)
+				stopNodes(nodes[:2]...)
+				s.requireSuccess(nodes[0].Machine.GetDisk().Mount().RemoveAll(path.Dir(listFiles(nodes[0], formatGroupPath(missingID))[0].Path)))
+				startOutdated()
+				s.abandonIntactDisks(nodes[0])
+				s.RecoverGroups(newPrefixRecovery(string(s.cell.Range.Start)), survivors...)
+				s.requireValue(early, survivors...)
+				s.requireValue(late, survivors...)
+			})
+		})
+	}
+}
+
+// The left cell has committed the merge, and has acknowledged puts in both halves. Neither the root nor the mirrors know that.
+func TestRecoveryPrefersAbandonedReplicaDuringMerge(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		nodes, survivors, boundary := s.ListRegionNodes(2), s.ListRegionNodes(0), formatKey(s.cell, "m")
+		s.splitAt(boundary, nodes...)
+		s.waitForHealth()
+		isCommitted := false
+		s.ObserveMerges(func(_ *Node, entry cell.MergeEntry, _ bool) {
+			if entry.Step == cell.CommitStep && !isCommitted {
+				isCommitted = true
+				s.partitionNodes(nodes...)
+			}
+		})
+		s.NewClient("operator", nodes...).MergeCell([]byte(boundary), func(error) {})
+		s.WaitUntil(RecoveryTimeout, "the merge has committed", func() bool { return isCommitted })
+		var writes []*checker.Operation
+		for _, name := range []string{"a", "z"} {
+			writes = append(writes, s.waitForPut(2*failoverTimeout, formatKey(s.cell, name), nodes...))
+		}
+		s.Scheduler.RunFor(time.Second)
+		stopNodes(nodes...)
+		s.Network.Heal()
+		s.abandonIntactDisks(nodes[0])
+		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
+		for _, write := range writes {
+			s.requireValue(write, survivors...)
+		}
 	})
 }
 

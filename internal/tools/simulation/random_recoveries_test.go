@@ -17,6 +17,8 @@ type disaster struct {
 	lostNodes, survivors []*Node
 	// mayLoseAnyReplicas is set if the lost nodes may hold all replicas of a cell, or the majority of none.
 	mayLoseAnyReplicas bool
+	// beforeCells, unless it is nil, runs between the recovery of the root and that of the cells.
+	beforeCells func()
 }
 
 func newDisaster(s *scenario) *disaster {
@@ -41,6 +43,36 @@ func TestRandomDisasters(t *testing.T) {
 		s.Finish(0)
 		s.requireNoLeaks()
 	})
+}
+
+// In TestRandomDisastersBesideAbandonedDisks, some lost nodes join as new ones before the cells are recovered. Their former
+// replicas then compete with the running ones, also during splits and merges.
+func TestRandomDisastersBesideAbandonedDisks(t *testing.T) {
+	options := recoveryOptions
+	options.meanDelay = 100 * time.Millisecond
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("", "r00", "r01", "r02")
+		s.startAllLoads()
+		d := newDisaster(s)
+		d.loseNodes()
+		d.beforeCells = func() {
+			abandonedCount := 1 + s.random.IntN(len(d.lostNodes)-1)
+			s.abandonIntactDisks(d.lostNodes[:abandonedCount]...)
+			d.lostNodes = d.lostNodes[abandonedCount:]
+		}
+		d.recoverGroups()
+		d.returnNodes()
+		s.Finish(0)
+	})
+}
+
+// abandonIntactDisks starts each of stopped with a corrupt identity, and waits until it has joined as a new node.
+func (s *scenario) abandonIntactDisks(stopped ...*Node) {
+	for _, damaged := range stopped {
+		s.damageFiles(damaged, `/identity$`, flipBits)
+		damaged.Start()
+		s.WaitUntil(RecoveryTimeout, "the node has joined as a new one", func() bool { return damaged.GetRunning() != nil })
+	}
 }
 
 // loseNodes stops two or three nodes of one or two regions, after some survivors have stopped hearing them.
@@ -99,6 +131,9 @@ func (d *disaster) recoverGroups() {
 		}
 	})
 	for _, request := range requests {
+		if d.beforeCells != nil && !request.GetRoot() {
+			d.beforeCells()
+		}
 		victim := chooseElement(d.random, d.survivors)
 		d.Scheduler.Schedule(chooseDuration(d.random, 0, 8*time.Second), func() { d.restartSurvivor(victim) })
 		d.runRecovery(request, d.mayLoseAnyReplicas, d.survivors)

@@ -203,7 +203,9 @@ func (r *Request) findNewest(keys keyspace.Range, candidates []*Candidate) *Cand
 	latest := slices.MaxFunc(candidates, func(left, right *Candidate) int { return r.compareLineages(keys, left, right) })
 	candidates = filterCandidates(candidates, func(candidate *Candidate) bool { return r.compareLineages(keys, candidate, latest) == 0 })
 	newestOfGroups := filterCandidates(candidates, func(candidate *Candidate) bool {
-		return !slices.ContainsFunc(candidates, func(other *Candidate) bool { return other.Group == candidate.Group && compareLogs(other, candidate) > 0 })
+		return !slices.ContainsFunc(candidates, func(other *Candidate) bool {
+			return other.Group == candidate.Group && compareLogs(other, candidate) > 0
+		})
 	})
 	return slices.MaxFunc(newestOfGroups, func(left, right *Candidate) int { return cmp.Compare(left.Revision, right.Revision) })
 }
