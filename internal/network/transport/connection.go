@@ -48,6 +48,9 @@ type connection struct {
 func newConnection(owner *link, stream socket.Stream, isDialed bool) *connection {
 	c := &connection{link: owner, stream: stream, isDialed: isDialed}
 	c.packetCounter, _ = stream.(socket.PacketCounter)
+	if tuner, isTunable := stream.(socket.RegionalTuner); isTunable && owner.isRegional() {
+		tuner.TuneForRegion()
+	}
 	c.stallTimer = owner.owner.loop.NewTimer(c.checkProgress)
 	c.intervalTimer = owner.owner.loop.NewTimer(owner.scheduleFlush)
 	c.holdTimer = owner.owner.loop.NewTimer(func() {
