@@ -114,6 +114,7 @@ func (s *readScript) runCommand(a scriptArguments) {
 	generation := uint32(a.getNumber("generation", 1))
 	leader := directory.ReplicaID(a.getNumber("leader", 0))
 	request := ReadRequest{Done: func(_ uint32, err error) { s.recordEvent("%s finished with error %v", name, err) }}
+	request.IsReroutable = a.HasArg("reroutable")
 	if keys := a.getKeys("key"); len(keys) > 0 {
 		request.Key = keylog.HashKey(keys[0])
 	}
