@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -79,6 +80,14 @@ type trackerLateness struct {
 	isFarBehind bool
 }
 
+// hasPromptVoter reports whether another replica could answer a read sooner. If all of them are late with their probe
+// replies, a forwarded read would take the same links, and its value would delay the probes of the other reads.
+func (t *readTracker) hasPromptVoter(c *Confirmer) bool {
+	// voters omits the other followers of a group that has no samples.
+	return len(t.voters) < len(t.status.membership.Voters)-1 ||
+		slices.ContainsFunc(t.voters, func(voter probedVoter) bool { return !c.prober.isLate(voter.peer, c.now) })
+}
+
 // checkLateRead runs on each tick of c, for each read in the order of arrival.
 func (c *Confirmer) checkLateRead(read *pendingRead) {
 	tracker := read.tracker
@@ -112,7 +121,7 @@ func (c *Confirmer) checkLateRead(read *pendingRead) {
 		// No other replica could confirm a read during an election.
 		return
 	}
-	if read.isReroutable && c.hedgeBudget.AdmitHedge(c.now) {
+	if read.isReroutable && tracker.hasPromptVoter(c) && c.hedgeBudget.AdmitHedge(c.now) {
 		c.addFinished(read, readLate)
 		// The entry stays without its caller, because its age shows when the replica is far behind.
 		read.isReroutable = false
