@@ -28,6 +28,8 @@ const (
 	minStallDuration = 175 * time.Millisecond
 	// A peer that answers nothing for longer than maxStallDuration is probably slow, and not stalled.
 	maxStallDuration = MaxSilenceTimeout
+	// minOverdueWait exceeds the stalls of a loop after which its node catches up sooner than an election would finish.
+	minOverdueWait = 600 * time.Millisecond
 	// latenessWeight is the weight of one tick in a Lateness, and stallWeight that of a tick of a stall or a catch-up.
 	latenessWeight = 1.0 / 32
 	stallWeight    = latenessWeight / 8
@@ -63,11 +65,12 @@ func CombineLateness(observed []Lateness) Lateness {
 	return combineObservations(slices.DeleteFunc(observed, func(lateness Lateness) bool { return lateness == UnknownLateness }))
 }
 
-// PeerProgress holds the waits for one kind of answer from one peer. The zero value has none. Its Record methods are
-// safe for concurrent use, and the others belong to the goroutine of the ProgressJudge.
+// PeerProgress holds the waits for one kind of answer from one peer. The zero value has none. IsOverdue and its Record
+// methods are safe for concurrent use, and the others belong to the goroutine of the ProgressJudge.
 type PeerProgress struct {
 	// These are the longest waits since the last tick, or 0.
 	answeredWait, unansweredWait atomic.Int64
+	isOverdue                    atomic.Bool
 
 	// wait is that of the tick at sampledAt.
 	wait, sampledAt time.Duration
@@ -104,10 +107,14 @@ func (p *PeerProgress) IsAnsweringAfter(maxWait, now time.Duration) bool {
 	return p.wait > maxWait && now-p.answeredAt < minStallDuration
 }
 
+// IsOverdue reports whether the peer was late at the last tick, with a wait above minOverdueWait.
+func (p *PeerProgress) IsOverdue() bool { return p.isOverdue.Load() }
+
 // DiscardWaits drops the waits since the last tick. A peer that is down needs no judgement.
 func (p *PeerProgress) DiscardWaits() {
 	p.answeredWait.Store(0)
 	p.unansweredWait.Store(0)
+	p.isOverdue.Store(false)
 }
 
 func (p *PeerProgress) hasRecentSample(now time.Duration) bool {
@@ -118,6 +125,7 @@ func (p *PeerProgress) hasRecentSample(now time.Duration) bool {
 func (p *PeerProgress) takeSample(now time.Duration) {
 	if !p.hasRecentSample(now) {
 		p.lateness, p.wait, p.peakWait, p.jitter = 0, 0, 0, 0
+		p.isOverdue.Store(false)
 	}
 	answered, unanswered := p.answeredWait.Swap(0), p.unansweredWait.Swap(0)
 	if answered > 0 {
@@ -163,6 +171,7 @@ func (j *ProgressJudge) JudgePeers(peers []*PeerProgress, regionWait, roundTrip,
 	}
 	maxWait := GetMaxWait(max(medianWait, j.averageWait, regionWait), roundTrip) + jitterFactor*findLowerMedian(j.jitters)
 	for _, peer := range peers {
+		peer.isOverdue.Store(peer.wait > max(maxWait, minOverdueWait))
 		switch {
 		case peer.sampledAt != now:
 		case peer.wait <= maxWait && peer.answeredAt == now:

@@ -13,6 +13,8 @@ import (
 const (
 	heartbeatTicks     = 5
 	firstCampaignDelay = 5 * time.Millisecond
+	// overdueLeaderTimeout replaces timing.leaderTimeout in hasOverdueLeader.
+	overdueLeaderTimeout = heartbeatInterval + 2*tickInterval
 	// maxCampaignDelay bounds the delay between elections. It exceeds two writes of a disk that does not yet count
 	// as stalled, because the vote of a replica waits for the running write and then for its own.
 	maxCampaignDelay = 4800 * time.Millisecond
@@ -200,11 +202,27 @@ func (e *election) recordLeaderContact(term uint64, now time.Duration) {
 
 // getLeaderDeadline returns the time after which a leader that stays silent is forgotten.
 func (e *election) getLeaderDeadline() time.Duration {
-	deadline := e.lastLeaderContact + e.group.getTiming().leaderTimeout
+	return e.getSilenceDeadline(e.group.getTiming().leaderTimeout)
+}
+
+func (e *election) getSilenceDeadline(timeout time.Duration) time.Duration {
+	deadline := e.lastLeaderContact + timeout
 	if e.group.allowsSparseHeartbeats() {
 		deadline += sparseHeartbeatDelay
 	}
 	return deadline
+}
+
+// hasOverdueLeader reports whether the leader has missed a heartbeat, and its node is also overdue in acknowledging the
+// entries of other groups, while most nodes are not.
+//
+// A node that is very short of CPU time answers pings, but one turn of its consensus loop takes about a second. Each turn
+// would renew timing.leaderTimeout, and a transfer needs several turns. The node would thus block the writes of its
+// groups ten times as long as a node that is down (journal/overdue-leaders.md).
+func (e *election) hasOverdueLeader(now time.Duration) bool {
+	g := e.group
+	return now > e.getSilenceDeadline(overdueLeaderTimeout) && !g.SpansRegions() &&
+		g.host.config.Endpoint.GetAcknowledgementProgress(g.leader.GetNode()).IsOverdue()
 }
 
 // hasClusterTime reports whether the node's clock is valid. A leader without one serves reads, but refuses writes.
@@ -360,7 +378,7 @@ func (e *election) forgetLostLeader(now time.Duration) {
 	}
 	silenceTimeout := g.options.SilenceTimeout
 	isSilent := silenceTimeout > 0 && now-e.lastLeaderContact > silenceTimeout
-	if isSilent && !g.host.config.Endpoint.IsResponsive(g.leader.GetNode()) {
+	if isSilent && !g.host.config.Endpoint.IsResponsive(g.leader.GetNode()) || e.hasOverdueLeader(now) {
 		e.silentLeader = g.leader
 	}
 	if e.silentLeader != 0 || g.loop.isStalled || !g.isLive(g.leader) || now > e.getLeaderDeadline() {
