@@ -138,8 +138,9 @@ func TestWritesOfOtherRegionLeaveSilentPairedNode(t *testing.T) {
 	checkAtMost(t, "the slowest write", logWindow(t, "silent", traffic, window).Writes.Max, 800*time.Millisecond)
 }
 
-// A gateway sends the writes for a silent leader to another voter, even if that one is demoted.
-func TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter(t *testing.T) {
+// A gateway sends the writes for a silent leader to another voter, even if that one is demoted. It repeats them once
+// it knows the new leader.
+func TestWritesForSilentLeaderLeaveQueueOfSlowVoter(t *testing.T) {
 	reserveClusterSlot(t)
 	config := Config{Seed: *firstSeed, RegionCount: 1, NodesPerRegion: 6, CellsPerRegion: 24, CoreCounts: []int{8}}
 	c := newConfiguredLimitedCluster(t, config, smallMachine)
@@ -154,7 +155,5 @@ func TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter(t *testing.T) {
 	silent.Resume()
 	slow.GetProcess().SetExecutorStalled(executor.ClientLoopName, false)
 	traffic.Stop()
-	if latency := logWindow(t, "silent", traffic, window).Writes.Max; latency <= time.Second {
-		t.Fatalf("the slowest write took %v, so the known bug is fixed", latency)
-	}
+	checkAtMost(t, "the slowest write", logWindow(t, "silent", traffic, window).Writes.Max, time.Second)
 }
