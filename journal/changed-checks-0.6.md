@@ -219,6 +219,7 @@ The replacement restores exactly the former condition, so the fault is the same 
 | --- | --- | --- |
 | `TestKnownBugDisjointGapsLoseHistory` | `TestReplicasWithDisjointGapsFillEachOther` | It requires three snapshots on all three replicas. A disk fault keeps the gaps open until the leader is lost. |
 | `TestKnownBugBurstLiftsDiskShareBesideOtherData` | `TestFollowerKeepsDiskShareAfterBurstBesideOtherData` | It still requires that the prefix resumes, and adds that it cannot fill the follower. `TestLogOfBurstDoesNotLiftDiskShare` shares its setup, and is otherwise unchanged. |
+| `TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter` | `TestWritesForSilentLeaderLeaveQueueOfSlowVoter` | It has the same faults and traffic, and requires the limit of 1 s that the former one had to exceed. |
 
 ## The schedule of CI
 

@@ -139,8 +139,7 @@ The final version (67e00399) then alternated with 0.5, once for each row. No req
 - **A saturated region has requests that are stuck for seconds** in about a third of the runs. A demoted node's replicas are then far behind, and its queue of replies overflows. Release 0.5 had one such run in about 15. The cause is not established.
 - **The bytes of a request set the saturated rate** on these machines, and each bypass by forwarding adds to them.
 - **The median is about three round trips of a ping,** which itself takes 10-20 ms there. One round trip is spent waiting for frames. Reads that a client confirms itself would save another, but double its packets.
-- `disk-and-peers=35` fails requests although replication has no backlog. It is not traced.
-- No test covers the condition that limits the log exchange.
+- The failures of `disk-and-peers=35` and `zone-cpu=5` were traced later, to [the congestion control](congestion-control.md) and to [overdue leaders](overdue-leaders.md).
 
 ## Clients that are short of CPU time
 

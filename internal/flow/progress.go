@@ -65,12 +65,13 @@ func CombineLateness(observed []Lateness) Lateness {
 	return combineObservations(slices.DeleteFunc(observed, func(lateness Lateness) bool { return lateness == UnknownLateness }))
 }
 
-// PeerProgress holds the waits for one kind of answer from one peer. The zero value has none. IsOverdue and its Record
-// methods are safe for concurrent use, and the others belong to the goroutine of the ProgressJudge.
+// PeerProgress holds the waits for one kind of answer from one peer. The zero value has none. IsLate, IsOverdue and
+// the Record methods are safe for concurrent use, and the others belong to the goroutine of the ProgressJudge.
 type PeerProgress struct {
 	// These are the longest waits since the last tick, or 0.
 	answeredWait, unansweredWait atomic.Int64
-	isOverdue                    atomic.Bool
+	// lateWait is wait if the peer was late at the last tick, and otherwise 0.
+	lateWait atomic.Int64
 
 	// wait is that of the tick at sampledAt.
 	wait, sampledAt time.Duration
@@ -107,14 +108,17 @@ func (p *PeerProgress) IsAnsweringAfter(maxWait, now time.Duration) bool {
 	return p.wait > maxWait && now-p.answeredAt < minStallDuration
 }
 
-// IsOverdue reports whether the peer was late at the last tick, with a wait above minOverdueWait.
-func (p *PeerProgress) IsOverdue() bool { return p.isOverdue.Load() }
+// IsLate reports whether the peer was late at the last tick.
+func (p *PeerProgress) IsLate() bool { return p.lateWait.Load() > 0 }
+
+// IsOverdue is IsLate for a wait above minOverdueWait.
+func (p *PeerProgress) IsOverdue() bool { return time.Duration(p.lateWait.Load()) > minOverdueWait }
 
 // DiscardWaits drops the waits since the last tick. A peer that is down needs no judgement.
 func (p *PeerProgress) DiscardWaits() {
 	p.answeredWait.Store(0)
 	p.unansweredWait.Store(0)
-	p.isOverdue.Store(false)
+	p.lateWait.Store(0)
 }
 
 func (p *PeerProgress) hasRecentSample(now time.Duration) bool {
@@ -125,7 +129,7 @@ func (p *PeerProgress) hasRecentSample(now time.Duration) bool {
 func (p *PeerProgress) takeSample(now time.Duration) {
 	if !p.hasRecentSample(now) {
 		p.lateness, p.wait, p.peakWait, p.jitter = 0, 0, 0, 0
-		p.isOverdue.Store(false)
+		p.lateWait.Store(0)
 	}
 	answered, unanswered := p.answeredWait.Swap(0), p.unansweredWait.Swap(0)
 	if answered > 0 {
@@ -171,7 +175,11 @@ func (j *ProgressJudge) JudgePeers(peers []*PeerProgress, regionWait, roundTrip,
 	}
 	maxWait := GetMaxWait(max(medianWait, j.averageWait, regionWait), roundTrip) + jitterFactor*findLowerMedian(j.jitters)
 	for _, peer := range peers {
-		peer.isOverdue.Store(peer.wait > max(maxWait, minOverdueWait))
+		if peer.wait > maxWait {
+			peer.lateWait.Store(int64(peer.wait))
+		} else {
+			peer.lateWait.Store(0)
+		}
 		switch {
 		case peer.sampledAt != now:
 		case peer.wait <= maxWait && peer.answeredAt == now:

@@ -13,8 +13,8 @@ import (
 const (
 	heartbeatTicks     = 5
 	firstCampaignDelay = 5 * time.Millisecond
-	// overdueLeaderTimeout replaces timing.leaderTimeout in hasOverdueLeader.
-	overdueLeaderTimeout = heartbeatInterval + 2*tickInterval
+	// After missedHeartbeatSilence without a message, a leader has missed a heartbeat.
+	missedHeartbeatSilence = heartbeatInterval + 2*tickInterval
 	// maxCampaignDelay bounds the delay between elections. It exceeds two writes of a disk that does not yet count
 	// as stalled, because the vote of a replica waits for the running write and then for its own.
 	maxCampaignDelay = 4800 * time.Millisecond
@@ -221,8 +221,12 @@ func (e *election) getSilenceDeadline(timeout time.Duration) time.Duration {
 // groups ten times as long as a node that is down (journal/overdue-leaders.md).
 func (e *election) hasOverdueLeader(now time.Duration) bool {
 	g := e.group
-	return now > e.getSilenceDeadline(overdueLeaderTimeout) && !g.SpansRegions() &&
-		g.host.config.Endpoint.GetAcknowledgementProgress(g.leader.GetNode()).IsOverdue()
+	return e.hasMissedHeartbeat(now) && g.host.config.Endpoint.GetAcknowledgementProgress(g.leader.GetNode()).IsOverdue()
+}
+
+// hasMissedHeartbeat is false in a group across regions, whose heartbeats may be that late without a fault.
+func (e *election) hasMissedHeartbeat(now time.Duration) bool {
+	return now > e.getSilenceDeadline(missedHeartbeatSilence) && !e.group.SpansRegions()
 }
 
 // hasClusterTime reports whether the node's clock is valid. A leader without one serves reads, but refuses writes.
@@ -321,8 +325,9 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 	if !g.admission.isPreferred(candidateEntry) {
 		return
 	}
-	if request.Type == raftpb.MsgPreVote && e.isLeaderSilent() {
-		// The candidate has lost the leader too. The election then waits for the shorter of two timeouts.
+	if request.Type == raftpb.MsgPreVote && e.isLeaderSilent(now) {
+		// The candidate has lost the leader too. The election then waits for the shorter of two timeouts. A node that leads
+		// no group awaits no acknowledgement, so only the candidate may be able to see that the leader is overdue.
 		e.silentLeader = g.leader
 	}
 	e.forgetLostLeader(now)
@@ -341,9 +346,11 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 	}
 }
 
-func (e *election) isLeaderSilent() bool {
+func (e *election) isLeaderSilent(now time.Duration) bool {
 	g := e.group
-	return g.getRole() == roleFollower && !g.SpansRegions() && g.host.config.Endpoint.IsSilent(g.leader.GetNode())
+	endpoint, node := g.host.config.Endpoint, g.leader.GetNode()
+	return g.getRole() == roleFollower && !g.SpansRegions() &&
+		(endpoint.IsSilent(node) || e.hasMissedHeartbeat(now) && endpoint.HasLatePongs(node))
 }
 
 // deferToCandidate follows the grant of a pre-vote for term. If a round trip exceeds campaignStagger, two voters would

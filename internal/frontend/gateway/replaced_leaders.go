@@ -6,14 +6,13 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// canLeaveBackloggedNode reports whether attempt, a write of this region, waits for a node that has answered nothing
+// canLeaveBackloggedNode reports whether c is a write of this region that waits for a node that has answered nothing
 // sent within maxRegionalLinkDelay, and that another node has replaced as the leader. The loss of that node would end
-// attempt at once. While the node runs, attempt would otherwise keep its admission credit until replicaTimeout.
-func (g *Gateway) canLeaveBackloggedNode(target *link, attempt *forwardedAttempt, now time.Duration) bool {
-	if now-max(attempt.sentAt, target.credits.GetAnsweredSendTime()) < maxRegionalLinkDelay {
+// the attempt at once. While the node runs, c would otherwise keep its admission credit until replicaTimeout.
+func (g *Gateway) canLeaveBackloggedNode(target *link, c *call, now time.Duration) bool {
+	if now-target.credits.GetAnsweredSendTime() < maxRegionalLinkDelay {
 		return false
 	}
-	c := attempt.call
 	if !c.operation.Type.IsWrite() || c.route.remoteNodes != nil || c.requiredNode != 0 {
 		return false
 	}

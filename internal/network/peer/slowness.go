@@ -113,6 +113,11 @@ func (e *Endpoint) GetAcknowledgementProgress(node directory.NodeID) *flow.PeerP
 	return &e.getPeer(node).speed.acknowledgements
 }
 
+// HasLatePongs reports whether node has just been later in answering pings than most peers of the region.
+func (e *Endpoint) HasLatePongs(node directory.NodeID) bool {
+	return e.getPeer(node).speed.pongs.IsLate()
+}
+
 // HasSlowLink reports whether node is slow to acknowledge the entries of this node, but not those of most others.
 func (e *Endpoint) HasSlowLink(node directory.NodeID) bool {
 	return e.getPeer(node).speed.hasSlowLink.Load()

@@ -7,12 +7,28 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// The node answers pings, and each turn of its loops renews the timeout of its followers.
-func TestLeaderWithTurnsOfOneSecondIsReplaced(t *testing.T) {
+func TestLeaderWithLongTurnsIsReplaced(t *testing.T) {
+	checkLeaderWithLongTurns(t, startLimitedCluster(t, 3, 12, smallMachine))
+}
+
+// The demoted follower leads neither a cell nor the root, so it awaits no acknowledgement of the slow node.
+func TestLeaderWithLongTurnsIsReplacedBesideDemotedFollower(t *testing.T) {
 	c := startLimitedCluster(t, 3, 12, smallMachine)
-	slow := c.Nodes[2]
-	traffic := c.StartTraffic(TrafficConfig{Rate: 1000, ValueBytes: 64, Gateways: c.Nodes[:2]})
+	demoted := c.Nodes[1]
+	demoted.AddPacketDelay(50 * time.Millisecond)
+	c.WaitUntil(RecoveryTimeout, "the delayed node leads no cell", func() bool { return countLedCells(c, demoted) == 0 })
+	demoted.AddPacketDelay(-50 * time.Millisecond)
 	c.Scheduler.RunFor(time.Second)
+	checkLeaderWithLongTurns(t, c)
+}
+
+// checkLeaderWithLongTurns slows the last node. It answers pings late, and each turn of its loops renews the timeout of
+// its followers.
+func checkLeaderWithLongTurns(t *testing.T, c *Cluster) {
+	slow := c.Nodes[2]
+	traffic := c.StartTraffic(TrafficConfig{Rate: 600, ValueBytes: 64, Gateways: c.Nodes[:2]})
+	c.Scheduler.RunFor(time.Second)
+	slow.AddPacketDelay(50 * time.Millisecond)
 	setStalled := func(isStalled bool) {
 		for _, name := range []string{"raft", executor.ClientLoopName} {
 			slow.GetProcess().SetExecutorStalled(name, isStalled)

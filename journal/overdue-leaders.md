@@ -1,0 +1,44 @@
+# Leaders that run, but are seconds behind
+
+## Problem
+
+A zone with 5% of its CPU time blocked the writes of its cells for 3-5 s. Killing it blocks them for a few hundred milliseconds. This is the trace of one run on three nodes:
+
+| Time | Event |
+| --- | --- |
+| From 0 s | The slow node answers pings after about 110 ms, so it counts as live. Its forwarded writes take 0.5 s, and later 2.5 s. |
+| 1.5-1.8 s | It gets its [penalty](leadership-penalty.md). Its rare answers look like stalls, which count an eighth. |
+| 3.3 s | Its cells get other leaders. |
+| Until 4.6 s | Attempts that were forwarded to it run into their timeout of 2 s, and keep the windows of their cells full. |
+
+A penalty needs the leader to run: a transfer takes several turns of its loop. The followers wait for 1.5 s of silence, and each late turn renews that timeout.
+
+## Design
+
+| Rule | Reason |
+| --- | --- |
+| A follower forgets its leader after 350 ms of silence, if that node has also owed acknowledgements for 600 ms, and is late compared with the other peers. | Acknowledgements pass the consensus loop, and pings do not. The comparison excludes a region that is overloaded as a whole. The silence excludes a slow disk or link, whose leader still sends. |
+| A follower that is asked for a pre-vote needs only that silence and late pongs. | See the first failure below. |
+| A gateway repeats a write once it knows another leader, if the node that has the attempt is 500 ms behind with its answers. | The loss of a node already ends its attempts. This also fixes the [writes that waited in the queue of a slow relay](cpu-shortage.md#a-silent-node). |
+
+The 600 ms are above the stall of 500 ms in `TestShortStallsOfFollowerMoveNoLeader`. Both followers must still agree, so one bad link deposes nobody. All three rules affect only timing.
+
+## Failures
+
+- **A demoted follower saw nothing.** It leads no cell, so it awaits no acknowledgement, and refused the pre-votes of the other follower. Other work on the machine had caused that penalty, which also used up the region's limit, so the slow node got none for 6 s.
+  That run failed 175,000 requests. The second rule is the fix.
+- **Silence alone** as the second rule lets a follower with one bad link depose a leader that has missed one heartbeat. The script `election/silent_leader` rejects that.
+
+## Measurements
+
+`zone-cpu=5` on three one-core nodes at 170,000 requests/s, for 8 s, on a machine with a load average of 100-150. These runs precede the second rule, and omit the run that it fixes. Two of those before it had CUBIC or Reno.
+
+| | Before, six runs | After, five runs |
+| --- | --- | --- |
+| Failed requests | 0, 140, 813, 0, 0, 719 | 0 in each |
+| p99 of the requests of the first second, s | 3.3, 4.1, 4.5, 3.1, 0.9, 4.1 | 0.8, 0.6, 1.0, 0.7, 1.0 |
+| Of the third second | 1.6, 2.2, 3.8, 1.6, 0.05, 3.0 | 0.06, 0.02, 0.04, 0.04, 0.09 |
+
+In the simulation, a node whose loops run once in 1.4 s causes a write outage of 0.7 s, also beside a demoted follower.
+
+**Such a node is still worse than a dead one,** by about half a second. In one of the five runs, two cells took 2.1 s, which was not traced.
