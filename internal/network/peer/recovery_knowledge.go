@@ -34,6 +34,8 @@ type recoveryKnowledge struct {
 	// rootReplica is the directory.ReplicaID that this node has had in the root since it began to learn, or 0.
 	rootReplica     atomic.Uint64
 	isRootConfirmed atomic.Bool
+	// rootRecoveryID is that of the directory at the last tick.
+	rootRecoveryID directory.RecoveryID
 	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
 	encodePending    func() []byte
@@ -150,6 +152,24 @@ func (e *Endpoint) restartLearningAsRootReplica(cluster *directory.Directory, pe
 	knowledge.rootReplica.Store(replica)
 }
 
+// dropRepliesOfOtherRoot repeats all queries if this node has just adopted a recovery of the root, and a reply has named a
+// higher version. That reply may be from a diverged root, whose directory this node will never get.
+func (e *Endpoint) dropRepliesOfOtherRoot(cluster *directory.Directory, peers []*peerState) {
+	knowledge := &e.recoveries
+	isAdopted := knowledge.rootRecoveryID != cluster.GetRootRecoveryID()
+	knowledge.rootRecoveryID = cluster.GetRootRecoveryID()
+	if !isAdopted || (e.hasReportedRecoveries() && e.hasReportedRootGeneration(cluster)) {
+		return
+	}
+	for _, queried := range peers {
+		queried.hasRecoveryReply.Store(false)
+		queried.hasCompleteReply.Store(false)
+		queried.hasRootReply.Store(false)
+	}
+	knowledge.reportedVersion.Store(0)
+	knowledge.reportedRootGeneration.Store(0)
+}
+
 // hasReplyFrom reports whether hasReply holds for one of nodes, and otherwise schedules their queries.
 func (e *Endpoint) hasReplyFrom(nodes []directory.NodeID, hasReply func(*peerState) bool) bool {
 	for _, node := range nodes {
@@ -235,6 +255,7 @@ func (e *Endpoint) recordRecoveryReply(sender *peerState, recoveryVersion uint64
 func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 	knowledge, cluster := &e.recoveries, e.directory.Load()
 	e.restartLearningAsRootReplica(cluster, peers)
+	e.dropRepliesOfOtherRoot(cluster, peers)
 	if e.KnowsAllRecoveries() || !e.IsDiskVerified() {
 		return
 	}

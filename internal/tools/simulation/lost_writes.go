@@ -83,12 +83,13 @@ func (i *invariants) listAllLineages() (logs []*referenceLog) {
 }
 
 // listVersionsBehind returns the writes that have led to the rows of kept, a cell from a checkpoint. For each key, those
-// are the writes of the lineages that have its row, up to that row, or up to a deletion if kept has no row.
-func (i *invariants) listVersionsBehind(kept *cell.Cell) (versions []committedVersion) {
+// are the writes of the lineages that have its row, up to that row, or up to a deletion if kept has no row. committedRows has
+// the revision of each row before the uncommitted entries of the checkpoint, which may have deleted it.
+func (i *invariants) listVersionsBehind(kept *cell.Cell, committedRows map[string]int64) (versions []committedVersion) {
 	var found record.Record
 	isRow := func(version committedVersion) bool {
 		if !kept.FindLiveRecord([]byte(version.key), &found) {
-			return version.isDeleted
+			return version.isDeleted || version.revision == committedRows[version.key]
 		}
 		return version.revision == found.Revision
 	}

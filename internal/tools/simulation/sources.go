@@ -5,6 +5,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -62,9 +63,22 @@ func (i *invariants) recordKeptSource(group directory.GroupID, fileSystem filesy
 	versions.SetRange(derived.GetRange())
 	i.cluster.requireSuccess(versions.LoadLatest(derived.LoadRecord))
 	log := &referenceLog{memberships: []directory.Membership{request.Metadata.Membership}}
-	log.inheritVersions(i.listVersionsBehind(derived), derived.GetRange(), 0)
+	log.inheritVersions(i.listVersionsBehind(derived, readCommittedRows(versions, derived)), derived.GetRange(), 0)
 	log.newCell = func() *cell.Cell { return copyCell(derived, derived.CaptureState()) }
 	i.addDerivedLog(group, log)
+}
+
+// readCommittedRows returns the revision of each row of versions, the history of derived, at the start of its last lost
+// interval. It omits the rows that it cannot read, as after a collection.
+func readCommittedRows(versions *history.History, derived *cell.Cell) map[string]int64 {
+	revisions, intervals := make(map[string]int64), derived.ListLostIntervals()
+	last, view := intervals[len(intervals)-1], versions.NewView()
+	defer view.Release()
+	_ = view.Read(derived.GetRange(), max(last.After, last.SourceRevision), func(row *record.Record) bool {
+		revisions[string(row.Key)] = row.Revision
+		return true
+	})
+	return revisions
 }
 
 // addDerivedLog lets a source find log until it forks it.
