@@ -217,6 +217,8 @@ The replacement restores exactly the former condition, so the fault is the same 
 
 | Former test | Replacement | Change |
 | --- | --- | --- |
+| `TestKnownBugRollbackOfAcknowledgingFollowerIsUndetected` | `TestRollbackOfAcknowledgingFollowerLosesNoWriteOfReachableVoter` | It also requires that the write survives, in 12 seeds instead of 2. |
+| `TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision` | `TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision` | The assertion is inverted. Its namespace, and that of the test with a running leader, is now in the directory, as each real one is, because the recovery reopens only those. **The recorded check is looser with it:** `checkMeanings` permits one revision for each recovery to a put that overlaps a lost interval, because [the promise has changed](renumbered-keys.md). It still forbids two meanings of a revision. |
 | `TestKnownBugDisjointGapsLoseHistory` | `TestReplicasWithDisjointGapsFillEachOther` | It requires three snapshots on all three replicas. A disk fault keeps the gaps open until the leader is lost. |
 | `TestKnownBugBurstLiftsDiskShareBesideOtherData` | `TestFollowerKeepsDiskShareAfterBurstBesideOtherData` | It still requires that the prefix resumes, and adds that it cannot fill the follower. `TestLogOfBurstDoesNotLiftDiskShare` shares its setup, and is otherwise unchanged. |
 | `TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter` | `TestWritesForSilentLeaderLeaveQueueOfSlowVoter` | It has the same faults and traffic, and requires the limit of 1 s that the former one had to exceed. |

@@ -26,7 +26,7 @@ The comments in `multiraft/follower_commit.go` and `log_exchange.go` have the st
   The cost is that transactions, leases and etcd writes gain nothing, and that a stalled leader's undecided entries of those kinds delay all reads of their cell.
 - **A stored notice outlived the disk of its sender,** in the model. A replica now discards its notices when it answers an admission query.
 - **A rollback in place has one more undetected case.** The leader used to see the WAL sequence of a follower before any write was acknowledged. A follower now acknowledges by itself, so if its messages are lost and its disk is
-  then rolled back to just before that write, no witness knows more. Floors at every admission would cover that, but would leave a cell without a leader after some plain crashes. `TestKnownBugRollbackOfAcknowledgingFollowerIsUndetected` shows it.
+  then rolled back to just before that write, no witness knows more. Floors at every admission would cover that, but would leave a cell without a leader after some plain crashes. [A floor with a timeout](rollback-in-place.md) now covers it while the former leader is reachable.
 - **One round of admission replies could lose a write,** also in release 0.5. The model found that too; [the bug's file](bugs/copy-misses-write-committed-between-admission-replies.md) has the fix.
 
 ## Measurements

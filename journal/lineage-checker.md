@@ -127,5 +127,4 @@ The checker does not compare the root's lost cuts and settings between lineages.
 
 ## Renumbering etcd revisions
 
-The proposed fix of [reused revisions](bugs/replayed-etcd-write-reuses-acknowledged-revision.md) renumbers the modification revisions of each write in the source's tail. It was not applied. After each power loss of a region it can give acknowledged
-puts a second revision, although docs/etcd.md says that keys keep theirs. The recorded check now tests that promise, and would fail by its code. The fix needs that promise changed first.
+The fix of [reused revisions](renumbered-keys.md) gives the puts in the source's tail a second revision, which the recorded check at first forbade. The promise and the check were changed together.

@@ -99,3 +99,18 @@ token that starts with the number of recoveries. It was worked out against the c
 | A scan as of an acknowledged revision of another cell that was unconfirmed, as after each isolated restart | `EXPIRED` in every recovered cell, for the same reason. |
 
 So it would turn a wrong answer that needs two faults outside the model into refusals after every recovery, and keep two of its forms.
+
+## Positions that name their cluster and fork
+
+A `Position{ClusterID, ForkID, Revision}` would drop premise 4 for `cut wait`, watches and reads as of a revision. It is not built.
+
+The cluster needs no new type. A Go client stays with one cluster, and a program that stores a revision can store `GetClusterID` with it and pass that as `Config.ClusterID`, which a restored cluster refuses.
+A `Position` would be the same pair, and a bare number would remain a valid time.
+
+For the fork, the calls of the Go client take and return plain numbers, so a protection by default has to keep the pairs itself:
+
+1. Every response with a revision names the last fork in the directory of its node. That includes unary calls and feeds, or each ordinary recovery would make the client attribute new revisions to the old fork.
+2. The client keeps its highest revision for each fork, and sends those pairs with each request that names a revision.
+3. A node refuses a revision that is above the `LostAfter` of a later fork of the requested keys, and at most the highest one of an earlier fork.
+
+A node with an outdated directory then causes some needless `EXPIRED`. Revisions that pass between processes, and fencing tokens, stay unprotected.

@@ -12,7 +12,8 @@ acknowledge another value at revision 3. The disk of the source and the later co
 | --- | --- |
 | A leader that has kept running knows that it has acknowledged none of its tail, and replays it above the lost interval. | Kept. It misses a restarted leader, its followers and its mirrors. |
 | Replay with the former revisions, and then renumber the keys (c5a2455e). | Removed. It changed acknowledged revisions after every power loss of a region, which is the usual disaster. Independent testing then saw two leaders of one `concurrency.Election`, and a `Resign` that succeeded without effect. |
+| Renumber only the modification revisions. | [Kept](../renumbered-keys.md). Create revisions and the native form remain. |
 | A durable record of the end of a leadership | Not built. It misses a replica that loses power before it notices. |
 | A second fsync with the commit index before each response | Not built. It doubles the latency, and the source may be the replica that lacks that record. |
 
-**Tests.** `TestTailOfRunningDeposedLeaderReusesNoEtcdRevision`; `TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision` and `TestKnownBugTailOfDeposedLeaderReusesNativeRevision`.
+**Tests.** `TestTailOfRunningDeposedLeaderReusesNoEtcdRevision`, `TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision` and `TestKnownBugTailOfDeposedLeaderReusesNativeRevision`.

@@ -22,7 +22,13 @@ clock with the monotonic one, and measures the difference again when they diverg
 | Refuse writes, as after a start | One step of the time server would stop a running cluster until an operator acts, and the writes before the step stay misdated. |
 
 An independent review confirmed that the writes cannot be dated correctly. It noted that nodes could refuse pins and reads of times while most wall clocks disagree, and still serve cuts.
-That is not built: the root would also have to keep the misdated span unreadable afterwards.
+That is not built. It needs all three of these parts, and the first two alone would only postpone the wrong answer until the operator follows the advice of the refusal.
+
+1. A request says that its `as_of` is a time, and no revision. Only the command line knows that today; `client.AsOf` and the protocol take one number for both.
+2. A node refuses such a request, and the root postpones scheduled pins, while most wall clocks of the only region are ahead.
+3. The root records the span from the first disagreement to the end of the accepted step, and refuses its times for good.
+
+The times between the stop and the first correction of a wall clock stay wrong even then, because no node knows when the stop was.
 
 **Cost.** Each reading of the elapsed time also reads the wall clock. That was not measured.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/muralto/cutline/client"
@@ -21,7 +22,7 @@ type EtcdChecker struct {
 	*CallChecker
 	// intervals are the lost intervals of the cell of the namespace.
 	intervals []LostInterval
-	// revisions has the etcd revision of each value that a response has shown.
+	// revisions has the lowest etcd revision of each value that a response has shown.
 	revisions map[etcdValue]int64
 	// logIndexes has the index of each surviving value among the versions of its key.
 	logIndexes map[etcdValue]int
@@ -60,18 +61,28 @@ func (c *EtcdChecker) countRecoveriesBelow(revision int64) (count int) {
 	return count
 }
 
-// checkMeanings fills revisions. It requires that no revision has two calls, and no value two revisions, even if lost.
+// checkMeanings fills revisions. It requires that no revision has two calls, even if lost. A value has one revision,
+// unless its put overlaps a lost interval: a recovery may then give it one more, above that interval.
 func (c *EtcdChecker) checkMeanings() {
-	callIDs := map[int64]int64{}
+	type recoveredValue struct {
+		etcdValue
+		recoveryCount int
+	}
+	callIDs, revisions := map[int64]int64{}, map[recoveredValue]int64{}
 	addRow := func(row Version) {
 		value, callID := etcdValue{row.Key, row.Value}, row.Value/valueFactor
-		if earlier, isKnown := c.revisions[value]; isKnown && earlier != row.Revision {
+		recovered := recoveredValue{etcdValue: value}
+		if writer := c.callByID[callID]; writer != nil && c.overlapsLoss(writer.CallTime, writer.ReturnTime) {
+			recovered.recoveryCount = c.countRecoveriesBelow(row.Revision)
+		}
+		if earlier, isKnown := revisions[recovered]; isKnown && earlier != row.Revision {
 			c.addViolation("namespace", "%+v also has revision %d", row, earlier)
 		}
 		if earlier, isKnown := callIDs[row.Revision]; isKnown && earlier != callID {
 			c.addViolation("namespace", "revision %d has two meanings: %+v, and a put of call %d", row.Revision, row, earlier)
 		}
-		c.revisions[value], callIDs[row.Revision] = row.Revision, callID
+		revisions[recovered], callIDs[row.Revision] = row.Revision, callID
+		c.revisions[value] = min(row.Revision, cmp.Or(c.revisions[value], row.Revision))
 		c.requireWriter(row)
 	}
 	for _, call := range c.Calls {

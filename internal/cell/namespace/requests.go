@@ -77,6 +77,8 @@ type Target struct {
 	DiscardsValues bool
 	// SuspendsLeases makes a KindLoad store suspended leases. It needs directory.FeatureLevelCorrectedApply.
 	SuspendsLeases bool
+	// RenumbersKeys makes a reopening renumber the writes in a lost interval. It needs directory.FeatureLevelRenumberedKeys.
+	RenumbersKeys bool
 }
 
 // These flags of a Target share one field, in which earlier levels have only the first.
@@ -84,6 +86,7 @@ const (
 	isConvertedFlag = 1 << iota
 	discardsValuesFlag
 	suspendsLeasesFlag
+	renumbersKeysFlag
 )
 
 func (t *Target) getFlags() (flags uint64) {
@@ -95,6 +98,9 @@ func (t *Target) getFlags() (flags uint64) {
 	}
 	if t.SuspendsLeases {
 		flags |= suspendsLeasesFlag
+	}
+	if t.RenumbersKeys {
+		flags |= renumbersKeysFlag
 	}
 	return flags
 }
@@ -202,7 +208,8 @@ func decodeRequest(prefix, encoded []byte) (request Request, target Target, isVa
 	target = Target{Prefix: prefix, QuotaBytes: reader.ReadInt(), CreatedAt: reader.ReadInt()}
 	target.StepKeyCount = int(min(reader.ReadUint(), MaxAtomicKeyCount))
 	flags := reader.ReadUint()
-	target.IsConverted = flags&^(discardsValuesFlag|suspendsLeasesFlag) != 0
+	target.IsConverted = flags&^(discardsValuesFlag|suspendsLeasesFlag|renumbersKeysFlag) != 0
+	target.RenumbersKeys = flags&renumbersKeysFlag != 0
 	target.DiscardsValues, target.SuspendsLeases = flags&discardsValuesFlag != 0, flags&suspendsLeasesFlag != 0
 	request.Revision = reader.ReadInt()
 	request.Scan = readScan(reader)

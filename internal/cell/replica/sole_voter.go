@@ -77,6 +77,7 @@ func (r *replica) buildReopeningEntries(
 		if r.cell.HasSuspendedLeases(target) {
 			continue
 		}
+		target.RenumbersKeys = cluster.FeatureLevel >= directory.FeatureLevelRenumberedKeys
 		operation := (&namespace.Request{Kind: namespace.KindPurge}).BuildOperation(target)
 		operation.RequestId = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, record.ID), uint64(firstRevision))
 		operation.Deadline = firstRevision + cutlinev1.MaxTimeout.Microseconds()

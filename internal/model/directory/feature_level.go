@@ -122,6 +122,9 @@ const (
 	// FeatureLevelLineages adds the forks of the directory and of a cell, and the ID of a pending recovery of the root.
 	FeatureLevelLineages
 
+	// FeatureLevelRenumberedKeys lets a recovery give new modification revisions to the etcd writes in its lost interval.
+	FeatureLevelRenumberedKeys
+
 	// featureLevelCount follows the last level.
 	featureLevelCount
 )

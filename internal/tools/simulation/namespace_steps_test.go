@@ -25,8 +25,12 @@ type namespaceScenario struct {
 }
 
 func newNamespaceScenario(s *scenario, quotaBytes int64) *namespaceScenario {
+	return &namespaceScenario{scenario: s, target: s.createOpenNamespace(s.Nodes[0], quotaBytes)}
+}
+
+// createOpenNamespace creates a namespace in the region of creator.
+func (s *scenario) createOpenNamespace(creator *Node, quotaBytes int64) namespace.Target {
 	s.waitForHealth()
-	creator := s.Nodes[0]
 	created, err := creator.running.NewNamespace()
 	s.requireSuccess(err)
 	created.Name, created.State, created.QuotaBytes = "acme", directory.NamespaceOpen, quotaBytes
@@ -34,7 +38,7 @@ func newNamespaceScenario(s *scenario, quotaBytes int64) *namespaceScenario {
 	change := state.NamespaceChange{Create: &created, HomeRegion: creator.Identity.Region}
 	creator.running.ChangeNamespace(change, 10*time.Second, func(changed *directory.Directory, _ error) { current = changed })
 	s.WaitUntil(10*time.Second, "the namespace exists", func() bool { return current != nil })
-	return &namespaceScenario{scenario: s, target: namespace.NewTarget(current.FindNamespace(created.Name))}
+	return namespace.NewTarget(current.FindNamespace(created.Name))
 }
 
 func (s *namespaceScenario) executeRequest(request *namespace.Request) *namespace.Response {
