@@ -185,6 +185,9 @@ func (u *upload) findLineage(position int64) (lineage int64) {
 }
 
 func (u *upload) startChain(keys keyspace.Range, from int64) (*format.Chain, error) {
+	if from > u.Position {
+		panic(fmt.Sprintf("a base of %v at revision %d exceeds position %d of the replica", keys, from, u.Position))
+	}
 	u.tables = nil
 	if err := u.exporter.ExportBase(u.View, keys, from); err != nil {
 		return nil, err
@@ -216,8 +219,9 @@ func (u *upload) isBaseDue() bool {
 	if len(u.open) == 0 || findCompletePosition(u.request.Keys, u.open) == 0 || u.service.config.Clock.GetElapsed() >= u.dueAt {
 		return false
 	}
+	// Another replica may have extended the chain beyond what this one has applied.
 	first := &u.open[0]
-	if slices.ContainsFunc(u.open, func(chain format.Chain) bool {
+	if first.Through > u.Position || slices.ContainsFunc(u.open, func(chain format.Chain) bool {
 		return chain.Through != first.Through || chain.Lineage != u.findLineage(u.Position)
 	}) {
 		return false
