@@ -117,3 +117,21 @@ func (c *Cell) FindMiddleKey() []byte {
 	}
 	return bytes.Clone(c.keyGroups.AlignSplitKey(middle, c.keys))
 }
+
+// FindSequenceSplitKey returns a valid split key at end, which is a key of an ascending sequence that has added at most
+// maxNewCount records after it. If many other records follow, the key is among the first of those instead, so that no
+// later child of the sequence has them. It returns nil if no such key exists.
+func (c *Cell) FindSequenceSplitKey(end []byte, maxNewCount int) []byte {
+	const maxTrailingDivisor = 8
+	following := keyspace.Range{Start: end, End: c.keys.End}
+	if c.table.CountRange(following) > maxNewCount+c.table.CountRange(c.keys)/maxTrailingDivisor {
+		skippedCount := 0
+		for row := range c.table.Scan(following) {
+			if skippedCount++; skippedCount > maxNewCount {
+				end = bytes.Clone(row.Key)
+				break
+			}
+		}
+	}
+	return bytes.Clone(c.keyGroups.AlignSplitKey(end, c.keys))
+}

@@ -172,3 +172,16 @@ func BenchmarkSplitSteps(b *testing.B) {
 		timeSteps("purge", func() bool { return !parent.PurgeBatch() })
 	}
 }
+
+func TestSequenceSplitKeySeparatesFollowingRecords(t *testing.T) {
+	const rowCount, maxNewCount = 1000, 20
+	parent := newHarness(t, keyspace.Range{}).cell
+	for number := range rowCount {
+		parent.LoadRecord(&record.Record{Key: []byte(formatKey(number))})
+	}
+	for end, expected := range map[int]int{990: 990, 900: 900, 600: 600 + maxNewCount} {
+		if actual := string(parent.FindSequenceSplitKey([]byte(formatKey(end)), maxNewCount)); actual != formatKey(expected) {
+			t.Errorf("the split key for the end %d is %q; expected %q", end, actual, formatKey(expected))
+		}
+	}
+}

@@ -60,6 +60,7 @@ type budgetState struct {
 	growthError atomic.Pointer[cutlinev1.Error]
 	usage       atomic.Pointer[Usage]
 	renewals    renewalBudget
+	fastCells   fastCells
 	// isDiskExhausted is set below 1/pauseReserveDivisor of the reserve, or while the WAL has no spare segment.
 	isDiskExhausted atomic.Bool
 	// shrinkingCells is the last result of Gateway.FindShrinkingCells while isDiskExhausted is set, or nil.
@@ -230,6 +231,7 @@ func (n *Node) checkBudgets() {
 	freeReserveCount := float64(usage.DiskFreeBytes) / float64(max(1, budgets.DiskReserveBytes))
 	usage.DiskPressure = min(1, max(0, (pressureReserveFactor-freeReserveCount)/(pressureReserveFactor-1)))
 	n.usage.Store(usage)
+	n.refuseFastCells(usage.MemoryBytes)
 	n.renewals.observeFreeSpace(usage.DiskFreeBytes, budgets.DiskReserveBytes, name)
 
 	isExhausted := usage.DiskFreeBytes < budgets.DiskReserveBytes/pauseReserveDivisor || n.log.IsDiskFull()

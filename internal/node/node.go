@@ -387,6 +387,7 @@ func (n *Node) startComponents() {
 		NotifyOfPosition: n.Replicas.NotifyOfPosition,
 	})
 	n.Balancer = n.newBalancer()
+	n.endpoint.Serve(peer.MethodRefuseGrowth, n.serveGrowthRefusal)
 	n.startRecoveryService()
 	n.startMergeService()
 	n.quotas = quota.Start(quota.Config{

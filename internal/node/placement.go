@@ -26,7 +26,9 @@ func (n *Node) newBalancer() *balancer.Service {
 			change := state.PlacementChange{RetireNode: node, RefusesClients: refusesClients}
 			n.changePlacement(change, rootCallTimeout, func(_ root.PlacementResult, err error) { done(err) })
 		},
-		ChangePools: func(changes []directory.PoolChange, done func(error)) { n.Root.ChangePools(changes, rootCallTimeout, done) },
+		ChangePools: func(changes []directory.PoolChange, done func(error)) {
+			n.Root.ChangePools(changes, rootCallTimeout, done)
+		},
 	})
 }
 
@@ -39,8 +41,8 @@ func (n *Node) getSpace() placement.NodeState {
 	space := placement.NodeState{FreeMemoryBytes: math.MaxInt64, IsFull: n.checkGrowth() != nil}
 	space.IsSlow = n.GetSpeedStatus().Penalty > 0
 	space.FreeDiskBytes = usage.DiskFreeBytes - lowDiskReserveFactor*budgets.DiskReserveBytes
-	if budgetBytes := n.Memory.GetBudgetBytes(); budgetBytes > 0 {
-		space.FreeMemoryBytes = budgetBytes/10*9 - usage.MemoryBytes
+	if nearBytes := n.getNearBudgetBytes(); nearBytes > 0 {
+		space.FreeMemoryBytes = nearBytes - usage.MemoryBytes
 	}
 	return space
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -12,12 +13,19 @@ import (
 // The atomic fields of quotaState are safe for concurrent use.
 type quotaState struct {
 	// size is as of the last tick, split or merge, and lacks FileBytes, IsLeader and IsFrozen.
-	size      atomic.Pointer[CellSize]
-	refusal   atomic.Pointer[cutlinev1.Error]
-	diskShare atomic.Pointer[diskShareRefusals]
-	pause     atomic.Pointer[diskSharePause]
+	size    atomic.Pointer[CellSize]
+	refusal atomic.Pointer[cutlinev1.Error]
+	// fastGrowth is the last request of RefuseGrowth.
+	fastGrowth atomic.Pointer[timedRefusal]
+	diskShare  atomic.Pointer[diskShareRefusals]
+	pause      atomic.Pointer[diskSharePause]
 	// unpurgedBytes is the size of the records in the table that belong to children, which count them too.
 	unpurgedBytes int64
+}
+
+type timedRefusal struct {
+	err   *cutlinev1.Error
+	endAt time.Duration
 }
 
 // CellSize is what a replica counts against the quotas of its keys.
@@ -68,6 +76,34 @@ func (m *Manager) SetQuotaErrors(checkQuotas func(keyspace.Range) *cutlinev1.Err
 	}
 }
 
+// FindFastestGrowingCell returns the cell whose records grow by at least minRate bytes per second, and by twice as much
+// as all others together. It returns 0 if there is none, or if no other cell has had a write in the last minute.
+func (m *Manager) FindFastestGrowingCell(minRate float64) directory.GroupID {
+	const dominanceFactor = 2
+	var fastest Load
+	totalRate, writtenCount := 0.0, 0
+	for _, load := range m.ListLoads() {
+		totalRate += max(0, load.GrowthRate)
+		if load.lastWriteAt > max(0, m.config.Clock.GetElapsed()-time.Minute) {
+			writtenCount++
+		}
+		if load.GrowthRate > fastest.GrowthRate {
+			fastest = load
+		}
+	}
+	if fastest.GrowthRate < max(minRate, dominanceFactor*(totalRate-fastest.GrowthRate)) || writtenCount < 2 {
+		return 0
+	}
+	return fastest.Cell
+}
+
+// RefuseGrowth makes the replica of the cell with id, if there is one, refuse growth with err for duration.
+func (m *Manager) RefuseGrowth(id directory.GroupID, duration time.Duration, err *cutlinev1.Error) {
+	if hosted := m.registry.Load().byID[id]; hosted != nil {
+		hosted.quota.fastGrowth.Store(&timedRefusal{err: err, endAt: m.config.Clock.GetElapsed() + duration})
+	}
+}
+
 // IsRefusingGrowth reports whether the cells that this node leads refuse puts for lack of space.
 func (m *Manager) IsRefusingGrowth() bool {
 	return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil
@@ -86,12 +122,16 @@ func (r *replica) checkGrowth() *cutlinev1.Error {
 	return nil
 }
 
-// checkQuota returns an error if a quota is reached. An advance takes space only for its result, which no quota counts.
+// checkQuota returns an error if a quota is reached, or during RefuseGrowth. An advance takes space only for its
+// result, which no quota counts.
 func (r *replica) checkQuota(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		return nil
 	}
 	refusal := r.quota.refusal.Load()
+	if timed := r.quota.fastGrowth.Load(); refusal == nil && timed != nil && r.config.Clock.GetElapsed() < timed.endAt {
+		refusal = timed.err
+	}
 	if refusal != nil && r.cell.OnlyReplacesNamespaceValues(operation) {
 		return nil
 	}

@@ -62,16 +62,26 @@ type Load struct {
 	TableBytes          int64
 	// TransientBytes is the other memory of the replica: mostly unflushed history and retry results.
 	TransientBytes int64
+	// GrowthRate is the change of recordBytes per second. TableBytes grows in large steps.
+	GrowthRate  float64
+	recordBytes int64
+	// lastWriteAt is the end of the last window with a write, or 0. unsampledWriteCount reveals those without a sample.
+	lastWriteAt         time.Duration
+	unsampledWriteCount int
+	// ExpectedBytes is 0, or the size that a new cell at the end of a sequence of ascending keys will reach.
+	ExpectedBytes int64
 }
 
 // getWork returns the load in writes per second.
 func (l *Load) getWork() float64 { return l.WriteRate + l.ReadRate*writeSampleStride/readSampleStride }
 
 type loadState struct {
-	// unsampledWriteCount, windowStart and splitter belong to the loop.
+	// The fields before last belong to the loop.
 	unsampledWriteCount int
 	windowStart         time.Duration
 	splitter            loadSplitter
+	sequence            sequenceDetector
+	tailUntil           time.Duration
 	last                atomic.Pointer[Load]
 	isSplitting         atomic.Bool
 
@@ -119,6 +129,8 @@ func (s *loadState) startWindow(now time.Duration) (previous loadWindow) {
 func (s *loadState) restartMeasurement(now time.Duration) {
 	s.startWindow(now)
 	s.splitter = loadSplitter{}
+	s.sequence = sequenceDetector{}
+	s.tailUntil = 0
 }
 
 // ListLoads returns the load of each replica that has completed a window, by cell ID.
@@ -145,6 +157,15 @@ func (r *replica) measureLoad(now time.Duration) {
 	}
 	load.TransientBytes = max(0, r.cell.GetMemoryBytes()-load.TableBytes) + int64(r.history.GetUnflushedBytes())
 	load.TransientBytes += r.history.GetVersionIndexBytes()
+	load.ExpectedBytes = r.getExpectedBytes(load, now)
+	load.recordBytes, load.unsampledWriteCount = r.cell.GetRecordBytes(), s.unsampledWriteCount
+	if previous := s.last.Load(); previous != nil && previous.Range.Equal(load.Range) {
+		load.GrowthRate = float64(load.recordBytes-previous.recordBytes) / seconds
+		load.lastWriteAt = previous.lastWriteAt
+		if load.WriteRate > 0 || load.unsampledWriteCount != previous.unsampledWriteCount {
+			load.lastWriteAt = now
+		}
+	}
 	s.last.Store(load)
 	if load.getWork() >= policy.MinWriteRate/coolRateDivisor {
 		r.merge.coolSince.Store(int64(now))
@@ -157,6 +178,9 @@ func (r *replica) measureLoad(now time.Duration) {
 		s.mutex.Unlock()
 	} else {
 		s.splitter = loadSplitter{}
+	}
+	if key == nil && r.group.IsLeader() {
+		key = r.findSequenceSplitKey(load)
 	}
 	isLarge := load.TableBytes > policy.MaxCellBytes || r.cell.CountLeases() > maxCellLeaseCount
 	if key == nil && !isLarge || !r.canSplitAutomatically() {

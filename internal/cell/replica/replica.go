@@ -346,6 +346,9 @@ func (r *replica) HandleVersion(version *record.Record) {
 	if r.split.prepared != nil {
 		r.split.prepared.HandleVersion(version)
 	}
+	if version.Version == 1 && !version.Deleted {
+		r.load.sequence.addCreatedRow(version, r.config.Splits.MaxCellBytes/sequenceStrideDivisor)
+	}
 	if r.load.unsampledWriteCount++; r.load.unsampledWriteCount == writeSampleStride {
 		r.load.unsampledWriteCount = 0
 		r.load.addSample(version.Key, true)

@@ -59,6 +59,8 @@ type pendingChild struct {
 	divider *cell.Divider
 	history *history.History
 	store   *checkpoint.Store
+	// isTail is set if the child continues a sequence of ascending keys.
+	isTail bool
 }
 
 // RequestSplit asks the local replica of a cell to split it at key, and calls done on any
@@ -153,6 +155,7 @@ func (r *replica) applySplitEntry(data []byte) error {
 	s.prepared.SetState(childState)
 	if group := r.group.CreateChild(split); group != nil {
 		child := &pendingChild{id: split.Child, group: group, divider: s.prepared}
+		child.isTail = split.IsAutomatic && r.load.sequence.endsIn(s.prepared.GetRange())
 		if child.history, child.store, err = r.history.Branch(s.prepared.GetRange(), group.GetStorePath()); err != nil {
 			group.Abandon()
 			return fmt.Errorf("branch the history at key %q: %w", split.Key, err)
@@ -188,6 +191,9 @@ func (r *replica) copyForChild() {
 	r.split.children[0], r.split.children = nil, r.split.children[1:]
 	created := r.manager.newReplica(child.id, child.history, child.divider.Finish())
 	created.expiry.timing.previousLeader = r.expiry.timing.previousLeader
+	if child.isTail {
+		created.startTail()
+	}
 	r.quota.unpurgedBytes += created.cell.GetRecordBytes()
 	r.publishSize()
 	r.manager.unstartedChildren.Store(child.id, created)

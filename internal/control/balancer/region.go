@@ -131,7 +131,7 @@ func buildCellStates(cluster *directory.Directory, regions []string, reports rep
 				ID: id, Range: led.Range, Membership: led.Membership, Leader: led.leader,
 				IsCaughtUp: len(led.CaughtUp) >= len(led.Membership.Voters) && len(led.LackingHistory) == 0,
 				ReadRate:   float64(readRates[id]), WriteRate: float64(led.WriteRate), MemoryBytes: led.MemoryBytes, DiskBytes: led.CheckpointBytes,
-				TransientBytes: led.TransientBytes, LaggingVoters: led.listLaggingVoters(),
+				TransientBytes: led.TransientBytes, ExpectedBytes: led.ExpectedBytes, LaggingVoters: led.listLaggingVoters(),
 			})
 		}
 	}

@@ -39,6 +39,7 @@ type ledGroup struct {
 	WriteRate      int64          `json:"write_rate,omitempty"`
 	MemoryBytes    int64          `json:"memory_bytes,omitempty"`
 	TransientBytes int64          `json:"transient_bytes,omitempty"`
+	ExpectedBytes  int64          `json:"expected_bytes,omitempty"`
 }
 
 // listLaggingVoters returns the nodes of the voters that are not caught up.
@@ -89,7 +90,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		}
 		if group := led[load.Cell]; group != nil {
 			group.WriteRate, group.MemoryBytes = int64(load.WriteRate), load.TableBytes
-			group.TransientBytes = load.TransientBytes
+			group.TransientBytes, group.ExpectedBytes = load.TransientBytes, load.ExpectedBytes
 		}
 	}
 	return built

@@ -73,6 +73,8 @@ type CellState struct {
 	MemoryBytes, DiskBytes int64
 	// TransientBytes is the memory beyond MemoryBytes, which grows with writes and falls with each flush.
 	TransientBytes int64
+	// ExpectedBytes is 0, or the MemoryBytes that a new cell at the end of a sequence of ascending keys will reach.
+	ExpectedBytes int64
 }
 
 // View is the input of one round. It covers Region, and the regions in which its cells have or need replicas.
@@ -98,6 +100,7 @@ const (
 	ReasonReplicas      = "replica balance"
 	ReasonMirrorBalance = "mirror balance"
 	ReasonLeaders       = "leader balance"
+	ReasonSequence      = "ascending keys"
 	ReasonGathering     = "voters in several pools"
 	ReasonPoolBalance   = "pool balance"
 	// ReasonCancel and ReasonPreemption cancel the move that is running.
@@ -209,6 +212,7 @@ func (r *round) planRest(own []*modelCell) Plan {
 		cell.isSettled = cell.isSettled && cell.IsCaughtUp &&
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
 	}
+	r.placeTails(surveyed)
 	r.relieveFullNodes(own)
 	// Each of these steps would make the copies of the later ones useless.
 	if !r.changePools() && !r.gatherCells(surveyed) {

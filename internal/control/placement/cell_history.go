@@ -38,6 +38,8 @@ type cellHistory struct {
 	transientPeaks [windowCount + 1]int64
 	// isInitial is set if the history starts in the first window of the balancer.
 	isInitial bool
+	// isTail is set if the cell has been the end of a sequence of ascending keys. Its writes soon pass to its child.
+	isTail bool
 }
 
 type cellSize struct {
@@ -101,7 +103,9 @@ func (u *usageHistory) addRound(cells []CellState) {
 		if cell.Leader != 0 {
 			// A split changes the end of the range.
 			if history == nil || !bytes.Equal(history.end, cell.Range.End) {
-				history = &cellHistory{end: cell.Range.End, stableSize: cellSize{cell.MemoryBytes, cell.DiskBytes}}
+				wasTail := history != nil && history.isTail && len(history.windows) < windowCount
+				history = &cellHistory{end: cell.Range.End, stableSize: cellSize{max(cell.MemoryBytes, cell.ExpectedBytes), cell.DiskBytes}}
+				history.isTail = wasTail || cell.ExpectedBytes > 0
 				history.isInitial = u.roundCount < windowRoundCount
 			}
 			history.addSample(cell)
@@ -149,7 +153,7 @@ func (u *usageHistory) estimateCell(cell *CellState) cellEstimate {
 	}
 	estimate := history.getEstimate()
 	// A bulk load that starts with the cluster leaves no idle window, so the first cells that it fills would seem hot.
-	if u.isFilling && history.isInitial && len(history.windows) < windowCount {
+	if (u.isFilling && history.isInitial || history.isTail) && len(history.windows) < windowCount {
 		estimate.sustained.write = 0
 	}
 	return estimate

@@ -139,8 +139,23 @@ func (p *poolPlanner) assignMembers() {
 	slices.SortFunc(unassigned, func(left, right *poolMember) int {
 		return cmp.Or(cmp.Compare(left.Zone, right.Zone), cmp.Compare(left.ID, right.ID))
 	})
+	type zoneKey struct {
+		zone      string
+		isCounted bool
+	}
+	poolsByZone := make(map[zoneKey][]directory.PoolID)
 	for _, member := range unassigned {
 		p.addMember(member, p.sizes.SelectPool(member.Zone))
+		key := zoneKey{member.Zone, member.isCounted}
+		poolsByZone[key] = append(poolsByZone[key], member.nextPool)
+	}
+	// Nodes with adjacent IDs tend to share cells, so they get the same pool, which saves copies.
+	for _, pools := range poolsByZone {
+		slices.Sort(pools)
+	}
+	for _, member := range unassigned {
+		key := zoneKey{member.Zone, member.isCounted}
+		member.nextPool, poolsByZone[key] = poolsByZone[key][0], poolsByZone[key][1:]
 	}
 }
 

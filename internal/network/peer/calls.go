@@ -50,8 +50,9 @@ const (
 	// MethodOpenArchive and MethodUpload need directory.FeatureLevelArchive.
 	MethodOpenArchive
 	MethodUpload
-	// MethodPoolReports needs directory.FeatureLevelNodePools.
+	// MethodPoolReports and MethodRefuseGrowth need directory.FeatureLevelNodePools.
 	MethodPoolReports
+	MethodRefuseGrowth
 	methodCount
 )
 

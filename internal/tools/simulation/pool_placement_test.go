@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 // newPoolOptions returns a region of nodeCount nodes, which splits at 10 nodes into pools of about 6.
@@ -153,4 +154,29 @@ func TestPoolsChangeUnderRandomFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCellsWithFiveVotersEnterPools(t *testing.T) {
+	options := newPoolOptions(9, 6)
+	options.ReplicaCount = 5
+	runScenario(t, options, func(s *scenario) {
+		s.AddNode(0, "z4")
+		s.waitForPools(0, 2)
+	})
+}
+
+func TestBalancerOfLargeRegionHasFewPeers(t *testing.T) {
+	t.Parallel()
+	s := &scenario{Cluster: StartCluster(t, Config{Seed: 1, RegionCount: 1, NodesPerRegion: 72, CellsPerRegion: 12, CoreCounts: []int{1}})}
+	s.Scheduler.RunFor(15 * time.Second)
+	balancerNode := s.findNode(placement.ListBalancerCandidates(s.GetDirectory(), "r00")[0])
+	recipients := make(map[directory.NodeID]bool)
+	s.ObserveMessages(func(sender *environment.Process, to directory.NodeID) {
+		if sender == balancerNode.GetProcess() {
+			recipients[to] = true
+		}
+	})
+	s.Scheduler.RunFor(3 * time.Second)
+	t.Logf("the balancer has sent to %d of %d nodes", len(recipients), len(s.Nodes))
+	s.require(len(recipients) <= len(s.Nodes)/2, "the balancer has sent to %d nodes", len(recipients))
 }
