@@ -249,3 +249,13 @@ These changes have not been reviewed independently yet.
 | `node.TestKeptCheckpointOfPlannedKeysIsVerified` | The same | A checkpoint of other keys is now listed. It still must not be verified. |
 | `runRecovery` | The same | It answers a refusal after 20 s with `--source`: running replicas first, then the recorded lineage. |
 | Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. |
+
+## Node pools
+
+No independent review has read these changes. See [the placement in pools](pool-placement.md).
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `placement.TestLoadIsBalancedOverFewPeers`, and the other users of `buildIdentities` | The nodes advertise the present feature level, so the regions of 30 and 165 nodes have pools. The limits are unchanged. | Pools now bound the peers of a node, instead of four fixed triples. A region of that size that is created with a node of 0.5 has no such bound until its upgrade is finalized. |
+| The expected JSON of `status` in `internal/cli/root_test.go` | It has the field `pool`. | The field is new. |
+| Every simulation | The initial cells have other followers, so a seed gives another run. | The allocator is new. |

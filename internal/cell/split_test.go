@@ -174,6 +174,7 @@ func BenchmarkSplitSteps(b *testing.B) {
 }
 
 func TestSequenceSplitKeySeparatesFollowingRecords(t *testing.T) {
+	formatKey := func(number int) string { return fmt.Sprintf("%04d", number) }
 	const rowCount, maxNewCount = 1000, 20
 	parent := newHarness(t, keyspace.Range{}).cell
 	for number := range rowCount {
