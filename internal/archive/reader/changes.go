@@ -27,6 +27,8 @@ const (
 	// maxQueuedPositionCount bounds the positions of the queued cuts. Each cut counts cutOverheadCount more.
 	maxQueuedPositionCount = 4 << 20
 	cutOverheadCount       = 32
+	// The first pass has firstCutCount cuts. Each later one has twice as many, or as many as fitted.
+	firstCutCount = 256
 	// changeOverheadBytes approximates the memory of a change besides its key and value.
 	changeOverheadBytes = 256
 	// responseChangeCount is the number of changes after which a response ends.
@@ -36,11 +38,13 @@ const (
 // cutChange is a change, and the first cut that contains it.
 type cutChange struct {
 	cut uint64
+	// revision saves a sort most accesses of Change.
+	revision int64
 	*cutlinev1.Change
 }
 
 func compareChanges(left, right cutChange) int {
-	if order := cmp.Or(cmp.Compare(left.cut, right.cut), cmp.Compare(left.Revision, right.Revision)); order != 0 {
+	if order := cmp.Or(cmp.Compare(left.cut, right.cut), cmp.Compare(left.revision, right.revision)); order != 0 {
 		return order
 	}
 	return bytes.Compare(left.Key, right.Key)
@@ -84,7 +88,7 @@ func (r *Reader) Changes(ctx context.Context, request *cutlinev1.ChangesRequest,
 	// cutErr is the error of the cut after f.queued. It follows the changes before that cut, as in a cluster.
 	var cutErr error
 	maxCutCount := max(1, maxQueuedPositionCount/(len(f.completed.Positions.Values)+cutOverheadCount))
-	for number, cutCount := *request.FromCut, maxCutCount; number < lastNumber; {
+	for number, cutCount := *request.FromCut, min(firstCutCount, maxCutCount); number < lastNumber; {
 		for cutErr == nil && len(f.queued) < cutCount && number+uint64(len(f.queued)) < lastNumber {
 			var next *cut.Cut
 			if next, cutErr, _ = pullCut(); cutErr == nil {
@@ -208,8 +212,8 @@ func (f *feed) collectPiece(ctx context.Context, source *piece, after int64, cut
 		index := sort.Search(len(cuts), func(index int) bool {
 			return cuts[index].GetSnapshotPosition(version.Key, f.request.AsReported) >= version.Revision
 		})
-		candidate.Key, candidate.Revision = version.Key, version.Revision
-		added := cutChange{cuts[index].Number, &candidate}
+		candidate.Key = version.Key
+		added := cutChange{cuts[index].Number, version.Revision, &candidate}
 		isDelivered := f.lastDelivered.Change != nil && compareChanges(added, f.lastDelivered) <= 0
 		if isDelivered || f.firstDropped.Change != nil && compareChanges(added, f.firstDropped) >= 0 {
 			return true
