@@ -96,11 +96,12 @@ test-known-bug-scripts: build build-earlier-releases
 	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
 
 # Records what clients observe during faults, and checks it against the promises; see docs/testing.md.
-test-promises: $(addprefix test-promises-,plain tls mirrors recover)
+test-promises: $(addprefix test-promises-,plain tls mirrors recover archive)
 
 test-promises-plain: PROMISE_MODE := -seed 1 -restore -procs 1,2,4,8 -bench-rate 20000
 test-promises-tls: PROMISE_MODE := -seed 2 -tls -nodes 6 -replicas 5 -replace-after 3s
 test-promises-mirrors: PROMISE_MODE := -seed 3 -mirrors -proxy -large-period 301 -flush-size 64KiB
+test-promises-archive: PROMISE_MODE := -seed 5 -archive
 test-promises-recover: PROMISE_MODE := -seed 4 -recover -nodes 3 -fast-rate 500 \
 	-faults recover-disks,recover-region,recover-root,recover-two-regions,crash-loop
 
