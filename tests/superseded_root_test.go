@@ -72,7 +72,7 @@ func (c *testCluster) waitForKeyValue(name, expected string) {
 // abandonSupersededNode waits until the node with name has stopped serving, and then lets it join the later recovery.
 func (c *testCluster) abandonSupersededNode(name string) {
 	c.t.Helper()
-	c.waitForLogRecord(name, "the root was recovered again")
+	c.waitForLogRecord(name, "had missed an earlier recovery")
 	if err := os.WriteFile(filepath.Join(c.getNode(name).DataDirectory, node.AbandonFileName), nil, 0o600); err != nil {
 		c.t.Fatal(err)
 	}
@@ -85,7 +85,7 @@ func TestOperatorCanKeepEarlierRecoveryOfRoot(t *testing.T) {
 	laterNames := []string{c.listNames()[1], c.listNames()[len(c.listNames())-1]}
 	c.restartNodes(earlierNames...)
 	for _, returned := range earlierNames {
-		c.waitForLogRecord(returned, "the root was recovered again")
+		c.waitForLogRecord(returned, "had missed an earlier recovery")
 	}
 	c.killNodes(slices.Concat(laterNames, earlierNames)...)
 	for _, returned := range earlierNames {
@@ -182,7 +182,7 @@ func TestEarlierRecoveryOfRootEndsWhileSourceOfLaterOneIsDown(t *testing.T) {
 			}
 			c.restartNodes(laterName)
 			for _, returned := range earlierNames {
-				c.waitForLogRecord(returned, "the root was recovered again")
+				c.waitForLogRecord(returned, "had missed an earlier recovery")
 			}
 		})
 	}
@@ -195,7 +195,7 @@ func TestEarlierRecoveryOfRootReturnsWhileSourceOfLaterOneIsDown(t *testing.T) {
 	earlierNames := c.recoverRootTwice(func() []string { return []string{c.addNode("z1")} })
 	c.killNodes(names[1])
 	c.restartNodes(earlierNames...)
-	c.waitForLogRecord(names[0], "the root was recovered again")
+	c.waitForLogRecord(names[0], "had missed an earlier recovery")
 	for _, returned := range earlierNames {
 		waitUntil(t, "node "+returned+" no longer serves the earlier value", func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

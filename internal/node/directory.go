@@ -50,8 +50,12 @@ func (n *Node) acceptDirectory(current *directory.Directory) {
 func (n *Node) setDirectory(current *directory.Directory) {
 	if own := n.GetDirectory(); own.HasDivergedFrom(current) {
 		if own.IsSupersededBy(current) {
-			n.stopSupersededNode(current)
+			n.stopSupersededNode(current, own.FindFirstRecoveryMissingFrom(current).GetTime())
 		}
+		return
+	}
+	if divergedAt := n.findMissedCellRecovery(current); divergedAt != 0 {
+		n.stopSupersededNode(current, divergedAt)
 		return
 	}
 	self := current.GetNode(n.endpoint.GetNodeID())

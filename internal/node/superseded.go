@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -21,6 +23,9 @@ import (
 //  3. With AbandonFileName, it joins the later cluster as a new node, and its replicas become kept checkpoints.
 //
 // The operator can instead stop the later cluster, and delete SupersededFileName. Wrong clocks therefore lose nothing.
+//
+// The same holds for a node with a replica from a recovery of a cell that the recovered root has missed. The former voters of
+// that cell may have served again, so either history may have writes that the other lacks.
 
 const (
 	// SupersededFileName is in the data of a disk ID.
@@ -38,7 +43,7 @@ type SupersededError struct {
 }
 
 func (e *SupersededError) Error() string {
-	return fmt.Sprintf("the root was recovered again by nodes that had missed its recovery at %s, so they may lack any write that this "+
+	return fmt.Sprintf("the root was recovered by nodes that had missed an earlier recovery at %s, so they may lack any write that this "+
 		"node's cluster has acknowledged since; to give those up and join them, create the file %s in the data directory; "+
 		"or stop those nodes for good, delete data-*/%s and restart this one",
 		time.UnixMicro(e.DivergedAt).UTC().Format(time.RFC3339), AbandonFileName, SupersededFileName)
@@ -67,13 +72,32 @@ func (n *Node) CheckSupersedingRecoveries(ids []uint64) error {
 }
 
 // stopSupersededNode is step 1, unless later, the directory of the later recovery, has decommissioned this node.
-func (n *Node) stopSupersededNode(later *directory.Directory) {
+func (n *Node) stopSupersededNode(later *directory.Directory, divergedAt int64) {
 	self := later.FindNodeByDisk(n.config.Disk.GetID())
 	if self != nil && self.IsDecommissioned() && !later.HasReplicaOn(self.ID) {
 		n.reportFailure(ErrDecommissioned)
 		return
 	}
-	n.reportFailure(&SupersededError{LaterIDs: later.RootRecoveryIDs, DivergedAt: n.GetDirectory().FindFirstRecoveryMissingFrom(later).GetTime()})
+	n.reportFailure(&SupersededError{LaterIDs: later.RootRecoveryIDs, DivergedAt: divergedAt})
+}
+
+// findMissedCellRecovery returns the time of the first recovery of a local replica that later lacks, if that has a new
+// recovery of the root, and has not recovered the keys of that replica again. Otherwise it returns 0.
+func (n *Node) findMissedCellRecovery(later *directory.Directory) (divergedAt int64) {
+	own := n.GetDirectory()
+	if later.Root.GetEpoch() <= own.Root.GetEpoch() || later.FeatureLevel < directory.FeatureLevelLineages {
+		return 0
+	}
+	for _, fork := range own.Forks.Subtract(later.Forks) {
+		for _, cell := range slices.Concat([]directory.Cell{own.Cells[own.FindCellIndex(fork.Keys.Start)]}, own.ListCellsInside(fork.Keys)) {
+			group, laterEpoch := n.Host.GetGroup(cell.ID), later.Cells[later.FindCellIndex(cell.Range.Start)].Membership.GetEpoch()
+			if group != nil && min(fork.Epoch, group.GetStartedEpoch()) > laterEpoch {
+				forkedAt := max(fork.LostAfter, own.CreatedAt, 1)
+				divergedAt = min(forkedAt, cmp.Or(divergedAt, forkedAt))
+			}
+		}
+	}
+	return divergedAt
 }
 
 // MarkSuperseded stores SupersededFileName.

@@ -25,8 +25,8 @@ var recoveryMutations = []mutation{
 	{
 		name: "accept_messages_of_another_lineage", path: "internal/network/peer/recovery_ids.go",
 		scenario: "TestReplicasConvergeAfterRepeatedEpochs", needsViolation: true,
-		original:    "len(current.RootRecoveryIDs) == 0 ||",
-		replacement: "len(current.RootRecoveryIDs) >= 0 ||",
+		original:    "return nil, false\n}\n\n// acceptEarlierSender",
+		replacement: "return payload[recoveryIDBytes:], true\n}\n\n// acceptEarlierSender",
 	},
 	{
 		name: "let_earlier_recovery_of_root_prevail", path: "internal/model/directory/root_recoveries.go",

@@ -230,6 +230,8 @@ func (e *Endpoint) receiveMessage(from, relay directory.NodeID, message []byte, 
 	sender, isAccepted := e.getPeer(from), true
 	if message[0]&recoveryIDFlag != 0 {
 		payload, isAccepted = e.checkRecoveryID(sender, kind, payload)
+	} else if kind != kindDirectory {
+		isAccepted = e.acceptEarlierSender(sender, e.directory.Load())
 	}
 	switch {
 	case !isAccepted:

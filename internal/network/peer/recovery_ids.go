@@ -13,12 +13,15 @@ import (
 // Two recoveries of the root that do not know of each other reuse terms, generations and node IDs, so their nodes must
 // exchange nothing but directories. After a recovery, each message therefore names the last one of its sender. A node that
 // has only other ones drops the message, and asks for that directory, which either continues its own or has diverged.
+//
+// A node that has yet to learn of a recovery may have replicas of a cell recovery which that root lacks, and they would fence
+// the cell's former voters. Its messages are therefore dropped too, and it gets the directory, with which it decides that.
 
 const (
 	// recoveryIDFlag is added to the kind of a message whose Stamp is followed by a directory.RecoveryID.
 	recoveryIDFlag  = 0x20
 	recoveryIDBytes = 8
-	// directoryQueryInterval limits the rate of queries to one peer.
+	// directoryQueryInterval limits the rate of queries and directories to one peer.
 	directoryQueryInterval = 250 * time.Millisecond
 )
 
@@ -49,13 +52,29 @@ func (e *Endpoint) checkRecoveryID(sender *peerState, kind Kind, payload []byte)
 	}
 	id := directory.RecoveryID(readFixed(codec.NewReader(payload)))
 	if len(current.RootRecoveryIDs) == 0 || slices.Contains(current.RootRecoveryIDs, id) {
-		return payload[recoveryIDBytes:], true
+		return payload[recoveryIDBytes:], id == current.GetRootRecoveryID() || e.acceptEarlierSender(sender, current)
 	}
-	now, dueAt := int64(e.config.Clock.GetElapsed()), sender.nextDirectoryQueryAt.Load()
-	if now >= dueAt && sender.nextDirectoryQueryAt.CompareAndSwap(dueAt, now+int64(directoryQueryInterval)) {
+	if e.reserveDirectoryMessage(sender) {
 		e.replyToAnyNode(sender.id, kindDirectoryQuery, nil)
 	}
 	return nil, false
+}
+
+// acceptEarlierSender reports whether a message without the last recovery of current, if it has one, may be delivered.
+// Otherwise it sends current.
+func (e *Endpoint) acceptEarlierSender(sender *peerState, current *directory.Directory) bool {
+	if len(current.RootRecoveryIDs) == 0 || current.FeatureLevel < directory.FeatureLevelLineages {
+		return true
+	}
+	if e.reserveDirectoryMessage(sender) {
+		e.config.Loop.Post(func() { e.replyToAnyNode(sender.id, kindDirectory, current.Encode()) })
+	}
+	return false
+}
+
+func (e *Endpoint) reserveDirectoryMessage(recipient *peerState) (isReserved bool) {
+	now, dueAt := int64(e.config.Clock.GetElapsed()), recipient.nextDirectoryQueryAt.Load()
+	return now >= dueAt && recipient.nextDirectoryQueryAt.CompareAndSwap(dueAt, now+int64(directoryQueryInterval))
 }
 
 // replyToAnyNode is Send for a node that may have joined after another recovery.
