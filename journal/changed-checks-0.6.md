@@ -249,6 +249,7 @@ These changes have not been reviewed independently yet.
 | `node.TestKeptCheckpointOfPlannedKeysIsVerified` | The same | A checkpoint of other keys is now listed. It still must not be verified. |
 | `runRecovery` | The same | It answers a refusal after 20 s with `--source`: running replicas first, then the recorded lineage. |
 | Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. |
+| `listVersionsBehind` | The same | A write also counts as kept if the row is absent, and the history of the source has that write at its committed revision. |
 
 ## Node pools
 

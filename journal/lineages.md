@@ -14,6 +14,7 @@ A design review proposed five rules: fork IDs, sealing with a ban of stopped dis
 | Refusals | An unknown fork; a checkpoint that is later for only some keys; a source without history that another copy has. `--source` applies only to refused cells, so one name cannot cost another cell its writes. |
 | The interval | It starts at the lowest `LostAfter` of the unknown forks, and of the recorded ones that the source lacks. The recovery records the unknown forks, so each causes one refusal. |
 | The root | Two directories have diverged if each lacks the last recovery of the other. A pending recovery carries its ID, so its successor can list it as given up. A node of the earlier side stops, durably, until an operator decides. |
+| A missed recovery of a cell | A recovered root can lack the fork of a cell whose former voters then serve again. The nodes of that fork used to fence them on their return. A node with such a replica now stops too, unless a later interval has its writes. So that it cannot act first, its messages are dropped until it has the new directory. |
 | Leases | The leader refuses to renew a lease from before a lost interval. The announcements and the search for dropped ends are deleted. Their apply rules stay for old logs and for leaders of 0.5. |
 | Mirrors | `haveOtherZonesReplied` is deleted. |
 | Older history | A replica without a leader completes its copy. It used to wait for one more entry before its last checkpoint. |
@@ -40,13 +41,22 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 - After a restart of all nodes without one zone, a mirrored cell with a replica there waits for `recover --root --stopped`. Waiting only for mirrors would keep that case available, but a voter can be a source too.
 - A choice between two lineages makes the revisions since their fork unreadable, even if it keeps the running one. That includes the benign case of a fork that a recovered root has lost, until the leader of that cell reports it.
 - A later recovery of the root on one stray node stops the whole other side when they meet. In 0.5 that side abandoned its disks.
+- The nodes of a missed recovery of a cell also stop if its former voters never returned. They used to resume; now they must abandon their disks, and `--source` must name those.
 - Each plan of cells takes one more round trip to the answering nodes, which lists their kept checkpoints. An unreadable one now blocks each recovery of cells, not only those without a replica.
 - `Directory.Forks` grows by about 100 bytes for each recovered cell, and is never collected.
+
+## Time
+
+`tests/benchmarks recover`, with 200,000 keys in six cells and 2,000 requests/s, kills a region with the majority of the root. Six nodes and the load shared four cores of a busy machine. The versions alternated.
+
+| Seconds from the loss until | 0.5 | This design |
+| --- | --- | --- |
+| The root is recovered | 5.7, 7.2, 7.3 | 6.9, 6.5, 6.6 |
+| All cells accept writes | 10.8, 12.3, 12.9 | 12.0, 11.4, 11.4 |
 
 ## Still open
 
 - After `CONFIRM_ABANDON`, the writes of the earlier side are in no lost interval if their cell has kept its majority on the later one. The node has reported their time, and keeps them for `inspect`.
-- A recovery of the root can lose the fork of a cell whose former voters then serve again. If the nodes of that fork return, it fences them. This is the README's restart of lost nodes, and was found by reasoning, not by a test.
 - A source gets the older history only from a replica of its own group whose checkpoint it can follow, and not across a merge. Otherwise the operator chooses between that history and the last writes.
 
 ## Wrong guesses
@@ -56,3 +66,6 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 | One more round trip changes no outcome. | `TestConfirmedCopiesDoNotOpenSupersededRoot` failed in all six seeds. Each waiting copy sent a barrier to the root twice a second, which fails a recovery that was prepared before it, and the new delay locked the two in phase. Now only the copy that recovers sends one. |
 | The loss entry can carry the lower start of the interval. | The repeated writes would then see other intervals than in their own epoch, which had undone [an earlier fix](bugs/superseded-source-hides-lost-writes.md). The fork entry follows them instead. This was caught by reading. |
 | A fenced checkpoint can be ranked by its log. | It has raised its own term to apply its tail. It counts only if no replica of its lineage runs. This was caught by reading. |
+| A missed recovery of a cell is only another restart of lost nodes. | It also hit mirrored cells, after an operator had followed the runbook twice. A new scenario showed the former voters being fenced 3 s after the return. |
+| A node that has missed both recoveries can follow either. | In seed 32 of the new `TestRandomMissedRecoveries`, it had a reply from the side with the higher epoch, and adopted the other. Its mirrored cells waited for that version for good. It now repeats its queries. |
+| The checker knows the writes behind a kept checkpoint from its rows. | In seed 33 of the new `TestRandomDisastersBesideAbandonedDisks`, it took the writes of an absent row for lost. The source's history has that row at its committed revision, so its tail had deleted it. The checker now reads those rows too. |

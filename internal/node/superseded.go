@@ -82,16 +82,21 @@ func (n *Node) stopSupersededNode(later *directory.Directory, divergedAt int64) 
 }
 
 // findMissedCellRecovery returns the time of the first recovery of a local replica that later lacks, if that has a new
-// recovery of the root, and has not recovered the keys of that replica again. Otherwise it returns 0.
+// recovery of the root, and has not reported the writes of that replica as lost. Otherwise it returns 0.
 func (n *Node) findMissedCellRecovery(later *directory.Directory) (divergedAt int64) {
 	own := n.GetDirectory()
 	if later.Root.GetEpoch() <= own.Root.GetEpoch() || later.FeatureLevel < directory.FeatureLevelLineages {
 		return 0
 	}
+	laterForks := later.Forks.Subtract(own.Forks)
 	for _, fork := range own.Forks.Subtract(later.Forks) {
 		for _, cell := range slices.Concat([]directory.Cell{own.Cells[own.FindCellIndex(fork.Keys.Start)]}, own.ListCellsInside(fork.Keys)) {
-			group, laterEpoch := n.Host.GetGroup(cell.ID), later.Cells[later.FindCellIndex(cell.Range.Start)].Membership.GetEpoch()
-			if group != nil && min(fork.Epoch, group.GetStartedEpoch()) > laterEpoch {
+			// The writes of the replica follow its own lost interval.
+			isReported := slices.ContainsFunc(laterForks.SelectRange(cell.Range), func(other directory.Fork) bool {
+				return other.Epoch > fork.Epoch && other.LostAfter <= own.FindLostThrough(cell.Range)
+			})
+			isContinued := later.Cells[later.FindCellIndex(cell.Range.Start)].Membership.GetEpoch() == fork.Epoch
+			if group := n.Host.GetGroup(cell.ID); group != nil && group.GetStartedEpoch() >= fork.Epoch && !isReported && !isContinued {
 				forkedAt := max(fork.LostAfter, own.CreatedAt, 1)
 				divergedAt = min(forkedAt, cmp.Or(divergedAt, forkedAt))
 			}

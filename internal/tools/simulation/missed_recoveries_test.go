@@ -378,40 +378,60 @@ func TestMirroredCellThatReturnsWithRootAwaitsItsMirror(t *testing.T) {
 
 // The former voters of a recovered cell return while all other nodes are down, recover the root, and serve again.
 func TestRecoveryOfCellThatRootHasMissedFencesNoVoter(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) { s.returnAfterMissedCellRecovery(func() {}) })
+}
+
+// The voters have served before the second recovery of their cell, so its interval omits the writes of the first.
+func TestRecoveryOfCellThatRootHasMissedIsNotFencedSilently(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		s.MirrorPrefix("r02", "r01")
-		s.StopLoad()
-		voters, mirrors := s.ListRegionNodes(2), s.ListRegionNodes(1)
-		others := excludeNodes(s.Nodes, voters...)
-		startVoters := cutPower(voters)
-		s.RecoverGroups(newPrefixRecovery("r02"), others...)
-		earlier := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "earlier"), others...)
-		s.Scheduler.RunFor(failoverTimeout)
-		startOthers := cutPower(others)
-		startVoters()
-		s.Scheduler.RunFor(failoverTimeout)
-		s.RecoverGroups(newRootRecovery(), voters...)
-		// The checker would let the recoveries of the cells prevail, because an ancestor of this root has decided them.
-		for _, described := range s.Initial.Cells {
-			if lineages := s.invariants.lineages[described.ID]; len(lineages) > 1 {
-				s.invariants.groups[described.ID].markLost()
-				s.invariants.reviveLineage(described.ID, lineages[0])
-			}
-		}
-		later := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), voters...)
-		for _, mirror := range mirrors {
-			mirror.MayLoseData, mirror.KeepsSupersededData = true, true
-		}
-		startOthers()
-		s.Scheduler.RunFor(8 * failoverTimeout)
-		s.requireValue(later, slices.Concat(voters, s.ListRegionNodes(0))...)
-		for _, mirror := range mirrors {
-			s.require(mirror.Superseded != nil && mirror.Superseded.DivergedAt < earlier.Revision && mirror.AbandonCount == 0,
-				"%s has the reason %v, and has abandoned %d disks", mirror.Identity.Name, mirror.Superseded, mirror.AbandonCount)
-			mirror.KeepsSupersededData = false
-		}
-		s.Scheduler.RunFor(8 * failoverTimeout)
-		s.requireValue(later, s.Nodes...)
-		s.requireUnreportedLosses(func(version committedVersion) bool { return version.revision < later.Revision && version.revision >= earlier.Revision })
+		s.returnAfterMissedCellRecovery(func() {
+			voters := s.ListRegionNodes(2)
+			s.Scheduler.RunFor(failoverTimeout)
+			startLostVoters := cutPower(voters[1:])
+			s.RecoverGroups(newRootRecovery(), voters[0])
+			s.RecoverGroups(newPrefixRecovery("r02"), voters[0])
+			startLostVoters()
+		})
 	})
+}
+
+// returnAfterMissedCellRecovery runs continueLater before the nodes of the missed recovery return.
+func (s *scenario) returnAfterMissedCellRecovery(continueLater func()) {
+	s.MirrorPrefix("r02", "r01")
+	s.StopLoad()
+	voters, mirrors := s.ListRegionNodes(2), s.ListRegionNodes(1)
+	others := excludeNodes(s.Nodes, voters...)
+	startVoters := cutPower(voters)
+	s.RecoverGroups(newPrefixRecovery("r02"), others...)
+	earlier := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "earlier"), others...)
+	s.Scheduler.RunFor(failoverTimeout)
+	startOthers := cutPower(others)
+	startVoters()
+	s.Scheduler.RunFor(failoverTimeout)
+	s.RecoverGroups(newRootRecovery(), voters...)
+	// The checker would let the recoveries of the cells prevail, because an ancestor of this root has decided them.
+	for _, described := range s.Initial.Cells {
+		if lineages := s.invariants.lineages[described.ID]; len(lineages) > 1 {
+			s.invariants.groups[described.ID].markLost()
+			s.invariants.reviveLineage(described.ID, lineages[0])
+		}
+	}
+	later := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "later"), voters...)
+	s.requireUnreportedLosses(func(version committedVersion) bool {
+		return earlier.Revision <= version.revision && version.revision < later.Revision
+	})
+	continueLater()
+	for _, mirror := range mirrors {
+		mirror.MayLoseData, mirror.KeepsSupersededData = true, true
+	}
+	startOthers()
+	s.Scheduler.RunFor(8 * failoverTimeout)
+	s.requireValue(later, slices.Concat(voters, s.ListRegionNodes(0))...)
+	for _, mirror := range mirrors {
+		s.require(mirror.Superseded != nil && mirror.Superseded.DivergedAt < earlier.Revision && mirror.AbandonCount == 0,
+			"%s has the reason %v, and has abandoned %d disks", mirror.Identity.Name, mirror.Superseded, mirror.AbandonCount)
+		mirror.KeepsSupersededData = false
+	}
+	s.Scheduler.RunFor(8 * failoverTimeout)
+	s.requireValue(later, s.Nodes...)
 }
