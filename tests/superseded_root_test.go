@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -206,4 +207,38 @@ func TestEarlierRecoveryOfRootReturnsWhileSourceOfLaterOneIsDown(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// The only survivor has a replica of the later recovery, and its abandoned disk has one of the earlier.
+func TestOperatorChoosesSourceAfterMissedRecoveryOfRoot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	survivor := c.recoverRootTwice(func() []string { return nil })[1]
+	c.restartNodes(survivor)
+	c.abandonSupersededNode(survivor)
+	waitUntil(t, "the survivor votes in each group", func() error {
+		status, err := c.newClient(survivor).GetStatus(t.Context())
+		if err == nil && (len(status.Root.Replicas) < 3 || slices.ContainsFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return len(cell.Replicas) < 3 })) {
+			return fmt.Errorf("the status is %v", status)
+		}
+		return err
+	})
+	c.killNodes(c.listNames()[1], c.listNames()[len(c.listNames())-1])
+	c.recoverGroups("--root")
+	var abandonedName string
+	for _, planned := range c.runCommand("recover", "--prefix", "key").requireExitCode(t, 0).parseLines(t) {
+		if getField[string](t, planned, "state") == "needs_source" {
+			for _, choice := range getField[[]any](t, planned, "choices") {
+				if fields := choice.(map[string]any); fields["has_unknown_recovery"] == true {
+					abandonedName = fields["name"].(string)
+				}
+			}
+		}
+	}
+	if !strings.HasPrefix(abandonedName, survivor+":") {
+		t.Fatalf("the choice of the unknown recovery is %q; expected a checkpoint on node %s", abandonedName, survivor)
+	}
+	c.runCommand("recover", "--prefix", "key", "--source", "unknown").requireMessage(t, 2, "expected NODE or NODE:PATH")
+	c.recoverGroups("--prefix", "key", "--source", abandonedName, "--replace-source")
+	c.waitForKeyValue(survivor, "earlier")
 }
