@@ -25,8 +25,8 @@ var recoveryMutations = []mutation{
 	{
 		name: "accept_messages_of_another_lineage", path: "internal/network/peer/recovery_ids.go",
 		scenario: "TestReplicasConvergeAfterRepeatedEpochs", needsViolation: true,
-		original:    "return nil, false\n}\n\n// acceptEarlierSender",
-		replacement: "return payload[recoveryIDBytes:], true\n}\n\n// acceptEarlierSender",
+		original:    "if e.reserveDirectoryMessage(sender) {\n\t\te.replyToAnyNode(sender.id, kindDirectoryQuery, nil)\n\t}\n\treturn nil, false",
+		replacement: "return payload[recoveryIDBytes:], true",
 	},
 	{
 		name: "let_earlier_recovery_of_root_prevail", path: "internal/model/directory/root_recoveries.go",
