@@ -15,7 +15,7 @@ func (c *Client) selectAttemptConnection(pending *call, now time.Duration) *conn
 	}
 	replicas := route.replicas
 	pending.isRegional = route.isRegional
-	if len(replicas) > 0 && c.directRoutes.mayUseNearest(replicas[0], now) {
+	if len(replicas) > 0 && replicas[0].isPrompt(now) {
 		return replicas[0].connection
 	}
 	usual := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
@@ -31,19 +31,10 @@ func (r *rpc) routeAttempt(usual *connection) *connection {
 		replicas = c.directRoutes.findRoute(r.routingKey).replicas
 		r.routingKey = nil
 	}
-	if len(replicas) > 0 && c.directRoutes.mayUseNearest(replicas[0], now) {
+	if len(replicas) > 0 && replicas[0].isPrompt(now) {
 		return replicas[0].connection
 	}
 	return c.bypassLateConnection(usual, replicas, r.failedEndpoints, now)
-}
-
-// mayUseNearest reports whether an attempt should follow its route to nearest. The node of a pool is used although it lags.
-// Its latency is mostly that of its pool, which a bypass would reach too, over one more hop (journal/node-pools.md).
-func (d *directRoutes) mayUseNearest(nearest *endpoint, now time.Duration) bool {
-	if d.namesPools {
-		return nearest.isHealthy(now) && !nearest.connection.lateness.isStalled
-	}
-	return nearest.isPrompt(now)
 }
 
 // bypassLateConnection selects the connection for an attempt that has no prompt nearest replica. usual is the one that
