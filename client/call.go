@@ -240,7 +240,6 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	case isApplied:
 		window.RecordService(pending.windowBytes)
 		source.recordSuccess(now)
-		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
 		c.replaceServedCall(pending, now)
 		if pending.operation.Type.IsWrite() {

@@ -193,7 +193,7 @@ func (c *Client) readScan(
 			return bufferedScan{stream, buffer}, err
 		},
 		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
-			reader.visitPage(ctx, response)
+			reader.visitPage(response)
 			return true, reader.isStopped || len(response.NextKey) == 0
 		},
 	}
@@ -242,7 +242,7 @@ type scanReader struct {
 	pins      scanPins
 }
 
-func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResponse) {
+func (r *scanReader) visitPage(response *cutlinev1.ScanResponse) {
 	r.client.observeRevision(response.Snapshot.GetAsOf())
 	r.request.Snapshot = response.Snapshot
 	if len(response.NextKey) > 0 {
@@ -263,15 +263,11 @@ func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResp
 		page.Rows = page.Rows[:r.options.limit]
 	}
 	r.options.limit = max(r.options.limit-len(page.Rows), 0)
-	previousByteCount := r.byteCount
 	for _, row := range page.Rows {
 		r.client.observeRevision(row.Revision)
 		r.byteCount += len(row.Key) + len(row.Value)
 	}
 	r.isStopped = !r.visit(page) || reachesLimit
-	if !r.isStopped && len(page.NextKey) > 0 {
-		waitForScanRate(ctx, r.byteCount-previousByteCount)
-	}
 }
 
 // ResolveSnapshot returns the cut or the time that snapshot selects now, so that several

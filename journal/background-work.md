@@ -10,6 +10,8 @@ has that part.
 
 ## The throttle
 
+[A scheduler](scheduler.md) has since replaced this controller.
+
 `flow.Throttle` is a token bucket whose rate follows the 90th percentile of foreground latency. It compares that with a *baseline*, the
 same percentile while background work is at its floor. A fixed threshold cannot work: a normal request takes 1 ms on loopback, and 100 ms
 on the machines above. Request latency was chosen over round trips and fsync times, because it includes both, and is what the target names.

@@ -260,3 +260,13 @@ No independent review has read these changes. See [the placement in pools](pool-
 | `placement.TestLoadIsBalancedOverFewPeers`, and the other users of `buildIdentities` | The nodes advertise the present feature level, so the regions of 30 and 165 nodes have pools. The limits are unchanged. | Pools now bound the peers of a node, instead of four fixed triples. A region of that size that is created with a node of 0.5 has no such bound until its upgrade is finalized. |
 | The expected JSON of `status` in `internal/cli/root_test.go` | It has the field `pool`. | The field is new. |
 | Every simulation | The initial cells have other followers, so a seed gives another run. | The allocator is new. |
+
+## The scheduler
+
+No independent review has read these changes.
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `TestKnownBugHotCellRaisesTailLatencyOfOtherCells` | `TestHotCellKeepsTailLatencyOfOtherCells` has the same load. It measures after 1 s instead of 5 s, and requires at most 7 times the p99, 1,100 hot puts/s and no error. | The bug is fixed. |
+| `TestHotCellQuotaEndsWithItsOverload` | Deleted | The quota is gone. `TestHotCellLimitNeedsOtherWritesAndCommits` checks when its successor ends. |
+| `TestThrottle*` in `internal/flow` | Renamed to `TestScheduler*`. A sample now carries a cost in bytes instead of a count. | The bounds are unchanged. |

@@ -89,9 +89,8 @@ type Admission struct {
 	// MinQueueBytes may raise the size below which a queue is never congested. It is set before the first use.
 	MinQueueBytes int64
 
-	mutex   sync.Mutex
-	node    Window
-	hotCell hotCellLimiter
+	mutex sync.Mutex
+	node  Window
 	// totalBytes includes the requests that wait for a retry, and node does not.
 	totalBytes atomic.Int64
 	// deferrableBytes is the part of node that has AdmissionRequest.IsDeferrable.
@@ -148,9 +147,6 @@ func (a *Admission) AdmitRequest(request AdmissionRequest, now time.Duration) (C
 		decision = Admitted
 	}
 	if decision != Admitted && !a.isExempt(request.Cell, sourceIndex, now) {
-		if weight != 0 {
-			request.Cell.refusedBytes.Add(int64(byteCount))
-		}
 		return Credit{}, decision
 	}
 	if weight == 0 {
@@ -236,7 +232,6 @@ func (a *Admission) recordService(credit Credit, now time.Duration) {
 	isSlow := latency > slowLatency+time.Duration(transitDelay)
 	credit.cell.recordService(byteCount, latency, isSlow, now)
 	a.node.recordService(byteCount, latency, isSlow, now)
-	a.hotCell.recordService(credit.cell, byteCount, latency, now)
 	a.transitBytes.Store(a.node.getServedBytes() * transitDelay / int64(maxQueueDelay))
 	if isSlow {
 		a.slowScore.Store(min(a.slowScore.Load()+1, maxSlowScore))
@@ -271,9 +266,6 @@ func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration
 	credit.cell.nodeBytes.Add(byteCount)
 	if a.isDominant(credit.cell) {
 		a.dominantCell.Store(credit.cell)
-	}
-	if credit.cell.isCongested(now) && 2*credit.cell.nodeBytes.Load() > a.node.byteCount.Load() {
-		a.hotCell.recordOverload(credit.cell, now)
 	}
 }
 

@@ -115,23 +115,6 @@ func TestRequestsWithoutRetriesAreRefusedOnlyBeyondLargeQueue(t *testing.T) {
 	}
 }
 
-func TestHotCellQuotaEndsWithItsOverload(t *testing.T) {
-	limiter := hotCellLimiter{saturatedBytes: 1000}
-	cell := &Window{quotaBytes: 200, sheddingUntil: time.Hour}
-	limiter.recordOverload(cell, 0)
-	limiter.otherCells.baseline = time.Millisecond
-	for _, refusedBytes := range []int64{2000, 700} {
-		for range minSampleCount {
-			limiter.otherCells.addSample(time.Second)
-		}
-		cell.refusedBytes.Store(refusedBytes)
-		limiter.updateQuota(time.Minute)
-		if (cell.quotaBytes != 0) != (refusedBytes > limiter.saturatedBytes) {
-			t.Fatalf("the quota is %d after %d refused bytes", cell.quotaBytes, refusedBytes)
-		}
-	}
-}
-
 func TestSendWindowShedsOnlySustainedOverload(t *testing.T) {
 	for name, test := range map[string]struct {
 		// In each period, the node serves 100 requests and refuses one.

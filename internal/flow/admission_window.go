@@ -77,10 +77,6 @@ type Window struct {
 	nextMinimumAt atomic.Int64
 	// isSaturated is set from half of the limit on, and while the window is shedding.
 	isSaturated atomic.Bool
-	// sharedQuota is quotaBytes for other threads. peerQuota is that of another node, and ends at peerQuotaUntil.
-	sharedQuota, peerQuota, peerQuotaUntil atomic.Int64
-	// refusedBytes counts from the last update of a hotCellLimiter.
-	refusedBytes atomic.Int64
 	// nodeBytes is the part of the queue of a cell that also counts for its node.
 	nodeBytes    atomic.Int64
 	requestCount int64
@@ -88,9 +84,7 @@ type Window struct {
 	// servedBytes covers the period of maxQueueDelay that ends at periodEndAt.
 	servedBytes, previousServedBytes int64
 	periodEndAt                      time.Duration
-	// quotaBytes is the rate of a hot cell per maxQueueDelay, and otherwise 0.
-	quotaBytes    int64
-	sheddingUntil time.Duration
+	sheddingUntil                    time.Duration
 	// waitingSince is the time of the last result, or of the first request in the queue if that is later.
 	waitingSince time.Duration
 	// hasLateResult is set if a request of the current period took more than half of maxQueueDelay, and hadLateResult
@@ -108,11 +102,6 @@ func (w *Window) isSlow(now time.Duration) bool { return int64(now) < w.slowUnti
 func (w *Window) admitAtMinimumRate(now time.Duration) bool {
 	dueAt := w.nextMinimumAt.Load()
 	return int64(now) >= dueAt && !w.isCongested(now) && w.nextMinimumAt.CompareAndSwap(dueAt, int64(now+maxQueueDelay))
-}
-
-// isUnavailable reports whether a cell serves nothing, and most of its requests have had a failed attempt.
-func (w *Window) isUnavailable(now time.Duration) bool {
-	return now-w.GetLastServiceTime() > maxQueueDelay && 2*w.nodeBytes.Load() < w.byteCount.Load()
 }
 
 func (w *Window) advancePeriod(now time.Duration) {
@@ -167,7 +156,7 @@ func (w *Window) isCongested(now time.Duration) bool {
 // changeQueue adds requests, or removes them if the counts are negative.
 func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, now time.Duration) {
 	w.advancePeriod(now)
-	// A window with a quota may be empty during each of its pauses, so the end of a pause counts too.
+	// A paced window may be empty during each of its pauses, so the end of a pause counts too.
 	if w.isCongested(now) || int64(now-pacingTolerance/4) < w.pausedUntil.Load() {
 		w.sheddingUntil = now + sheddingDuration
 	}
@@ -183,10 +172,7 @@ func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, no
 	isShedding := now < w.sheddingUntil
 	isHalfFull := queuedBytes > limitBytes/2 && w.requestCount >= minQueueLength/2
 	w.isSaturated.Store(isShedding || isHalfFull)
-	quotaBytes := w.selectQuota(now)
 	switch {
-	case quotaBytes != 0:
-		w.paceRequest(byteCount, quotaBytes, now)
 	case isShedding && isHalfFull:
 		w.paceRequest(byteCount, limitBytes*pacingPercent/100, now)
 	case isShedding && w.requestCount >= minBurstLength:

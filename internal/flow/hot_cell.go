@@ -2,98 +2,130 @@ package flow
 
 import "time"
 
+// The links, the loops and the WAL of a node are first-in, first-out queues, so the writes of all its cells wait behind
+// the uncommitted entries of one. A cell is hot if it writes most of the bytes of its leader's node, and has a standing
+// queue. While other cells write too, its uncommitted entries must fit a window (journal/scheduler.md):
+//
+//  1. Its further writes wait at its leader. Admission refuses them once that queue is too long.
+//  2. The window has minHotWindowBytes until the time that a commit takes stops falling. That time is the baseline.
+//  3. It then gets the size at which the earlier rate of the cell would need that time.
+//  4. From there it follows a delay target, like the rates of a Scheduler. A batch passes the stages of a commit in
+//     turn, so a low target costs the cell throughput. The target is therefore higher the less the other cells write.
+
 const (
-	// A cell is hot once it has caused refusals for hotCellDelay. A failover or a burst ends sooner.
-	hotCellDelay = 2 * time.Second
-	// In each maxQueueDelay, the quota of a hot cell halves, or rises by 1/quotaGrowthDivisor. It stays above
-	// 1/minQuotaDivisor of what the cell served without a quota.
-	quotaGrowthDivisor = 20
-	minQuotaDivisor    = 8
+	minHotWindowBytes = 16 << 10
+	maxHotWindowBytes = 8 << 20
+	// A hot cell writes minHotBytes in an adjustmentInterval, and twice as much as all other cells of the node. Its
+	// queue holds the writes of minHotDelay. It meets those conditions in minHotIntervalCount intervals in a row.
+	minHotBytes         = 256 << 10
+	minHotDelay         = 20 * time.Millisecond
+	minHotIntervalCount = 3
+	// The target is the baseline, or minCommitBaseline, times a tolerance within these bounds.
+	minHotTolerance, maxHotTolerance = 1.25, 4.0
+	minCommitBaseline                = 2500 * time.Microsecond
+	// The limit ends once it has held back no write, or no other cell has written, for hotCellHoldTime.
+	hotCellHoldTime = time.Second
+	// It also ends while the cell commits nothing, so that the waiting writes get their timeouts.
+	maxCommitGap = 500 * time.Millisecond
 )
 
-// hotCellLimiter slows a cell that is overloaded by itself, while the other cells suffer from it. A bounded queue
-// does not protect them, because it still keeps the links and the processors of its replicas saturated.
-type hotCellLimiter struct {
-	// cell is nil while no cell is overloaded by itself.
-	cell            *Window
-	overloadedSince time.Duration
-	// servedBytes counts from overloadedSince.
-	servedBytes int64
-	// saturatedBytes is what cell served in a mean maxQueueDelay without a quota.
-	saturatedBytes int64
-	otherCells     congestionDetector
-	nextUpdateAt   time.Duration
+// CellUsage is the input of HotCellLimit.UpdateLimit.
+type CellUsage struct {
+	// CellBytes and NodeBytes count the applied writes of the cell, and of all cells of its node.
+	CellBytes, NodeBytes int64
+	// QueuedBytes is the size of the writes that the replica has accepted and not answered.
+	QueuedBytes int
+	// CanLimit is false unless the replica leads, within one region.
+	CanLimit bool
 }
 
-// GetQuota returns the quota that this node has given the cell of w, or 0.
-func (w *Window) GetQuota() int64 { return w.sharedQuota.Load() }
-
-// RecordPeerQuota applies the quota of a peer to the clients of the node that leads the cell. Their requests need
-// no forwarding, so they overtake all others, and their own queue may never show the overload.
-func (w *Window) RecordPeerQuota(quotaBytes int64, now time.Duration) {
-	w.peerQuota.Store(max(quotaBytes, defaultMinQueueBytes/minQuotaDivisor))
-	w.peerQuotaUntil.Store(int64(now + maxQueueDelay))
+// HotCellLimit bounds the uncommitted entries of one cell. Its zero value has no limit. It is not safe for concurrent use.
+type HotCellLimit struct {
+	// windowBytes is 0 without a limit.
+	windowBytes      int
+	hotIntervalCount int
+	commits          delaySignal
+	// These are in bytes per second. ownRate and otherRate are moving averages, and initialRate precedes startedAt.
+	// It is 0 once the baseline is known.
+	ownRate, otherRate, initialRate                          float64
+	startedAt, adjustedAt, limitedAt, contendedAt, appliedAt time.Duration
+	// usage is the argument of UpdateLimit at adjustedAt.
+	usage CellUsage
 }
 
-// selectQuota returns the quota that applies at now, or 0.
-func (w *Window) selectQuota(now time.Duration) int64 {
-	if int64(now) < w.peerQuotaUntil.Load() {
-		return w.peerQuota.Load()
-	}
-	return w.quotaBytes
-}
+// IsActive reports whether the cell has a limit.
+func (l *HotCellLimit) IsActive() bool { return l.windowBytes > 0 }
 
-// recordOverload names a congested cell that holds most of the queue of its node.
-func (l *hotCellLimiter) recordOverload(cell *Window, now time.Duration) {
-	if l.cell == nil {
-		l.cell = cell
-		l.overloadedSince = now
-		l.servedBytes = 0
-	}
-}
+// GetEntryCount returns the number of uncommitted entries that an active limit permits.
+func (l *HotCellLimit) GetEntryCount() int { return min(max(l.windowBytes/minHotWindowBytes, 2), 4) }
 
-func (l *hotCellLimiter) recordService(cell *Window, byteCount int64, latency, now time.Duration) {
-	if cell == l.cell {
-		l.servedBytes += byteCount
-	} else {
-		l.otherCells.addSample(latency)
-	}
-	if now >= l.nextUpdateAt {
-		l.nextUpdateAt = now + maxQueueDelay
-		l.updateQuota(now)
+// GetEntryBytes returns the size at which an entry ends under an active limit.
+func (l *HotCellLimit) GetEntryBytes() int { return l.windowBytes / l.GetEntryCount() }
+
+// RecordWaitingWrites reports that the limit has held back writes.
+func (l *HotCellLimit) RecordWaitingWrites() { l.limitedAt = l.adjustedAt }
+
+// RecordCommit adds the time from the proposal of an entry to its apply.
+func (l *HotCellLimit) RecordCommit(delay, now time.Duration) {
+	if now-delay >= l.startedAt {
+		l.commits.addSample(delay)
 	}
 }
 
-func (l *hotCellLimiter) updateQuota(now time.Duration) {
-	l.otherCells.quantile = 0.99
-	cell := l.cell
-	minQuotaBytes := l.saturatedBytes / minQuotaDivisor
-	isAtMinQuota := cell != nil && cell.quotaBytes != 0 && cell.quotaBytes <= minQuotaBytes
-	result := l.otherCells.judgeSamples(now, cell == nil || isAtMinQuota)
-	if cell == nil {
+// UpdateLimit is called at least once in adjustmentInterval while the cell has writes.
+func (l *HotCellLimit) UpdateLimit(usage CellUsage, now time.Duration) {
+	elapsed := now - l.adjustedAt
+	if elapsed < adjustmentInterval {
 		return
 	}
-	defer func() { cell.sharedQuota.Store(cell.quotaBytes) }()
-	offeredBytes := cell.quotaBytes + cell.refusedBytes.Swap(0)
-	switch {
-	case cell.quotaBytes != 0 && offeredBytes < l.saturatedBytes:
-		// The cell could now serve all its load. Noise in the latency of the others must not keep it limited.
-		cell.quotaBytes = 0
-		l.cell = nil
-	case now >= cell.sheddingUntil || cell.isUnavailable(now):
-		// A quota that was derived from the rate of an unavailable cell would delay its recovery.
-		cell.quotaBytes = 0
-		l.cell = nil
-	case now-l.overloadedSince < hotCellDelay:
-	case result == verdictCongested && cell.quotaBytes == 0:
-		periodCount := int64((now - l.overloadedSince) / maxQueueDelay)
-		l.saturatedBytes = max(l.servedBytes/periodCount, defaultMinQueueBytes)
-		cell.quotaBytes = l.saturatedBytes / 2
-	case result == verdictCongested:
-		cell.quotaBytes = max(cell.quotaBytes/2, minQuotaBytes)
-	case result == verdictIdle || cell.quotaBytes >= l.saturatedBytes:
-		cell.quotaBytes = 0
-	case result == verdictNormal:
-		cell.quotaBytes += cell.quotaBytes / quotaGrowthDivisor
+	ownBytes := float64(usage.CellBytes - l.usage.CellBytes)
+	otherBytes := float64(usage.NodeBytes-l.usage.NodeBytes) - ownBytes
+	lastRate := ownBytes / elapsed.Seconds()
+	l.ownRate, l.otherRate = averageRate(l.ownRate, int(ownBytes), elapsed), averageRate(l.otherRate, int(otherBytes), elapsed)
+	l.usage, l.adjustedAt = usage, now
+	if ownBytes > 0 {
+		l.appliedAt = now
 	}
+	if otherBytes > 0 {
+		l.contendedAt = now
+	}
+	if ownBytes > max(2*otherBytes, minHotBytes) && float64(usage.QueuedBytes) >= lastRate*minHotDelay.Seconds() {
+		l.hotIntervalCount++
+		l.limitedAt = now
+	} else {
+		l.hotIntervalCount = 0
+	}
+	switch {
+	case !usage.CanLimit || now-min(l.limitedAt, l.contendedAt) >= hotCellHoldTime || now-l.appliedAt >= maxCommitGap:
+		l.windowBytes = 0
+	case l.IsActive():
+		l.scaleWindow(now)
+	case l.hotIntervalCount >= minHotIntervalCount:
+		l.windowBytes, l.startedAt, l.initialRate = minHotWindowBytes, now, lastRate
+		l.commits = delaySignal{quantile: 0.5, isActive: true, startAt: now}
+	}
+}
+
+func (l *HotCellLimit) scaleWindow(now time.Duration) {
+	byteRatio := l.ownRate / max(l.otherRate, 1)
+	tolerance := min(max(byteRatio/4, minHotTolerance), maxHotTolerance)
+	if byteRatio < 1 {
+		// The target rises again for a cell that writes less than the others together.
+		tolerance = min(minHotTolerance/byteRatio, maxHotTolerance)
+	}
+	l.commits.minTarget = time.Duration(tolerance * float64(minCommitBaseline))
+	l.commits.measureDelay(now, l.windowBytes == minHotWindowBytes)
+	windowBytes := float64(l.windowBytes) * l.commits.getRateFactor(tolerance)
+	if delay := l.commits.delay; delay != 0 {
+		l.commits.baseline = min(l.commits.baseline, delay)
+	}
+	if l.initialRate > 0 {
+		// The earlier entries have left the queues once the delay stops falling.
+		if delay, previous := l.commits.delay, l.commits.recent[1]; previous == 0 || delay < previous*7/8 {
+			return
+		}
+		windowBytes = max(windowBytes, l.initialRate*l.commits.baseline.Seconds())
+		l.initialRate = 0
+	}
+	l.windowBytes = min(max(int(windowBytes), minHotWindowBytes), maxHotWindowBytes)
 }

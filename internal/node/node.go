@@ -154,7 +154,7 @@ type Node struct {
 	Merges   *merge.Service
 	Archive  *writer.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
-	Background *flow.Throttle
+	Background *flow.Scheduler
 	// Memory holds the memory accounts of the node.
 	Memory *flow.NodeMemory
 
@@ -269,10 +269,10 @@ func (n *Node) recoverState() error {
 		n.Memory = flow.NewNodeMemory()
 		n.Memory.SetLimits(0, config.Budgets.MemoryBytes)
 	}
-	n.Background = flow.NewThrottle(flow.ThrottleConfig{
+	n.Background = flow.NewScheduler(flow.SchedulerConfig{
 		FloorBytesPerSecond:         max(config.CoreCount, 1) * backgroundFloorPerCore,
-		MoveFloorBytesPerSecond:     moveFloorBytesPerSecond,
-		BusyMoveFloorBytesPerSecond: max(config.CoreCount, 1) * busyMoveFloorPerCore,
+		CopyFloorBytesPerSecond:     moveFloorBytesPerSecond,
+		BusyCopyFloorBytesPerSecond: max(config.CoreCount, 1) * busyMoveFloorPerCore,
 		GetElapsed:                  n.clock.GetElapsed,
 		PostAfter:                   config.Executors.NewExecutor("throttle", 1).PostAfter,
 	})

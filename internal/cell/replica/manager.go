@@ -93,6 +93,9 @@ type Manager struct {
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
 
+	// appliedBytes counts the entries with commands of all replicas, as of their last ticks.
+	appliedBytes atomic.Int64
+
 	mirrorLags latency.Histogram
 	// expiriesReservedUntil and overloadedUntil are elapsed times.
 	expiriesReservedUntil, overloadedUntil atomic.Int64

@@ -50,6 +50,8 @@ type PageRequest struct {
 	// WorkBytes, unless it is 0, replaces MaxBytes as the bound of Page.CostBytes for rows that are read but
 	// not returned. It is not sent to a peer.
 	WorkBytes int
+	// Principal is the ID of the reader, or 0. It selects a share of the background work, and is not sent to a peer.
+	Principal uint32
 
 	RangeOptions
 

@@ -286,9 +286,12 @@ func (r *replica) FinishApply(data []byte) {
 	r.publishTxnResultBytes()
 	r.forwarded.returnOutcomes()
 	r.flush.appliedBytes += len(data)
-	if !r.idle.hasNewCommands && !cell.IsAdvanceEntry(data) {
-		r.idle.hasNewCommands = true
-		r.wakeGroup()
+	if !cell.IsAdvanceEntry(data) {
+		r.recordAppliedCommands(len(data))
+		if !r.idle.hasNewCommands {
+			r.idle.hasNewCommands = true
+			r.wakeGroup()
+		}
 	}
 	r.recordMirrorLag()
 	if !r.cell.IsFrozen() {
@@ -377,8 +380,12 @@ func (r *replica) Tick() {
 	r.identifyProposer()
 	r.writes.expireProposals(now)
 	r.forwarded.expireWrites(now)
-	// The window does not apply here, so the writes of a cell that commits nothing are refused or time out.
-	r.proposeWrites()
+	// Only the window of a hot cell applies here, so the writes of a cell that commits nothing are refused or time out.
+	if isLimited := r.updateHotness(now); isLimited {
+		r.group.RequestFlush()
+	} else {
+		r.proposeWrites()
+	}
 	r.proposeKeyGroups()
 	r.tickExpiry()
 	r.tickTxns()

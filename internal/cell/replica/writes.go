@@ -48,6 +48,7 @@ type writeQueue struct {
 	advanceAt time.Duration
 	pace      advancePace
 	pacing    entryPacing
+	hotness   hotness
 	// lastEntryTime is the cluster time of the last entry that this replica has built, or 0.
 	lastEntryTime int64
 }
@@ -170,6 +171,9 @@ func (r *replica) isAdvanceDue() bool {
 
 // getEntryWindow returns the number of uncommitted entries at which the unproposed writes wait for a commit.
 func (q *writeQueue) getEntryWindow() int {
+	if limit := &q.hotness.limit; limit.IsActive() {
+		return limit.GetEntryCount()
+	}
 	if len(q.unproposed) >= fullEntryWrites {
 		return maxUncommittedFullEntries
 	}
@@ -186,7 +190,8 @@ func (r *replica) proposeWrites() {
 	if len(remaining) == 0 && !r.isAdvanceDue() {
 		return
 	}
-	for {
+	// The group counts an entry only once it has collected it, after this call.
+	for uncommittedCount := r.group.CountUncommittedEntries() + 1; ; uncommittedCount++ {
 		proposedCount, err := r.proposeEntry(remaining)
 		if err != nil {
 			r.writes.usage.failAttempts(remaining, err)
@@ -194,6 +199,9 @@ func (r *replica) proposeWrites() {
 		}
 		if remaining = remaining[proposedCount:]; len(remaining) == 0 {
 			break
+		}
+		if r.holdHotWrites(remaining, uncommittedCount) {
+			return
 		}
 	}
 	clear(r.writes.unproposed)
@@ -213,7 +221,11 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	entry = r.appendCommitReport(entry, entryTime, attempts)
 	highestAfterRevision := r.expiry.timing.highestAfterRevision
-	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
+	maxEntryBytes := targetEntryBytes
+	if limit := &r.writes.hotness.limit; limit.IsActive() {
+		maxEntryBytes = min(len(entry)+limit.GetEntryBytes(), targetEntryBytes)
+	}
+	for ; proposedCount < len(attempts) && len(entry) < maxEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
 		highestAfterRevision = max(highestAfterRevision, attempts[proposedCount].Operation.AfterRevision)

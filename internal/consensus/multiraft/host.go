@@ -63,7 +63,7 @@ type Config struct {
 	// GetOptions, if set, returns the options of a group.
 	GetOptions func(directory.GroupID) GroupOptions
 	// Background paces the copies of checkpoints for moves, at both ends.
-	Background *flow.Throttle
+	Background *flow.Scheduler
 	// IsStalled reports whether the disk is stalled. The node then leads no group.
 	IsStalled func() bool
 	// ShouldPauseAppends, if set, reports whether follower has no space for entries, and its group needs none

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"github.com/muralto/cutline/internal/flow"
 )
 
 const (
@@ -73,7 +75,7 @@ func (f *fetch) paceResponses(byteCount int, handle func()) {
 	resumeBatch := sync.OnceFunc(func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
 	if class.isBackground() {
 		f.resumeBatch.Store(&resumeBatch)
-		config.Background.Moves.AdmitWork(byteCount, resumeBatch)
+		config.Background.Copies.AdmitWork(flow.FlowID(f.Group), byteCount, resumeBatch)
 	} else {
 		resumeBatch()
 	}

@@ -38,7 +38,7 @@ func newCopyTest(t *testing.T) *copyTest {
 	c.source, c.receiver = startService(c.sourceMachine, 1), startService(c.network.AddMachine("receiver"), 2)
 	for _, service := range []*Service{c.source, c.receiver} {
 		config := &service.config
-		config.Background = flow.NewThrottle(flow.ThrottleConfig{
+		config.Background = flow.NewScheduler(flow.SchedulerConfig{
 			FloorBytesPerSecond: floorBytesPerSecond, GetElapsed: config.Clock.GetElapsed, PostAfter: config.Workers.PostAfter,
 		})
 		service.Start()
@@ -59,7 +59,7 @@ func (c *copyTest) saturateThrottle(service *Service, backlog time.Duration) {
 	c.waitUntil(time.Minute, "the throttle is at its floor", func() bool {
 		return throttle.GetStatus().BytesPerSecond == floorBytesPerSecond
 	})
-	throttle.Moves.ReturnBytes(-int(backlog.Seconds() * floorBytesPerSecond))
+	throttle.Copies.ReturnBytes(-int(backlog.Seconds() * floorBytesPerSecond))
 }
 
 func (c *copyTest) waitUntil(timeout time.Duration, description string, condition func() bool) {
@@ -126,7 +126,7 @@ func TestThrottledMoveFinishesAndIsChargedOnce(t *testing.T) {
 			c.scheduler.RunFor(backlog)
 			var maxDelay time.Duration
 			c.waitUntil((2*fileBytes/floorBytesPerSecond+2)*time.Second, "both copies have finished", func() bool {
-				maxDelay = max(maxDelay, throttle.Moves.GetDelay())
+				maxDelay = max(maxDelay, throttle.Copies.GetDelay(0))
 				return isFirstFinished() && isSecondFinished()
 			})
 			if chargedBytes := throttle.GetStatus().TotalBytes - initialBytes; chargedBytes > 2*fileBytes+1<<10 {
@@ -198,7 +198,7 @@ func TestMoveAndScansEachGetFloorRate(t *testing.T) {
 		c.saturateThrottle(service, 0)
 		var readPage func()
 		readPage = func() {
-			service.config.Background.AdmitWork(pageBytes, func() {
+			service.config.Background.Scans.AdmitWork(0, pageBytes, func() {
 				scannedBytes[index] += pageBytes
 				c.scheduler.Schedule(time.Millisecond, readPage)
 			})

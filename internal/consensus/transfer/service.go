@@ -30,7 +30,7 @@ type Config struct {
 	Workers   executor.Executor
 	CoreCount int
 	// Background paces the copies for moves, at both ends.
-	Background *flow.Throttle
+	Background *flow.Scheduler
 	// MoveBytesPerSecond limits all copies but repairs into this node together; 0 selects the defaults.
 	MoveBytesPerSecond int64
 	// Planner is required for requests with Local or a Scope.

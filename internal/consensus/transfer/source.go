@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -94,14 +95,14 @@ func (s *source) queueRead(call checkpointCall, respond func([]byte, error)) {
 	}
 	serveRead := func() {
 		chunk, err := s.useLease(call)
-		s.config.Background.Moves.ReturnBytes(int(call.size) - len(chunk))
+		s.config.Background.Copies.ReturnBytes(int(call.size) - len(chunk))
 		s.mutex.Lock()
 		respondToLast := queuedReads[call]
 		delete(queuedReads, call)
 		s.mutex.Unlock()
 		respondToLast(chunk, err)
 	}
-	s.config.Background.Moves.AdmitWork(int(call.size), func() { s.config.Workers.Post(serveRead) })
+	s.config.Background.Copies.AdmitWork(flow.FlowID(call.group), int(call.size), func() { s.config.Workers.Post(serveRead) })
 }
 
 func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respond func([]byte, error)) {

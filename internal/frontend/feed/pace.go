@@ -73,7 +73,7 @@ func (h *Hub) advanceLane(lane *paceLane) {
 		lane.progressedAt = h.now
 	}
 	wakeAt := lane.progressedAt + maxSlotWait
-	isStalled, throttleDelay := wakeAt <= h.now, h.config.Gateway.GetBackgroundDelay()
+	isStalled, throttleDelay := wakeAt <= h.now, h.config.Gateway.GetReplayDelay()
 	lane.waiting = slices.DeleteFunc(lane.waiting, func(read *sharedRead) bool {
 		untilDue := read.getDueAt() - h.now
 		isThrottleSooner := min(throttleDelay, gateway.MaxBackgroundDelay) <= max(untilDue, 0)
@@ -90,7 +90,7 @@ func (h *Hub) advanceLane(lane *paceLane) {
 			return false
 		}
 		h.sendRead(read)
-		throttleDelay = h.config.Gateway.GetBackgroundDelay()
+		throttleDelay = h.config.Gateway.GetReplayDelay()
 		return true
 	})
 	if len(lane.waiting) > 0 && (lane.wakeAt == 0 || wakeAt < lane.wakeAt) {

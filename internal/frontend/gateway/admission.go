@@ -58,9 +58,6 @@ func (c *call) selectAdmission() (*flow.Admission, *flow.Window) {
 
 // acquireCredits returns the refusal of c, or nil. finishCall releases what it has acquired.
 func (f *FrontEnd) acquireCredits(c *call) *cutlinev1.Error {
-	if c.peerQuotaBytes != 0 {
-		c.route.windows.writes.RecordPeerQuota(int64(c.peerQuotaBytes), f.now)
-	}
 	if refusal := f.checkQueueDelay(c); refusal != nil {
 		return refusal
 	}

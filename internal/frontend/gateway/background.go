@@ -35,15 +35,31 @@ const (
 // the work that is done for callers who have given up.
 const MaxBackgroundDelay = 750 * time.Millisecond
 
-// GetBackgroundDelay returns about how long new background work would wait on this node.
-func (g *Gateway) GetBackgroundDelay() time.Duration { return g.config.Background.GetDelay() }
+// Each principal has one flow for its bulk writes and for the further pages of its scans, and one for their first pages,
+// so that its small scans pass its large ones. The work for each peer is one flow, and so are all feeds of the node.
+const (
+	firstPageFlows flow.FlowID = (iota + 1) << 32
+	peerFlows
+	feedFlow
+)
+
+// selectFlow returns ownFlow if this node is the reader, and otherwise the flow of the peer.
+func selectFlow(ownFlow flow.FlowID, partner directory.NodeID, isReader bool) flow.FlowID {
+	if isReader {
+		return ownFlow
+	}
+	return peerFlows + flow.FlowID(partner)
+}
+
+// GetReplayDelay returns about how long the next page of a feed that is behind would wait on this node.
+func (g *Gateway) GetReplayDelay() time.Duration { return g.config.Background.Scans.GetDelay(feedFlow) }
 
 // IsReplay reports whether a read of the changes above after is background work.
 func (g *Gateway) IsReplay(after int64) bool { return after+maxLiveFeedLag <= g.GetClusterTime() }
 
 // checkBackgroundDelay returns the refusal of new background work, or nil.
-func (g *Gateway) checkBackgroundDelay() *cutlinev1.Error {
-	delay := g.GetBackgroundDelay()
+func (g *Gateway) checkBackgroundDelay(id flow.FlowID) *cutlinev1.Error {
+	delay := g.config.Background.Scans.GetDelay(id)
 	if delay <= MaxBackgroundDelay {
 		return nil
 	}
@@ -67,8 +83,8 @@ type pageSource func(request replica.PageRequest, done func(*replica.Page, error
 // getThrottledPageBytes returns the size of the next page of a scan or a feed, which is at most maxBytes. It grows with
 // roundTrip only up to windowBytes, because it would queue on a link that is slower than the rate.
 func (g *Gateway) getThrottledPageBytes(maxBytes int, roundTrip time.Duration, windowBytes int) int {
-	throttle := g.config.Background
-	return max(throttle.GetPageBytes(maxBytes, 0), min(throttle.GetPageBytes(maxBytes, roundTrip), windowBytes))
+	queue := g.config.Background.Scans
+	return max(queue.GetPageBytes(maxBytes, 0), min(queue.GetPageBytes(maxBytes, roundTrip), windowBytes))
 }
 
 // readThrottledPage reads a page as background work, unless it is a single key. partner is the source of the page if
@@ -87,13 +103,14 @@ func (g *Gateway) readThrottledPage(
 	request.MaxBytes = g.getThrottledPageBytes(g.config.Replicas.GetPageBytes(&request), roundTrip, request.WindowBytes)
 	if request.Diff != nil || request.KeysOnly {
 		// The limit of a slow link must not also bound the rows that are read and not sent.
-		request.WorkBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&replica.PageRequest{}), roundTrip)
+		request.WorkBytes = g.config.Background.Scans.GetPageBytes(g.config.Replicas.GetPageBytes(&replica.PageRequest{}), roundTrip)
 	}
-	estimatedBytes := request.MaxBytes
+	estimatedBytes, ownFlow := request.MaxBytes, flow.FlowID(request.Principal)
 	if !request.IsContinuation {
 		estimatedBytes /= firstPageDivisor
+		ownFlow += firstPageFlows
 	}
-	refusal := g.admitRead(estimatedBytes, func(reportSize func(int)) {
+	refusal := g.admitRead(selectFlow(ownFlow, partner, isReader), estimatedBytes, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readPage(request, func(page *replica.Page, err error) {
 			costBytes := 0
@@ -182,7 +199,7 @@ func (g *Gateway) readThrottledChanges(
 		request.WindowBytes, finishPage = g.startRemotePage(partner, roundTrip)
 	}
 	request.MaxBytes = max(g.getThrottledPageBytes(request.MaxBytes, roundTrip, request.WindowBytes), minBytes)
-	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
+	refusal := g.admitRead(selectFlow(feedFlow, partner, isReader), request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {
 			finishPage(len(page.Entries), g.config.Clock.GetElapsed()-startedAt)
@@ -210,21 +227,22 @@ func (g *Gateway) startRemotePage(source directory.NodeID, roundTrip time.Durati
 
 // admitRead calls startRead once a background read is due, unless it returns a refusal. The read passes
 // its actual size to reportSize.
-func (g *Gateway) admitRead(estimatedBytes int, startRead func(reportSize func(byteCount int))) *cutlinev1.Error {
-	if refusal := g.checkBackgroundDelay(); refusal != nil {
+func (g *Gateway) admitRead(id flow.FlowID, estimatedBytes int, startRead func(reportSize func(byteCount int))) *cutlinev1.Error {
+	if refusal := g.checkBackgroundDelay(id); refusal != nil {
 		return refusal
 	}
-	throttle := g.config.Background
+	queue := g.config.Background.Scans
 	minCost := min(estimatedBytes, minPageCost)
-	throttle.AdmitWork(estimatedBytes, func() {
-		startRead(func(byteCount int) { throttle.ReturnBytes(estimatedBytes - max(byteCount, minCost)) })
+	queue.AdmitWork(id, estimatedBytes, func() {
+		startRead(func(byteCount int) { queue.ReturnBytes(estimatedBytes - max(byteCount, minCost)) })
 	})
 	return nil
 }
 
 // startRowBatch makes the first attempt of c, a bulk write, as background work.
 func (f *FrontEnd) startRowBatch(c *call) {
-	if refusal := cmp.Or(f.gateway.checkBackgroundDelay(), f.checkRestoredPrincipals(c.operation)); refusal != nil {
+	id := flow.FlowID(c.operation.Principal)
+	if refusal := cmp.Or(f.gateway.checkBackgroundDelay(id), f.checkRestoredPrincipals(c.operation)); refusal != nil {
 		c.failCall(refusal)
 		return
 	}
@@ -240,7 +258,7 @@ func (f *FrontEnd) startRowBatch(c *call) {
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
 		sizeBytes = deletionStepBytes
 	}
-	f.config.Background.AdmitWork(rowBatchCostFactor*sizeBytes, func() { f.port.GetLoop().Post(startWrite) })
+	f.config.Background.Scans.AdmitWork(id, rowBatchCostFactor*sizeBytes, func() { f.port.GetLoop().Post(startWrite) })
 }
 
 // isForeground reports whether the latency of c shows how much background work its region can bear.

@@ -66,9 +66,7 @@ type callState struct {
 	failureCount int32
 	// reservedBytes is the share of Gateway.largeWrites.
 	reservedBytes int32
-	// peerQuotaBytes is the quota that the forwarding node has given the cell, or 0.
-	peerQuotaBytes int32
-	scope          callScope
+	scope         callScope
 	// random is uniformly distributed.
 	random           uint8
 	isStreamed       bool

@@ -99,7 +99,7 @@ func (f *fixture) createGateway(t testing.TB, endpoint *peer.Endpoint, node peer
 	f.Gateway = New(Config{
 		GetUnconfirmedDowntime: func() time.Duration { return 0 },
 
-		Background:  flow.NewThrottle(flow.ThrottleConfig{GetElapsed: node.Clock.GetElapsed, PostAfter: node.Loop.PostAfter}),
+		Background:  flow.NewScheduler(flow.SchedulerConfig{GetElapsed: node.Clock.GetElapsed, PostAfter: node.Loop.PostAfter}),
 		Endpoint:    endpoint,
 		Host:        host,
 		Replicas:    replica.NewManager(replica.Config{Clock: node.Clock}),

@@ -6,7 +6,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
-	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -21,11 +20,10 @@ const (
 	maxRetainedMessageBytes = 512 << 10
 )
 
-// The header of a request holds these flags, and above them its quota.
+// The header of a request holds these flags. Release 0.5 also sets higher bits, which are ignored.
 const (
 	flagRegionScope = 1 << iota
 	flagGet
-	requestFlagBits = iota
 )
 
 // forwardedRequest is one attempt of an operation.
@@ -35,13 +33,11 @@ type forwardedRequest struct {
 	timeout time.Duration
 	// queriedCell, with scopeReplica, is the cell whose voters the sender has asked for their terms, or 0.
 	queriedCell directory.GroupID
-	// quotaBytes is the quota of a hot cell, or 0.
-	quotaBytes int32
 }
 
 // appendTo appends r and the operation of c. A get is encoded as its key.
 func (r forwardedRequest) appendTo(buffer []byte, c *call) []byte {
-	header := uint64(r.quotaBytes) << requestFlagBits
+	var header uint64
 	argument := uint64(r.queriedCell)
 	if r.scope == scopeRegion {
 		header |= flagRegionScope
@@ -60,7 +56,7 @@ func readForwardedRequest(reader *codec.Reader, buffer *cutlinev1.OperationBuffe
 	header := reader.ReadUint()
 	argument := reader.ReadUint()
 	content := reader.ReadBytes()
-	request := forwardedRequest{quotaBytes: int32(min(header>>requestFlagBits, flow.MaxAdmittedBytes))}
+	var request forwardedRequest
 	if header&flagRegionScope != 0 {
 		request.scope = scopeRegion
 		request.timeout = time.Duration(min(argument, uint64(maxRegionTimeout.Milliseconds()))) * time.Millisecond

@@ -50,7 +50,7 @@ type Config struct {
 	Clock    clock.Clock
 	Loop     executor.Executor
 	// Background paces scans and bulk writes, and receives the latencies of other requests.
-	Background *flow.Throttle
+	Background *flow.Scheduler
 	// ClientLoops are those of Endpoint. There is at least one.
 	ClientLoops []executor.Loop
 	// GetUnconfirmedDowntime is clock.Cluster.GetUnconfirmedDowntime.

@@ -88,7 +88,6 @@ func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
 		c.origin = sender
 		c.scope = request.scope
 		c.queriedCell = request.queriedCell
-		c.peerQuotaBytes = request.quotaBytes
 		f.startCall(c, operation)
 	}
 }

@@ -55,6 +55,13 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
+// SetPrincipal charges the pages of s to the share of principalID in the background work. It precedes ReadNext.
+func (s *Scan) SetPrincipal(principalID uint32) {
+	for _, unread := range s.segments {
+		unread.request.Principal = principalID
+	}
+}
+
 // UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. It must precede ReadNext. With estimatesOutage,
 // a lagging voter may answer once the others have failed.
 func (s *Scan) UseCurrentDeadlines(estimatesOutage bool) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
@@ -14,6 +15,8 @@ const (
 	SampleInterval = 1 << sampleBits
 	// extraSampleInterval gives the throttle enough samples for each of its decisions.
 	extraSampleInterval = 2 * time.Millisecond
+	// maxSampledValueBytes keeps one sampled large value from raising the share of background work by gigabytes.
+	maxSampledValueBytes = 16 << 10
 )
 
 // Statistics describes the operations on keys that this node has received from clients.
@@ -44,19 +47,15 @@ func (g *Gateway) isExtraSample(now time.Duration) bool {
 	return true
 }
 
-// getSampleWeight returns the number of clients' operations that a sample stands for.
-func getSampleWeight(isRegularSample bool) int {
-	if isRegularSample {
-		return SampleInterval
-	}
-	return 0
-}
-
 // reportToThrottle requires that a cell has answered c. Refusals are fast, and would hide congestion.
 func (c *call) reportToThrottle(duration time.Duration) {
 	// The unpaced step of a range deletion waits behind its background steps, so the deletion would throttle itself.
 	if c.isForeground() && c.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
-		c.front.config.Background.RecordRequest(duration, getSampleWeight(c.origin == nil && c.random == 0))
+		costBytes := 0
+		if c.origin == nil && c.random == 0 {
+			costBytes = SampleInterval * (flow.RequestCostBytes + len(c.key) + min(len(c.operation.Value), maxSampledValueBytes))
+		}
+		c.front.config.Background.RecordRequest(duration, costBytes)
 	}
 }
 

@@ -82,6 +82,9 @@ func openPages[Reader pageReader](
 		setScanHeader(ctx, backend, request)
 		openReader(backend, done)
 	})
+	if opened, isScan := any(scan).(*gateway.Scan); isScan && err == nil {
+		opened.SetPrincipal(s.getCaller(ctx).GetRights().GetPrincipalID())
+	}
 	if err == nil {
 		position := strconv.FormatInt(scan.GetHighestPosition(), 10)
 		// It fails only if the stream has ended.

@@ -53,7 +53,7 @@ type Config struct {
 	// IsStalled reports whether the disk is stalled. Peers then see the node as down.
 	IsStalled func() bool
 	// Background, if set, receives regional round trips, and overflows of the bulk lane.
-	Background *flow.Throttle
+	Background *flow.Scheduler
 	// SyncLatency, if set, is the live histogram of the WAL, by which a slow disk is detected.
 	SyncLatency *latency.Histogram
 	// OnRollback reports that a peer has seen more than this disk holds.

@@ -42,3 +42,30 @@ func TestFlowControlOfGreedyScans(t *testing.T) {
 		t.Error("the scans made no progress for 3 s")
 	}
 }
+
+// Each node loses 15% of its CPU time in stops, whose periods differ. The latency of requests varies with their overlap.
+func TestScansProgressWhileRequestsAreSlowForAnotherReason(t *testing.T) {
+	const valueBytes, duration, minBytesPerSecond = 4 << 10, 4 * time.Second, 3 << 20
+	c := startLimitedCluster(t, 3, 6, smallMachine)
+	c.StartTraffic(TrafficConfig{ValueBytes: valueBytes, KeysPerCell: 256}).WriteAllKeys()
+	for index, stopped := range c.Nodes {
+		hardware := smallMachine
+		hardware.CPU.StopPeriod = time.Duration(130+40*index) * time.Millisecond
+		hardware.CPU.StopDuration = hardware.CPU.StopPeriod * 15 / 100
+		stopped.SetHardware(hardware)
+	}
+	traffic := c.StartTraffic(TrafficConfig{Rate: 3000, ReadFraction: 0.5, ValueBytes: valueBytes})
+	beforeWindow := runBaseline(c, 3*time.Second)
+	scans := StartGreedyScans(c.Nodes[0])
+	window := c.RunWindow(duration)
+	scans.Stop()
+	traffic.Stop()
+
+	before, during := logWindow(t, "before", traffic, beforeWindow), logWindow(t, "scans", traffic, window)
+	checkTailLatency(t, during, before, 1.5)
+	bytesPerSecond := float64(scans.ScannedBytes) / duration.Seconds()
+	t.Logf("the scans have read %.2f MiB/s", bytesPerSecond/(1<<20))
+	if bytesPerSecond < minBytesPerSecond || scans.FailedCount > 0 {
+		t.Errorf("the scans have the result %+v after %v; expected %d bytes/s", *scans, duration, minBytesPerSecond)
+	}
+}

@@ -66,7 +66,7 @@ func (s *scenario) stallMoves() (resumeMoves func()) {
 	var returnFunctions []func(int)
 	for _, throttled := range s.Nodes {
 		throttle := throttled.GetRunning().Background
-		for _, queue := range []*flow.WorkQueue{throttle.WorkQueue, throttle.Moves} {
+		for _, queue := range []*flow.Queue{throttle.Scans, throttle.Copies} {
 			queue.ReturnBytes(-deficitBytes)
 			returnFunctions = append(returnFunctions, queue.ReturnBytes)
 		}
