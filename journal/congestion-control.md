@@ -54,6 +54,8 @@ Three alternating rounds at 170,000 requests/s, with both changes and [the rule 
 | `disk-and-peers=35` | 203,000; 454,000; 469,000 | 0; 0; 0 | 4.8; 0.9 s |
 | `disk-and-link` | 498,000; 592,000; 340,000 | 47,000; 0; 0 | 4.8; 1.1 s |
 
+At 250,000 requests/s, three further runs of `disk-and-peers=35` had no error either.
+
 ## What remains
 
 - **In `disk-and-link`, the p99 is still 1-2 s.** Writes there take 130-250 ms, which is close to the 300 ms that [admission](overload.md#the-exact-rules-of-admission) allows. It refuses some at the onset, and its limit then grows by about a quarter in each period.

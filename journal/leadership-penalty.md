@@ -119,4 +119,4 @@ That cause now replaces another only if the lateness rises (`TestSlowCauseRemain
 ## Acknowledging before applying
 
 A turn of the consensus loop already sends and logs before it applies. In one experiment, each turn also applied the entries of followers for at most 2 ms, from a queue of groups, and then read its sockets again.
-The last column above shows no gain in one run, so that code is not in the product. We infer that the client loops of the slow nodes use the CPU time that it frees. Try it again once clients leave two slow nodes. Flushes are not deferred either.
+The last column above shows no gain in one run, so that code is not in the product. We infer that the client loops of the slow nodes use the CPU time that it frees. [A later attempt](deferred-apply.md) lost. Flushes are not deferred either.

@@ -31,7 +31,7 @@ The 600 ms are above the stall of 500 ms in `TestShortStallsOfFollowerMoveNoLead
 
 ## Measurements
 
-`zone-cpu=5` on three one-core nodes at 170,000 requests/s, for 8 s, on a machine with a load average of 100-150. These runs precede the second rule, and omit the run that it fixes. Two of those before it had CUBIC or Reno.
+`zone-cpu=5` on three one-core nodes at 170,000 requests/s, for 8 s, on a machine with a load average of 100-150. These runs precede the second rule, and omit the run that it fixes. Two of the runs before had CUBIC or Reno.
 
 | | Before, six runs | After, five runs |
 | --- | --- | --- |
@@ -39,6 +39,16 @@ The 600 ms are above the stall of 500 ms in `TestShortStallsOfFollowerMoveNoLead
 | p99 of the requests of the first second, s | 3.3, 4.1, 4.5, 3.1, 0.9, 4.1 | 0.8, 0.6, 1.0, 0.7, 1.0 |
 | Of the third second | 1.6, 2.2, 3.8, 1.6, 0.05, 3.0 | 0.06, 0.02, 0.04, 0.04, 0.09 |
 
+With all three rules, at 250,000 requests/s, which is about what two nodes could carry on that machine:
+
+| | Before, two runs | After, five runs |
+| --- | --- | --- |
+| Failed requests | 3,032; 0 | 0; 33,149; 2,469; 0; 0 |
+| Longest write outage | 4.1 s | 1.7 s |
+
+In the run with 33,149, the emulation delayed 65% of all packets, and the median round trip of the region was 259 ms. The 2,469 were calls of one generator that had gone to the slow node.
+Its client [waits six median latencies for a ping](scores-and-hedging.md#clients-that-are-short-of-cpu-time), which the outage had raised to 2.7 s. **That is open.**
+
 In the simulation, a node whose loops run once in 1.4 s causes a write outage of 0.7 s, also beside a demoted follower.
 
-**Such a node is still worse than a dead one,** by about half a second. In one of the five runs, two cells took 2.1 s, which was not traced.
+**Such a node is still worse than a dead one,** by about half a second. In one run of the first table, two cells took 2.1 s, which was not traced.

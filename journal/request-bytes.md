@@ -7,7 +7,7 @@ On separate machines, [the bytes that a server sends set the saturated rate](sco
 ## Measurement
 
 A temporary build counted the bytes of each message kind at its sender. It ran `make bench-region` with six nodes at 150,000 requests/s of `control-plane.json` in one region, for 906,000 requests. Of those, 13% were writes, and 9.4% were forwarded.
-The counts exclude frames, TLS, TCP and the pages of scans for clients. The machine was busy, so an entry had more writes than on an idle one.
+The counts exclude frames, TLS, TCP and the pages of scans for clients. The machine was busy, so an entry probably had more writes than on an idle one.
 
 | Sent by servers | For 1,000 requests | Bytes each | Bytes for each request | Of which values |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ The counts exclude frames, TLS, TCP and the pages of scans for clients. The mach
 | Probes | 28 messages | 55 | 1.5 | |
 | Sync notices | 68 | 21 | 1.4 | |
 | Log exchanges | | | Under 0.15 | |
-| **Total** | | | **396** | **302** |
+| **Total** | | | **397** | **302** |
 
 Clients send another 87 bytes. **Results for clients are 71% of what servers send, and values are 76%.**
 
@@ -45,4 +45,4 @@ The savings are estimates from that table. None was built.
 
 **All headers, probes and replies of the peer protocol together are 17 bytes, or 4%.** The runs on separate machines differ by more than that, so no second format was added. The first row is the only one that keeps the packets and would be visible there.
 
-Probes and sync notices are 8 of the 20-40 bytes that a request has gained there since release 0.5. We infer that the rest came from [forwarding around slow nodes](scores-and-hedging.md#variants-at-saturation) and from the log exchange, which this run did not have.
+Probes and sync notices are at most 8 of the 20-40 bytes that a request has gained there since release 0.5. We infer that the rest came from [forwarding around slow nodes](scores-and-hedging.md#variants-at-saturation) and from the log exchange, which this run did not have.

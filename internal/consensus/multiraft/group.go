@@ -71,7 +71,6 @@ type Group struct {
 	leaderlessAt atomic.Int64
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
-	isApplyDeferred   bool
 	isDirty           bool
 	// lastAcknowledged is the last MsgAppResp, which a commit notice does not repeat.
 	lastAcknowledged entryID

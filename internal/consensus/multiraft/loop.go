@@ -51,7 +51,6 @@ type loop struct {
 	dirty, spareDirty     []*Group
 	outboxes              []*outbox
 	links                 appendLinks
-	deferred              deferredApply
 	received              message
 	// keyBuffer is the last result of listChangedKeys.
 	keyBuffer [][]byte
@@ -110,7 +109,6 @@ func (l *loop) handleTick() {
 	// The stagger of campaigns requires that all voters of a group without a leader tick at the same time.
 	l.ticks.startTick(l.groups, isBusy && !slices.ContainsFunc(l.groups, func(g *Group) bool { return g.leader == 0 }))
 	l.links.handleTick(now)
-	l.deferred.handleTick(&l.host.config)
 	if l.batch.heldWriteCount > 0 {
 		l.scheduleFlush()
 	}
@@ -213,7 +211,6 @@ func (l *loop) flushGroups() {
 		leaderCount := moveLeadersFirst(groups)
 		leaders, followers := groups[:leaderCount], groups[leaderCount:]
 		prepareOutputs(followers)
-		followers = l.deferred.deferGroups(followers)
 		l.applier.startJobs(followers, &l.host.config)
 		prepareOutputs(leaders)
 		// The sockets and the disk get their work before the loop applies, so that all three overlap.
@@ -225,5 +222,4 @@ func (l *loop) flushGroups() {
 		l.spareDirty = groups
 	}
 	l.isFlushScheduled = false
-	l.applyDeferredGroups()
 }
