@@ -66,6 +66,8 @@ type Manifest struct {
 	Chains []Chain `json:"chains"`
 	// Gaps holds the latest gaps of the archive, oldest first.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Arrivals holds the latest arrivals, oldest first.
+	Arrivals []Arrival `json:"arrivals,omitempty"`
 	// SettingsName names the Settings of Time. While the root is unreachable, they are the last known ones.
 	SettingsName string `json:"settings_name,omitempty"`
 	// SettingsChecksum lets the writer detect unchanged settings.
@@ -135,6 +137,15 @@ type Gap struct {
 	// AfterCut and BeforeCut are set if the archive lacks the cuts between them instead. After and Before are then times.
 	AfterCut  uint64 `json:"after_cut,omitempty"`
 	BeforeCut uint64 `json:"before_cut,omitempty"`
+}
+
+// Arrival states that some of Keys, which earlier manifests lack, have a chain from From in the manifest with Time. If a cell
+// moves while the archive of its old region is failing, the new region uploads the history that it brings along. A reader
+// that starts at the time of that history would not find it, so it also follows the arrivals of the latest manifest.
+type Arrival struct {
+	Keys keyspace.Range `json:"keys"`
+	From int64          `json:"from"`
+	Time int64          `json:"time"`
 }
 
 // Settings holds the state of the root other than its cuts.

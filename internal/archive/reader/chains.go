@@ -48,13 +48,21 @@ func (r *Reader) findPieces(ctx context.Context, keys keyspace.Range, after, pos
 		hasManifest = false
 		for index, source := range r.regions {
 			cursor, minTime := &cursors[index], position
-			if cursor.idleCount >= maxIdleManifestCount {
-				cursor.manifest = nil
-				continue
-			} else if cursor.manifest != nil {
+			if cursor.manifest != nil {
 				minTime = cursor.manifest.Time + 1
 			}
 			var err error
+			if cursor.manifest != nil && cursor.idleCount >= maxIdleManifestCount {
+				if minTime, err = search.findArrival(ctx, source, minTime); err != nil {
+					return nil, err
+				} else if minTime != 0 {
+					cursor.idleCount = 0
+				}
+			}
+			if cursor.idleCount >= maxIdleManifestCount {
+				cursor.manifest = nil
+				continue
+			}
 			if cursor.manifest, err = source.findManifest(ctx, minTime); err != nil {
 				return nil, err
 			} else if cursor.manifest == nil {
@@ -77,6 +85,20 @@ func (r *Reader) findPieces(ctx context.Context, keys keyspace.Range, after, pos
 	}
 	slices.SortFunc(search.pieces, func(left, right piece) int { return bytes.Compare(left.Keys.Start, right.Keys.Start) })
 	return search.pieces, nil
+}
+
+// findArrival returns the time of the first format.Arrival of source from minTime on that may have the positions, or 0.
+func (s *chainSearch) findArrival(ctx context.Context, source *region, minTime int64) (int64, error) {
+	latest, err := source.findLatestManifest(ctx)
+	if latest == nil {
+		return 0, err
+	}
+	for _, arrival := range latest.Arrivals {
+		if arrival.Time >= minTime && arrival.From <= s.position && slices.ContainsFunc(s.uncovered, arrival.Keys.Overlaps) {
+			return arrival.Time, nil
+		}
+	}
+	return 0, nil
 }
 
 func (s *chainSearch) hasPositions(chain *format.Chain) bool {

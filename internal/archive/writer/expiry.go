@@ -109,14 +109,24 @@ func (e *expiry) keepObjects(manifest *format.Manifest, pin state.ArchivePin) {
 	}
 }
 
-// keepPin keeps the manifests that a reader of pin visits. It continues one manifest further than that reader mostly
-// does, because the keys of a cell that has just moved into the region have no chain before that one.
 func (e *expiry) keepPin(pin state.ArchivePin) error {
-	if pin.LowestPosition >= e.latest.ExpiredBefore {
+	err := e.keepPinFrom(pin, pin.LowestPosition)
+	for _, arrival := range e.latest.Arrivals {
+		if err == nil && arrival.From <= pin.HighestPosition && pin.LowestPosition < arrival.Time && arrival.Keys.Overlaps(pin.Keys) {
+			err = e.keepPinFrom(pin, arrival.Time)
+		}
+	}
+	return err
+}
+
+// keepPinFrom keeps the manifests that a reader of pin visits. It continues one manifest further than that reader mostly
+// does, because the keys of a cell that has just moved into the region have no chain before that one.
+func (e *expiry) keepPinFrom(pin state.ArchivePin, minTime int64) error {
+	if minTime >= e.latest.ExpiredBefore {
 		return nil
 	}
 	completeCount := 0
-	return e.visitManifests(pin.LowestPosition, func(name string, manifest *format.Manifest) bool {
+	return e.visitManifests(minTime, func(name string, manifest *format.Manifest) bool {
 		e.isKept[name] = true
 		e.keepObjects(manifest, pin)
 		isBehind := slices.ContainsFunc(manifest.Chains, func(chain format.Chain) bool {

@@ -42,6 +42,7 @@ const (
 	maxUploadLag = 3 * time.Second
 	// A node whose upload has failed late is asked last for avoidanceDuration, so its timeouts delay few rounds.
 	avoidanceDuration = 5 * time.Minute
+	maxArrivalCount   = 1024
 	maxGapCount       = 64
 )
 
@@ -250,6 +251,8 @@ type cellUpload struct {
 	// nodes holds the voters, and attemptCount the number of them that were asked.
 	nodes                      []directory.NodeID
 	attemptCount, expiredCount int
+	// isArrival is set if the latest manifest lacks some keys of the cell.
+	isArrival bool
 	// err is nil once the chains are complete.
 	err error
 }
@@ -272,6 +275,7 @@ func (r *round) uploadCells() {
 				added.request.Chains = append(added.request.Chains, chain.NarrowTo(cell.Range))
 			}
 		}
+		added.isArrival = findCompletePosition(cell.Range, added.request.Chains) == 0
 		r.cells = append(r.cells, added)
 	}
 	pendingCount := len(r.cells) + 1
@@ -369,6 +373,9 @@ func (r *round) writeManifest() {
 		report.CompleteThrough = min(report.CompleteThrough, position)
 		hasLastCut = hasLastCut && position > 0 && findHighestPosition(s.lastCut, cell.request.Keys) <= position
 		manifest.Chains = append(append(manifest.Chains, cell.closed...), cell.request.Chains...)
+		if cell.isArrival {
+			r.recordArrival(slices.Concat(cell.closed, cell.request.Chains))
+		}
 		for _, chain := range cell.request.Chains {
 			report.Positions.SetTail(chain.Keys, chain.Through)
 		}
@@ -395,6 +402,19 @@ func (r *round) writeManifest() {
 		r.startDueDeletion()
 		r.finishRound(report, r.problem)
 	})
+}
+
+// recordArrival keeps one element for all arrivals of a round.
+func (r *round) recordArrival(chains []format.Chain) {
+	arrivals := r.manifest.Arrivals
+	for _, chain := range chains {
+		if len(arrivals) == 0 || arrivals[len(arrivals)-1].Time != r.time {
+			arrivals = append(arrivals, format.Arrival{Keys: chain.Keys, From: chain.From, Time: r.time})
+		}
+		last := &arrivals[len(arrivals)-1]
+		last.Keys, last.From = last.Keys.Extend(chain.Keys), min(last.From, chain.From)
+	}
+	r.manifest.Arrivals = arrivals[max(0, len(arrivals)-maxArrivalCount):]
 }
 
 // findHighestPosition covers both views of source.

@@ -133,21 +133,27 @@ func (c *Cluster) ScanArchives(target Target, keys keyspace.Range) (*checker.Sna
 	return read, nil
 }
 
-// CheckArchives requires the archives to have no gap, to repeat reads that the cluster has answered, and to hold all keys
+// CheckArchives requires the archives to have no gap together, to repeat reads that the cluster has answered, and to hold all keys
 // at any cut and time since StartArchives. Finish then compares those rows and cuts with the recorded writes.
 func (c *Cluster) CheckArchives(startedAt int64, firstCut uint64) {
 	lastCut, archives := c.WaitForArchives()
-	for _, archive := range archives {
-		if len(archive.Gaps) > 0 {
-			c.Failf("the archive has gaps: %v", archive)
-		}
-	}
 	scan := func(target Target, keys keyspace.Range) *checker.SnapshotRead {
 		read, err := c.ScanArchives(target, keys)
 		if err != nil {
 			c.Failf("read %v at %+v from the archives: %v", keys, target, err)
 		}
 		return read
+	}
+	// An archive that was failing while a cell left and returned has a gap, whose history another one must hold.
+	for _, archive := range archives {
+		for _, gap := range archive.Gaps {
+			if gap.BeforeCut != 0 || len(archives) == 1 {
+				c.Failf("the archive has gaps: %v", archive)
+			}
+			for asOf := gap.After + 1; asOf < gap.Before; asOf += min(gap.Before-gap.After, archiveInterval.Microseconds()) {
+				scan(Target{AsOf: asOf}, keyspace.Range{Start: gap.Start, End: gap.End})
+			}
+		}
 	}
 	endedAt := c.History.Cuts[slices.IndexFunc(c.History.Cuts, func(cut *checker.CutObservation) bool { return cut.Number == lastCut })].Watermark
 	answered := slices.DeleteFunc(slices.Clone(c.History.SnapshotReads), func(read *checker.SnapshotRead) bool {

@@ -144,6 +144,28 @@ func TestAnotherNodeTakesOverRounds(t *testing.T) {
 	})
 }
 
+func TestNewRegionArchivesHistoryThatOldRegionCouldNot(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}, meanDelay: time.Second}, func(s *scenario) {
+		startedAt := s.GetTrueTime()
+		s.StartArchives(0)
+		firstCut, _ := s.WaitForArchives()
+		store := s.GetStore(formatArchiveURL(1))
+		store.SetFaults(func(memorystore.Operation, string) memorystore.Fault {
+			return memorystore.Fault{Err: objectstore.ErrFull}
+		})
+		s.Scheduler.RunFor(30 * archiveInterval)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			Request(s.Nodes[0], attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+				running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte("r01"), Region: new("r00")}, serverTimeout, respond)
+			}, func(_ *cutlinev1.Rule, err error) { done(err) })
+		}))
+		s.WaitUntil(RecoveryTimeout, "the cell has moved", func() bool { return s.GetDirectory().FindCellByID(s.cell.ID).Region == "r00" })
+		s.Scheduler.RunFor(3 * archiveInterval)
+		store.SetFaults(nil)
+		s.CheckArchives(startedAt, firstCut)
+	})
+}
+
 func TestHungUploaderDelaysOneRound(t *testing.T) {
 	runScenario(t, scenarioOptions{meanDelay: time.Second}, func(s *scenario) {
 		s.StartArchives(0)
