@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// defaultTableBytes bounds the memory of an upload, which is about twice that.
+	// defaultTableBytes bounds the memory of an upload, which is up to twice that.
 	defaultTableBytes = 8 << 20
 	// A chain gets a new base once it has minDeltaCount later tables that cost as much to read as its base. The request
 	// for a table costs as much as minTableCost bytes.
@@ -207,6 +207,7 @@ func (u *upload) extendChain(chain *format.Chain) error {
 		if err != nil {
 			return err
 		}
+		slices.Reverse(u.tables)
 		chain.Tables = append(chain.Tables, u.tables...)
 		chain.Through = through
 		chain.SkippedTime = u.SkippedTime

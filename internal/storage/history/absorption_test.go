@@ -113,6 +113,9 @@ func (s *mergeScenario) checkHistory() {
 		if err := s.checkChanges(view, owned, position); err != nil && position >= s.floor {
 			s.Fatalf("changes after the retained position %d: %v", position, err)
 		}
+		if position >= s.floor {
+			s.checkExport(owned, position, (position+s.revision+1)/2)
+		}
 	}
 }
 

@@ -37,83 +37,79 @@ type Exporter struct {
 	firstKey []byte
 }
 
-// exportedPageCount is the number of pages of changes that fill a table.
-const exportedPageCount = 4
+// ExportChanges reads about exportedTableCount tables of deltas at once.
+const exportedTableCount = 8
 
 // ExportBase exports the live records of keys at position, under the rules of View.Read.
 func (e *Exporter) ExportBase(view *View, keys keyspace.Range, position int64) error {
 	files, chains, err := view.listReadChains(keys, position)
-	table := ExportedTable{IsBase: true, Through: position}
-	e.startTable(view)
-	for index := 0; index < len(chains) && err == nil; index++ {
-		selected := selection{keys: chains[index].keys, position: min(position, view.lastRevision), isNewestOnly: true}
-		err = mergeSources(view.listSources(files, chains[index], position), selected, func(current *entry) (bool, error) {
-			if record.IsTombstone(current.body) {
-				return true, nil
-			}
-			if e.addEntry(view, current, true); e.content.Len() < e.TableBytes {
-				return true, nil
-			}
-			return true, e.finishTable(view, table)
-		})
-	}
 	if err != nil {
 		return err
 	}
-	return e.finishTable(view, table)
+	return e.exportChains(view, files, chains, ExportedTable{IsBase: true, Through: position})
 }
 
-// ExportChanges exports the first versions of keys in (after, position], about one table of them, under the rules of
-// View.ReadChanges. It returns the revision through which it has exported all versions.
+// ExportChanges exports the first versions of keys in (after, position], under the rules of View.ReadChanges, and returns
+// the revision through which it has exported all. A key can continue in the next table, with older versions, so the
+// caller lists the tables of one call in reverse.
 func (e *Exporter) ExportChanges(view *View, keys keyspace.Range, after, position int64) (through int64, _ error) {
-	var pending segment
-	query := ChangeQuery{Range: keys, After: after, MaxBytes: e.TableBytes / exportedPageCount}
-	for {
-		page, err := view.ReadChanges(query, position)
-		if err != nil {
-			return 0, err
-		}
-		if len(page.Entries) > 0 {
-			pending.fullChunks = append(pending.fullChunks, page.Entries)
-			pending.size += len(page.Entries)
-		}
-		query = ChangeQuery{Range: keys, After: page.Position, MaxBytes: e.TableBytes / exportedPageCount}
-		table := ExportedTable{After: after, Through: page.Position}
-		isInsideRevision := page.NextKey != nil
-		if isInsideRevision {
-			query.Range.Start = page.NextKey
-			query.MaxBytes = 1
-			table.Through++
-			// The remaining keys of a later revision start at keys.Start again.
-			position = table.Through
-		}
-		isFinished := !isInsideRevision && (page.Position >= position || pending.size >= e.TableBytes)
-		if isFinished || pending.size >= e.TableBytes {
-			if err := e.exportSegment(view, pending, table); err != nil {
-				return 0, err
-			}
-			pending = segment{}
-			after = page.Position
-		}
-		if isFinished {
-			return page.Position, nil
+	files, err := view.getLayout()
+	if err != nil {
+		return 0, err
+	}
+	remainingBytes := int64(exportedTableCount * e.TableBytes)
+	for index, delta := range files.deltas[countThrough(files.deltas, after):] {
+		if remainingBytes -= delta.getUncompressedSize(); remainingBytes <= 0 || index+1 == maxDeltasPerPage {
+			position = min(position, delta.revision)
 		}
 	}
+	parts := view.absorbed.divideKeys(keys, after)
+	for _, part := range parts {
+		if span := view.absorbed.findSpan(part); after < span.revision {
+			position = min(position, span.revision)
+		}
+	}
+	var chains []chain
+	for _, part := range parts {
+		found, isComplete := files.findExportedChain(part, after, position)
+		if !isComplete {
+			return 0, files.explainExpiry(newChangesExpiredError(after, part))
+		}
+		chains = append(chains, found)
+	}
+	return position, e.exportChains(view, files, chains, ExportedTable{After: after, Through: position})
 }
 
-func (e *Exporter) exportSegment(view *View, pending segment, table ExportedTable) error {
-	if pending.size == 0 {
-		return nil
+// findExportedChain returns the files with the versions of keys in (after, position], or false if some are missing. If keys
+// were absorbed after that start, they must lie in one span, and position must not exceed its merge.
+func (l *layout) findExportedChain(keys keyspace.Range, after, position int64) (chain, bool) {
+	if span := l.absorbed.findSpan(keys); after < span.revision {
+		found, isComplete := l.findChain(keys, span.revision-1)
+		return found, isComplete && after >= span.Floor
 	}
-	pending.index = new(segmentIndex)
-	defer pending.index.releaseRuns()
+	// The deltas are those that would follow a base at after.
+	found, isComplete := l.findChainFrom([]*tableFile{{description: description{revision: after}}}, keys, min(position, l.headRevision))
+	found.base = nil
+	return found, isComplete
+}
+
+// exportChains exports the entries of chains, which are in key order, that belong in table.
+func (e *Exporter) exportChains(view *View, files *layout, chains []chain, table ExportedTable) error {
 	e.startTable(view)
-	err := mergeSources(listSegmentSources([]segment{pending}), selection{position: math.MaxInt64}, func(current *entry) (bool, error) {
-		e.addEntry(view, current, false)
-		return true, nil
-	})
-	if err != nil {
-		return err
+	exportEntry := func(current *entry) (bool, error) {
+		if current.revision <= table.After || table.IsBase && record.IsTombstone(current.body) {
+			return true, nil
+		}
+		if e.addEntry(view, current, table.IsBase); e.content.Len() < e.TableBytes {
+			return true, nil
+		}
+		return true, e.finishTable(view, table)
+	}
+	for _, found := range chains {
+		selected := selection{keys: found.keys, position: min(table.Through, view.lastRevision), isNewestOnly: table.IsBase}
+		if err := mergeSources(view.listSources(files, found, table.Through), selected, exportEntry); err != nil {
+			return err
+		}
 	}
 	return e.finishTable(view, table)
 }
@@ -192,8 +188,8 @@ func listExportedSources(readers []*ExportedReader, keys keyspace.Range, positio
 	return sources
 }
 
-// ReadExportedRows is View.Read for readers, which are a base and all later versions of keys through position, in the
-// order of their export. A read of one key stops at the newest table that has it.
+// ReadExportedRows is View.Read for readers, which are a base and all later versions of keys through position, with
+// the older versions of each key first. A read of one key stops at the newest table that has it.
 func ReadExportedRows(readers []*ExportedReader, keys keyspace.Range, position int64, visit func(*record.Record) bool) error {
 	var row record.Record
 	visitEntry := func(current *entry) (bool, error) {

@@ -30,7 +30,9 @@ func (h *harness) exportChain(keys keyspace.Range, from, position int64, tableBy
 	defer view.Release()
 	err := exporter.ExportBase(view, keys, from)
 	for through := from; err == nil && through < position; {
+		firstIndex := len(readers)
 		through, err = exporter.ExportChanges(view, keys, through, position)
+		slices.Reverse(readers[firstIndex:])
 	}
 	requireSuccess(h, err)
 	return readers, contents
@@ -60,6 +62,14 @@ func (h *harness) checkExportedVersions(readers []*ExportedReader, keys keyspace
 	if slices.Sort(expected); !slices.Equal(versions, expected) {
 		h.Fatalf("%d tables have %d versions of %v in (%d, %d]; expected %d", len(readers), len(versions), keys, after, through, len(expected))
 	}
+}
+
+// checkExport requires a history whose changes of keys after from are retained.
+func (h *harness) checkExport(keys keyspace.Range, from, position int64) {
+	h.Helper()
+	readers, _ := h.exportChain(keys, from, position, 1<<10)
+	h.checkExportedRows(readers, keys, position)
+	h.checkExportedVersions(readers, keys, from, position)
 }
 
 func TestExportedTablesMatchModel(t *testing.T) {
