@@ -270,3 +270,10 @@ No independent review has read these changes.
 | `TestKnownBugHotCellRaisesTailLatencyOfOtherCells` | `TestHotCellKeepsTailLatencyOfOtherCells` has the same load. It measures after 1 s instead of 5 s, and requires at most 7 times the p99, 1,100 hot puts/s and no error. | The bug is fixed. |
 | `TestHotCellQuotaEndsWithItsOverload` | Deleted | The quota is gone. `TestHotCellLimitNeedsOtherWritesAndCommits` checks when its successor ends. |
 | `TestThrottle*` in `internal/flow` | Renamed to `TestScheduler*`. A sample now carries a cost in bytes instead of a count. | The bounds are unchanged. |
+
+## The archive
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `Cluster.CheckArchives` | It required every archive to have no gap. It now requires the archives together to answer every second of each gap, with verified rows. | A cell left a region whose store was failing, and returned. The other region had archived that history, so the cluster could release it. A gap of cuts, or any gap of a single archive, still fails. |
+| `TestMergedHistoryMatchesModel` and the tests of late versions | They also export the history, and compare the tables with the model. | Stricter. The export draws no random numbers, so their runs are the same. |
