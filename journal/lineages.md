@@ -54,6 +54,10 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 | The root is recovered | 5.7, 7.2, 7.3 | 6.9, 6.5, 6.6 |
 | All cells accept writes | 10.8, 12.3, 12.9 | 12.0, 11.4, 11.4 |
 
+## Size
+
+Without tests and generated code, the change adds about 1,500 lines and removes about 950. The page on recovery has 3,400 words instead of 3,980, and the runbook of a lost region five steps and 227 words instead of eight and 465.
+
 ## Still open
 
 - After `CONFIRM_ABANDON`, the writes of the earlier side are in no lost interval if their cell has kept its majority on the later one. The node has reported their time, and keeps them for `inspect`.
@@ -69,3 +73,4 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 | A missed recovery of a cell is only another restart of lost nodes. | It also hit mirrored cells, after an operator had followed the runbook twice. A new scenario showed the former voters being fenced 3 s after the return. |
 | A node that has missed both recoveries can follow either. | In seed 32 of the new `TestRandomMissedRecoveries`, it had a reply from the side with the higher epoch, and adopted the other. Its mirrored cells waited for that version for good. It now repeats its queries. |
 | The checker knows the writes behind a kept checkpoint from its rows. | In seed 33 of the new `TestRandomDisastersBesideAbandonedDisks`, it took the writes of an absent row for lost. The source's history has that row at its committed revision, so its tail had deleted it. The checker now reads those rows too. |
+| Only holders renew leases. | `restore` renews a lease that an earlier restore has granted, and would have aborted at a recovered one. The refusal now has a reason, and the restore goes on. |

@@ -162,3 +162,27 @@ func TestRestoreSetsDefaultRegionOfNewCluster(t *testing.T) {
 	target.runCommand("restore", directory).requireExitCode(t, 0)
 	requireEqual(t, "the default region", target.getEffectiveRule("key").Region, "r01")
 }
+
+func TestRestoreAttachesKeysToRecoveredLease(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	granted, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	c.putLeasedKeys(granted.ID, 0, 2)
+	directory := c.createBackup()
+	_, err = c.client.RevokeLease(ctx, granted.ID)
+	requireNoError(t, err)
+	c.runCommand("restore", directory, "--prefix", "host/00").requireExitCode(t, 0)
+	c.waitUntilReplicated()
+	lostNames := c.listNames()[1:]
+	c.killNodes(lostNames...)
+	c.recoverGroups("--root")
+	c.recoverGroups("--prefix", "")
+	c.restartNodes(lostNames...)
+	c.waitUntilReplicated()
+	_, err = c.client.RenewLease(ctx, granted.ID)
+	requireEqual(t, "whether the renewal is refused for the recovery", cutlinev1.FindError(err).IsRecoveredLease(), true)
+	c.runCommand("restore", directory, "--prefix", "host/").requireExitCode(t, 0)
+	_, err = c.client.Get(ctx, "host/01")
+	requireNoError(t, err)
+}

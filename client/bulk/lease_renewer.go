@@ -115,7 +115,7 @@ func (r *leaseRenewer) renewAllLeases(ctx context.Context, store *client.Client)
 			for index, renewal := range renewals {
 				if errors.Is(renewal.Err, client.ErrNotFound) {
 					r.deviations.addDeviation(endedLeaseDeviation, leases[index].id.String())
-				} else if renewal.Err != nil {
+				} else if renewal.Err != nil && !cutlinev1.FindError(renewal.Err).IsRecoveredLease() {
 					return fmt.Errorf("renew lease %v: %w", leases[index].id, renewal.Err)
 				}
 			}

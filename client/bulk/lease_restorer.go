@@ -177,7 +177,7 @@ func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) e
 			r.startRenewals(lease, startedAt)
 		}
 	}
-	if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() {
+	if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() || failure.IsRecoveredLease() {
 		return nil
 	}
 	return err

@@ -136,6 +136,8 @@ const (
 	ErrorReason_ERROR_REASON_ETCD_DELETION_RUNNING ErrorReason = 20
 	// With UNAVAILABLE: the home of a transaction across key groups waits until its time reaches that of another region.
 	ErrorReason_ERROR_REASON_VOTE_AHEAD ErrorReason = 21
+	// With CONDITION_FAILED: the lease was granted before a recovery of its cell, so it cannot be renewed, and expires.
+	ErrorReason_ERROR_REASON_RECOVERED_LEASE ErrorReason = 22
 )
 
 // Enum value maps for ErrorReason.
@@ -155,6 +157,7 @@ var (
 		16: "ERROR_REASON_RETENTION_BOUND",
 		20: "ERROR_REASON_ETCD_DELETION_RUNNING",
 		21: "ERROR_REASON_VOTE_AHEAD",
+		22: "ERROR_REASON_RECOVERED_LEASE",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":           0,
@@ -171,6 +174,7 @@ var (
 		"ERROR_REASON_RETENTION_BOUND":       16,
 		"ERROR_REASON_ETCD_DELETION_RUNNING": 20,
 		"ERROR_REASON_VOTE_AHEAD":            21,
+		"ERROR_REASON_RECOVERED_LEASE":       22,
 	}
 )
 
@@ -3823,7 +3827,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xe8\x03\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\x8a\x04\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_LEASE_NOT_FOUND\x10\x01\x12\x1e\n" +
@@ -3838,7 +3842,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x1cERROR_REASON_NO_SUCH_REPLICA\x10\x0f\x12 \n" +
 	"\x1cERROR_REASON_RETENTION_BOUND\x10\x10\x12&\n" +
 	"\"ERROR_REASON_ETCD_DELETION_RUNNING\x10\x14\x12\x1b\n" +
-	"\x17ERROR_REASON_VOTE_AHEAD\x10\x15*\xac\x03\n" +
+	"\x17ERROR_REASON_VOTE_AHEAD\x10\x15\x12 \n" +
+	"\x1cERROR_REASON_RECOVERED_LEASE\x10\x16*\xac\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +

@@ -78,6 +78,17 @@ func (e *Error) IsForeignLease() bool {
 	return e.findReason() == ErrorReason_ERROR_REASON_FOREIGN_LEASE
 }
 
+// NewRecoveredLeaseError returns an error for which IsRecoveredLease holds.
+func NewRecoveredLeaseError(id int64) *Error {
+	const message = "a lease from before a recovery of its cell cannot be renewed, and expires; use a new lease in place of "
+	return NewLeaseError(ErrorCode_ERROR_CODE_CONDITION_FAILED, ErrorReason_ERROR_REASON_RECOVERED_LEASE, message, id)
+}
+
+// IsRecoveredLease reports whether a renewal was refused because of a recovery.
+func (e *Error) IsRecoveredLease() bool {
+	return e.GetReason() == ErrorReason_ERROR_REASON_RECOVERED_LEASE
+}
+
 // ValidateTTL returns an error unless milliseconds is between minimum and MaxTTL.
 func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
 	if milliseconds < uint64(minimum.Milliseconds()) || milliseconds > uint64(MaxTTL.Milliseconds()) {

@@ -39,8 +39,8 @@ func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Er
 		return nil
 	}
 	if operation.Type == cutlinev1.OperationRenewLease && r.cell.HasUnrenewableLease(operation.Key) {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"the lease was granted before a recovery of cell %d, so it cannot be renewed, and expires; put its keys with a new lease", r.id)
+		arguments, _ := lease.DecodeArguments(operation.Value) // Only the message needs them.
+		return cutlinev1.NewRecoveredLeaseError(arguments.ID)
 	}
 	cluster := r.manager.cluster.Load()
 	if cluster == nil || cluster.RecoveryVersion == 0 && r.cell.GetRecoveryVersion() == 0 && r.cell.FindUnsettledLoss() == 0 {
