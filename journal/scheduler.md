@@ -107,11 +107,14 @@ Without the hot cell that p99 is about 3 and 4.8 ms. In `bench-hot-cell` on thre
 - **One measurement was too little for the baseline.** Earlier entries were still in the queues, and two seeds of six kept a baseline of twice the true one.
 - **Rounding entries down** to the window gained nothing, and cost a quarter of the hot rate in half of the seeds.
 
+A closed loop of 2,000 checked requests to one range ran for 24 s beside the mix, while each of three nodes was paused and then killed. No request failed, no answer was wrong, and `verify` found no mismatch.
+
 **A remaining risk.** Beside busy neighbours, a limited cell has about 60% of its capacity. A load between that and the full capacity, which a burst has once made hot, stays limited until it falls. That was reasoned, and not measured.
 
 ## Overload with values of 256 KiB
 
 `TestFlowControlUnderOverload/262144B_at_2x` **is not fixed.** Before this change, seeds 19 and 39 of 40 failed. Their goodput of 66 and 65 puts/s is the usual one, but their initial capacity is 74 and 75, against a mean of 69.
+At 1294fa0c and at its parent, seeds 16, 19, 21 and 39 fail, with identical figures. Seed 16 has one unknown outcome.
 
 | Seeds 19 to 40 | Mean goodput, puts/s | Lowest share of the initial capacity, % | Failed seeds |
 | --- | --- | --- | --- |
