@@ -145,8 +145,8 @@ func (u *upload) archivePart(keys keyspace.Range, chain *format.Chain) (_ *forma
 			return chain, err
 		}
 	}
-	// After a recovery of the root, cells may have collected history above its floors.
-	for _, from := range []int64{from, max(from, u.Position)} {
+	// The cell may have collected history above the floor, which is 0 from a restart until the node reaches the root.
+	for _, from := range []int64{from, u.View.FindExportStart(keys, from, u.Position), max(from, u.Position)} {
 		for _, lost := range u.LostIntervals {
 			if lost.Contains(from) {
 				from = lost.Through + 1

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -78,6 +79,26 @@ func (e *Exporter) ExportChanges(view *View, keys keyspace.Range, after, positio
 		chains = append(chains, found)
 	}
 	return position, e.exportChains(view, files, chains, ExportedTable{After: after, Through: position})
+}
+
+// FindExportStart returns the lowest revision from low through position at which the files have a base of keys and all
+// later versions, or position. It reads no file.
+func (v *View) FindExportStart(keys keyspace.Range, low, position int64) int64 {
+	isRetained := func(from int64) bool {
+		files, _, err := v.listReadChains(keys, from)
+		return err == nil && !slices.ContainsFunc(v.absorbed.divideKeys(keys, from), func(part keyspace.Range) bool {
+			_, isComplete := files.findExportedChain(part, from, position)
+			return !isComplete
+		})
+	}
+	for high := position; low < high; {
+		if middle := low + (high-low)/2; isRetained(middle) {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low
 }
 
 // findExportedChain returns the files with the versions of keys in (after, position], or false if some are missing. If keys

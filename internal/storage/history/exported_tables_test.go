@@ -100,6 +100,25 @@ func TestExportedTablesMatchModel(t *testing.T) {
 	}
 }
 
+func TestExportStartsAtOldestRetainedRevision(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 1})
+	const floor = 650 * second
+	for range 12 {
+		h.revision += 100 * second
+		h.appendVersion("key", "value")
+		h.flushHistory()
+		h.runMaintenance(min(floor, h.revision))
+	}
+	view := h.history.NewView()
+	defer view.Release()
+	from := view.FindExportStart(keyspace.Range{}, 0, h.revision)
+	if from == 0 || from > floor {
+		t.Fatalf("the export starts at %d; expected a positive revision through the floor %d", from, floor)
+	}
+	h.checkExport(keyspace.Range{}, from, h.revision)
+}
+
 func TestExportDividesLargeRevisionAndDetectsDamage(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, memoryfs.New(), Config{SkipsCompression: true})
