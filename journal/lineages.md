@@ -14,7 +14,7 @@ A design review proposed five rules: fork IDs, sealing with a ban of stopped dis
 | Refusals | An unknown fork; a checkpoint that is later for only some keys; a source without history that another copy has. `--source` applies only to refused cells, so one name cannot cost another cell its writes. |
 | The interval | It starts at the lowest `LostAfter` of the unknown forks, and of the recorded ones that the source lacks. The recovery records the unknown forks, so each causes one refusal. |
 | The root | Two directories have diverged if each lacks the last recovery of the other. A pending recovery carries its ID, so its successor can list it as given up. A node of the earlier side stops, durably, until an operator decides. |
-| A missed recovery of a cell | A recovered root can lack the fork of a cell whose former voters then serve again. The nodes of that fork used to fence them on their return. A node with such a replica now stops too, unless a later interval has its writes. So that it cannot act first, its messages are dropped until it has the new directory. |
+| A missed recovery of a cell | A recovered root can lack the fork of a cell whose former voters then serve again. The nodes of that fork used to fence them on their return. A node with such a replica now stops too, unless a later interval has its writes, or most former voters have replicas of the fork. So that it cannot act first, its messages are dropped until it has the new directory. |
 | Leases | The leader refuses to renew a lease from before a lost interval. The announcements and the search for dropped ends are deleted. Their apply rules stay for old logs and for leaders of 0.5. |
 | Mirrors | `haveOtherZonesReplied` is deleted. |
 | Older history | A replica without a leader completes its copy. It used to wait for one more entry before its last checkpoint. |
@@ -41,7 +41,7 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 - After a restart of all nodes without one zone, a mirrored cell with a replica there waits for `recover --root --stopped`. Waiting only for mirrors would keep that case available, but a voter can be a source too.
 - A choice between two lineages makes the revisions since their fork unreadable, even if it keeps the running one. That includes the benign case of a fork that a recovered root has lost, until the leader of that cell reports it.
 - A later recovery of the root on one stray node stops the whole other side when they meet. In 0.5 that side abandoned its disks.
-- The nodes of a missed recovery of a cell also stop if its former voters never returned. They used to resume; now they must abandon their disks, and `--source` must name those.
+- The nodes of a missed recovery of a cell also stop if its former voters are dead, or have no replica of it. They used to resume; now they must abandon their disks, and `--source` must name those.
 - Each plan of cells takes one more round trip to the answering nodes, which lists their kept checkpoints. An unreadable one now blocks each recovery of cells, not only those without a replica.
 - `Directory.Forks` grows by about 100 bytes for each recovered cell, and is never collected.
 
@@ -74,3 +74,4 @@ Without tests and generated code, the change adds about 1,500 lines and removes 
 | A node that has missed both recoveries can follow either. | In seed 32 of the new `TestRandomMissedRecoveries`, it had a reply from the side with the higher epoch, and adopted the other. Its mirrored cells waited for that version for good. It now repeats its queries. |
 | The checker knows the writes behind a kept checkpoint from its rows. | In seed 33 of the new `TestRandomDisastersBesideAbandonedDisks`, it took the writes of an absent row for lost. The source's history has that row at its committed revision, so its tail had deleted it. The checker now reads those rows too. |
 | Only holders renew leases. | `restore` renews a lease that an earlier restore has granted, and would have aborted at a recovered one. The refusal now has a reason, and the restore goes on. |
+| Each missed recovery of a cell needs an operator. | The first version stopped six of nine nodes in the reproduction of [an earlier bug](bugs/root-recovery-forgets-lost-intervals-of-cells.md), where the cell had moved back to its former voters. No test in the project had that case. |

@@ -82,7 +82,8 @@ func (n *Node) stopSupersededNode(later *directory.Directory, divergedAt int64) 
 }
 
 // findMissedCellRecovery returns the time of the first recovery of a local replica that later lacks, if that has a new
-// recovery of the root, and has not reported the writes of that replica as lost. Otherwise it returns 0.
+// recovery of the root, may have continued the cell without that replica, and has not reported its writes as lost.
+// Otherwise it returns 0.
 func (n *Node) findMissedCellRecovery(later *directory.Directory) (divergedAt int64) {
 	own := n.GetDirectory()
 	if later.Root.GetEpoch() <= own.Root.GetEpoch() || later.FeatureLevel < directory.FeatureLevelLineages {
@@ -95,8 +96,11 @@ func (n *Node) findMissedCellRecovery(later *directory.Directory) (divergedAt in
 			isReported := slices.ContainsFunc(laterForks.SelectRange(cell.Range), func(other directory.Fork) bool {
 				return other.Epoch > fork.Epoch && other.LostAfter <= own.FindLostThrough(cell.Range)
 			})
-			isContinued := later.Cells[later.FindCellIndex(cell.Range.Start)].Membership.GetEpoch() == fork.Epoch
-			if group := n.Host.GetGroup(cell.ID); group != nil && group.GetStartedEpoch() >= fork.Epoch && !isReported && !isContinued {
+			// A node with a replica of the fork has given up its former one.
+			former := later.Cells[later.FindCellIndex(cell.Range.Start)].Membership
+			mayHaveServed := former.GetEpoch() > fork.Epoch || (former.GetEpoch() < fork.Epoch &&
+				former.HasQuorum(func(voter directory.ReplicaID) bool { return !cell.Membership.HasNode(voter.GetNode()) }))
+			if group := n.Host.GetGroup(cell.ID); group != nil && group.GetStartedEpoch() >= fork.Epoch && mayHaveServed && !isReported {
 				forkedAt := max(fork.LostAfter, own.CreatedAt, 1)
 				divergedAt = min(forkedAt, cmp.Or(divergedAt, forkedAt))
 			}

@@ -435,3 +435,26 @@ func (s *scenario) returnAfterMissedCellRecovery(continueLater func()) {
 	s.Scheduler.RunFor(8 * failoverTimeout)
 	s.requireValue(later, s.Nodes...)
 }
+
+// The former voters have replicas of the recovered cell, so the earlier epoch cannot have served again.
+func TestRecoveryOfCellThatRootHasMissedContinuesOnFormerVoters(t *testing.T) {
+	options := recoveryOptions
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		unaware, voters := s.ListRegionNodes(0), s.ListRegionNodes(2)
+		others := excludeNodes(s.Nodes, unaware...)
+		startUnaware := cutPower(unaware)
+		s.recoverFromOneVoter(others)
+		s.Scheduler.RunFor(8 * failoverTimeout)
+		write := s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), voters...)
+		startOthers := cutPower(others)
+		startUnaware()
+		s.Scheduler.RunFor(failoverTimeout)
+		s.RecoverGroups(newRootRecovery(), unaware...)
+		startOthers()
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.requireValue(write, s.Nodes...)
+	})
+}
