@@ -40,6 +40,10 @@ Positions inside a lost interval that the old cell had already uploaded stay rea
 
 `FindLatestManifest` first listed everything in a window that grew by a factor of four. For an archive that stopped a year ago, that lists a million names. It now bisects.
 
+The independent check with `-archive` ran twice on 3 CPUs, with 9 nodes and a light load (`-nodes 3 -workers 1 -fast-rate 100 -procs 1`). Neither run had a violation: one with 7 faults of
+processes, disks and links, and one with `-recover` and 3 recoveries. The first ended as `ERROR`, because the checker did not detect its own mutation "gap in a partition". That mutation
+removes a change of one key, which cannot be detected there if it is the key's only change; that is the likely cause, and was not confirmed.
+
 ## The object store
 
 The AWS SDK was chosen for its credential providers. Together with the rest of this release, the binary grew from 58 to 73 MB, and `cutline version` took 22 ms instead of 17 in one run of each.

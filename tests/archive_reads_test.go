@@ -209,3 +209,19 @@ func TestClusterIsRestoredAtArchivedTime(t *testing.T) {
 	// A repetition derives the same backup, as the continuation of an interrupted restore needs.
 	target.runCommand(append(restore, "--resume")...).requireMessage(t, 0, "already complete")
 }
+
+func TestRestoreNamesNamespaceThatArchivedSettingsLack(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, devcluster.Config{})
+	prefix := getField[string](t, source.runNamespaceCommand("create", "acme"), "prefix")
+	source.openAsAdministrator("acme").putValue("key", "1")
+	selection := []string{"--cut", fmt.Sprint(source.waitForCompleteCut().GetCut())}
+	source.runNamespaceCommand("delete", "acme")
+	archives := source.archiveRegions("r00")
+	waitUntilReadableInArchive(t, archives, selection...)
+
+	target := startRestoreTarget(t, devcluster.Config{})
+	target.runCommand(slices.Concat([]string{"restore"}, selection, archives)...).requireMessage(t, 1, "--adopt")
+	target.runNamespaceCommand("create", "acme", "--adopt", prefix)
+	target.openAsAdministrator("acme").requireContent("key=1")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -72,7 +73,7 @@ func (c *ArchivedCluster) GetKeyLease(ctx context.Context, key string, snapshot 
 
 // RestoreArchive is Restore for a snapshot of archive. It first writes a backup of the snapshot to a temporary
 // directory, so a damaged archive fails it before its first write. A repetition with the same cut or time writes the same
-// backup, and so continues an interrupted restore.
+// backup, and so continues an interrupted restore. The omissions of ErrIncompleteBackup yield ErrInexactRestore.
 func RestoreArchive(
 	ctx context.Context, store *client.Client, archive *client.Archive, snapshot client.Snapshot, options RestoreOptions,
 ) (RestoreResult, error) {
@@ -94,10 +95,15 @@ func RestoreArchive(
 	}
 	defer os.RemoveAll(directory) //nolint:errcheck // The files are temporary.
 	backup := BackupOptions{Keys: keys, Snapshot: source.Snapshot, AllowIncomplete: true, ReportProgress: options.ReportProgress}
-	if _, err := Backup(ctx, source, directory, backup); errors.Is(err, objectstore.ErrFull) {
+	manifest, err := Backup(ctx, source, directory, backup)
+	if errors.Is(err, objectstore.ErrFull) {
 		return RestoreResult{}, fmt.Errorf("%w; set TMPDIR to a directory with space for all rows", err)
 	} else if err != nil {
 		return RestoreResult{}, err
 	}
-	return Restore(ctx, store, directory, options)
+	result, err := Restore(ctx, store, directory, options)
+	if err == nil && manifest.IsIncomplete {
+		err = fmt.Errorf("%w: %s", ErrInexactRestore, strings.Join(manifest.Omissions, "; "))
+	}
+	return result, err
 }

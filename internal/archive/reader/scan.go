@@ -30,6 +30,8 @@ var pagePool = sync.Pool{New: func() any { return new(cell.RowBuffer) }}
 type scan struct {
 	reader  *Reader
 	request *cutlinev1.ScanRequest
+	// indexes, if set, supplies the readers of gets.
+	indexes *indexCache
 }
 
 // Scan passes the rows of request to visit, until that returns false. A row is valid only during the call. Unless
@@ -143,7 +145,7 @@ func (s scan) readDescending(ctx context.Context, pieces []piece, visit func(*cu
 func (s scan) visitRecords(ctx context.Context, source *piece, visit func(*record.Record) bool) (err error) {
 	var readers []*history.ExportedReader
 	if source.Keys.IsSingleKey() {
-		readers = s.reader.indexes.listReaders(ctx, source)
+		readers = s.indexes.listReaders(ctx, source)
 	} else {
 		readers, err = source.openTables(ctx, -1)
 	}
@@ -192,12 +194,12 @@ func (s scan) getRow(ctx context.Context, key []byte, snapshot *cutlinev1.Snapsh
 // GetKeyLease returns the lease that key has in snapshot. In a cut, the cell of the lease may be before the grant or
 // after the removal, but the lease existed at the position of key.
 func (r *Reader) GetKeyLease(ctx context.Context, key []byte, snapshot *cutlinev1.Snapshot) (*cutlinev1.LeaseDefinition, error) {
-	leased, err := r.Get(ctx, key, snapshot)
+	leases := scan{reader: r, request: &cutlinev1.ScanRequest{IncludesLeases: true, CurrentDeadlines: true}, indexes: &r.indexes}
+	leased, err := leases.getRow(ctx, key, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	id := leased.Row.GetLease()
-	leases := scan{reader: r, request: &cutlinev1.ScanRequest{IncludesLeases: true, CurrentDeadlines: true}}
 	for _, candidate := range []*cutlinev1.Snapshot{snapshot, {Selector: &cutlinev1.Snapshot_AsOf{AsOf: leased.Revision}}} {
 		found, err := leases.getRow(ctx, lease.BuildKey(id), candidate)
 		switch {

@@ -132,15 +132,21 @@ func (p *prefetcher) Get(ctx context.Context, name string, offset, maxBytes int6
 	return p.Store.Get(ctx, name, offset, maxBytes)
 }
 
-// indexCache keeps the readers of gets, and thereby their indexes. A backup gets two keys for each lease.
+// indexCache keeps the readers of tables, and thereby their indexes, because a backup gets two keys for each lease.
 type indexCache struct {
 	mutex      sync.Mutex
 	readers    map[string]*history.ExportedReader
 	indexBytes int64
 }
 
-// listReaders returns readers of the tables of source. They outlive ctx, so only the timeout of the store ends a request.
+// listReaders returns readers of the tables of source. Unless c is nil they outlive ctx, so only the timeout of the
+// store ends a request.
 func (c *indexCache) listReaders(ctx context.Context, source *piece) (readers []*history.ExportedReader) {
+	if c == nil {
+		c = new(indexCache)
+	} else {
+		ctx = context.WithoutCancel(ctx)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.readers == nil || c.indexBytes > maxCachedIndexBytes {
@@ -148,7 +154,7 @@ func (c *indexCache) listReaders(ctx context.Context, source *piece) (readers []
 	}
 	for _, table := range source.listTables(-1) {
 		if c.readers[table.Name] == nil {
-			c.readers[table.Name] = table.NewReader(context.WithoutCancel(ctx), source.region.store)
+			c.readers[table.Name] = table.NewReader(ctx, source.region.store)
 			c.indexBytes += table.IndexBytes
 		}
 		readers = append(readers, c.readers[table.Name])
