@@ -248,7 +248,8 @@ These changes have not been reviewed independently yet.
 | `TestRecoveryContinuesFromFencedReplica` | The same | `lost_after` is 1 instead of 0, and the cell must not count as emptied. |
 | `node.TestKeptCheckpointOfPlannedKeysIsVerified` | The same | A checkpoint of other keys is now listed. It still must not be verified. |
 | `runRecovery` | The same | It answers a refusal after 20 s with `--source`: running replicas first, then the recorded lineage. |
-| Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. |
+| Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. A node that stops without cause has a new message, which counts as a violation like the former one. |
+| The reproduction `old-epoch-deletes-keys-of-live-lease` of release 0.2 | `TestEarlierEpochDeletesNoKeyOfLiveLease` | It renews a recovered lease, and so stops at the refusal. |
 | `listVersionsBehind` | The same | A write also counts as kept if the row is absent, and the history of the source has that write at its committed revision. |
 
 ## Node pools

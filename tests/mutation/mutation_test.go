@@ -52,6 +52,7 @@ var safetyChecks = []struct {
 	{"invariant: voters change by joint consensus", regexp.MustCompile(`changes its voters without joint consensus`)},
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
+	{"invariant: only an earlier recovery of the root stops", regexp.MustCompile(`without an injected cause: the root was recovered by nodes`)},
 	{"invariant: no disk space or memory leaks", regexp.MustCompile(`node \S+ leaks, `)},
 	{"invariant: history keeps two copies", regexp.MustCompile(`replicas with the whole history`)},
 	{"invariant: a merge keeps the regions of a rule", regexp.MustCompile(`whose keys need replicas in \d+ regions`)},
