@@ -39,7 +39,7 @@ TLS disables compression, here as in the history files. At 13,000 writes/s for 6
 
 ## Bugs that the simulation found
 
-The first four random seeds passed. Of the next 30, five failed, and of 50 more, one.
+The first four random seeds passed. Of the next 30, five failed. Later batches of 50 and 36 had one failure each.
 
 | Failure | Cause | Fix |
 | --- | --- | --- |
@@ -47,6 +47,7 @@ The first four random seeds passed. Of the next 30, five failed, and of 50 more,
 | A time was archived, but not found | Probably this sequence, which a scenario now has: the store of a region fails, and its cell moves. The new region uploads the old history under a recent time, where no reader looks. | Manifests list such arrivals. |
 | A gap without a loss | A cell left a region with a failing store, and returned. | None. That archive does lack the interval, and the other one has it. |
 | **11 s were skipped without a report** | A manifest had dropped a chain, probably because its coordinator had an outdated directory. The restarted replicas had no floor yet, found revision 0 expired, and started at their position. | They search their files for the oldest complete revision. |
+| A time was archived, but not found | Two coordinators started at the same microsecond, and the reader skipped the second manifest. | The low bits of the time are the ID of the node. |
 
 ## Not done
 

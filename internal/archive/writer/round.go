@@ -28,6 +28,8 @@ const (
 	// i times takeoverFactor intervals, so it also replaces one that is alive and cannot reach the store.
 	candidateCount = 3
 	takeoverFactor = 2
+	// The time of a round equals the ID of its coordinator modulo timeResidueCount.
+	timeResidueCount = 1024
 	// retryDelay replaces the interval after the first incomplete round, whose cause is mostly a split or a move.
 	retryDelay      = 3 * time.Second
 	rootCallTimeout = 5 * time.Second
@@ -95,6 +97,8 @@ func (s *Service) startDueRound() {
 		return
 	}
 	s.archive, s.startedAt, s.isRunning = *archive, elapsed, true
+	// Readers step through manifests by time, so the aligned ticks of two coordinators must not give the same one.
+	now -= (now - int64(self)) % timeResidueCount
 	started := &round{
 		service: s, archive: *archive, target: target{archive.URL, format.NewIdentity(cluster.ClusterID, archive.Region)},
 		time: now, takeoverDelay: takeoverDelay,
