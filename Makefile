@@ -104,6 +104,8 @@ test-promises-mirrors: PROMISE_MODE := -seed 3 -mirrors -proxy -large-period 301
 test-promises-archive: PROMISE_MODE := -seed 5 -archive
 test-promises-recover: PROMISE_MODE := -seed 4 -recover -nodes 3 -fast-rate 500 \
 	-faults recover-disks,recover-region,recover-root,recover-two-regions,crash-loop
+test-promises-pools: PROMISE_MODE := -seed 1 -nodes 3 -region-size 12 -spare-nodes 18 -workers 1 -pinned-rate 50 -fast-rate 1500 \
+	-large-period 1501 -faults resize-region -duration 200s
 
 test-promises-%: build build-promisecheck
 	bin/promisecheck -binary bin/cutline $(PROMISE_MODE) $(PROMISE_FLAGS)

@@ -226,7 +226,11 @@ The replacement restores exactly the former condition, so the fault is the same 
 ## The schedule of CI
 
 No limit, workload, seed or assertion has changed, but some tests now share the machine with others; see [the duration of CI](ci-duration.md). From 24 cores, more clusters with the race detector run at once, and
-four stages run beside the promise check. `TestTwoThousandNamespacesAreCreatedAndListed` is parallel. No independent review has read this change.
+four stages run beside the promise check. `TestTwoThousandNamespacesAreCreatedAndListed` is parallel.
+
+**Independent review: accepted.** The old and the new script ran with a stub for `make` and for each probe, as machines of 2, 12, 16, 24 and 32 cores. Both ran the same targets once each: 18 on 2 cores, and otherwise 19.
+Each target then failed in turn, including the builds in the background, and the new script exited with an error in all 94 cases. A lane that dies leaves no `passed` line, which also fails the run.
+The stubs left out the installation of programs. The memory limit of the simulation changes no virtual time. The review did not test whether real stages meet their timeouts beside each other.
 
 ## Recovery by lineages
 

@@ -47,6 +47,9 @@ type Cluster struct {
 	directory string
 	recorder  *Recorder
 	nodes     []*Node
+	// spareNodes have no clients of their own. Only the injector uses joinedSpareCount.
+	spareNodes       []*Node
+	joinedSpareCount int
 	// awaitsHealth suspends the background faults of proxy.
 	awaitsHealth   atomic.Bool
 	hasEndedFaults atomic.Bool
@@ -73,9 +76,14 @@ func createClient(endpoints []string, useGRPCStream bool) *client.Client {
 
 func createCluster(settings *Settings, directory string, recorder *Recorder) *Cluster {
 	cluster := &Cluster{settings: settings, directory: directory, recorder: recorder}
-	for _, region := range regionNames {
-		for index := range settings.nodesPerRegion {
-			port := settings.basePort + 3*len(cluster.nodes)
+	for regionIndex, region := range regionNames {
+		permanentCount := settings.getRegionSize(regionIndex)
+		nodeCount := permanentCount
+		if regionIndex == 0 {
+			nodeCount += settings.spareNodeCount
+		}
+		for index := range nodeCount {
+			port := settings.basePort + 3*(len(cluster.nodes)+len(cluster.spareNodes))
 			name := fmt.Sprintf("%s-n%d", region, index)
 			node := &Node{
 				name:          name,
@@ -97,7 +105,11 @@ func createCluster(settings *Settings, directory string, recorder *Recorder) *Cl
 			}
 			node.store = createClient([]string{node.endpoint}, false)
 			node.connection = createConnection(node.endpoint)
-			cluster.nodes = append(cluster.nodes, node)
+			if index < permanentCount {
+				cluster.nodes = append(cluster.nodes, node)
+			} else {
+				cluster.spareNodes = append(cluster.spareNodes, node)
+			}
 		}
 	}
 	cluster.store = createClient(listEndpoints(cluster.nodes), false)
@@ -148,7 +160,7 @@ func (c *Cluster) listPreferredEndpoints(first *Node) []string {
 
 // findNode returns the node with name, or nil.
 func (c *Cluster) findNode(name string) *Node {
-	for _, node := range c.nodes {
+	for _, node := range slices.Concat(c.nodes, c.spareNodes) {
 		if node.name == name {
 			return node
 		}
@@ -230,7 +242,7 @@ func writeLinkFile(node *Node, isolated []string) {
 
 // isolateNodes partitions the nodes and regions with names from the rest. Without names, it heals all links.
 func (c *Cluster) isolateNodes(names ...string) {
-	for _, node := range c.nodes {
+	for _, node := range slices.Concat(c.nodes, c.spareNodes) {
 		writeLinkFile(node, names)
 	}
 }
@@ -243,11 +255,12 @@ func getStatus(store *client.Client) (*cutlinev1.Status, error) {
 
 // checkHealth returns nil if all nodes are live, all cells are healthy, and each node is safe to stop.
 func (c *Cluster) checkHealth() error {
-	results := make(chan error, len(c.nodes))
-	for _, node := range c.nodes {
-		go func() { results <- c.checkNodeHealth(node) }()
+	members := c.listMembers()
+	results := make(chan error, len(members))
+	for _, node := range members {
+		go func() { results <- c.checkNodeHealth(node, len(members)) }()
 	}
-	for range c.nodes {
+	for range members {
 		if err := <-results; err != nil {
 			return err
 		}
@@ -255,13 +268,13 @@ func (c *Cluster) checkHealth() error {
 	return nil
 }
 
-func (c *Cluster) checkNodeHealth(node *Node) error {
+func (c *Cluster) checkNodeHealth(node *Node, expectedNodeCount int) error {
 	status, err := getStatus(node.store)
 	if err != nil {
 		return fmt.Errorf("status of %s: %w", node.name, err)
 	}
-	if len(status.Nodes) != len(c.nodes) {
-		return fmt.Errorf("%s lists %d nodes, expected %d", node.name, len(status.Nodes), len(c.nodes))
+	if len(status.Nodes) != expectedNodeCount {
+		return fmt.Errorf("%s lists %d nodes, expected %d", node.name, len(status.Nodes), expectedNodeCount)
 	}
 	for _, peer := range status.Nodes {
 		if !peer.Live {

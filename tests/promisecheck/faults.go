@@ -76,6 +76,8 @@ var faultsByName = map[string]func(*Injector){
 	"recover-region":       func(i *Injector) { i.loseMajority(true) },
 	"recover-root":         func(i *Injector) { i.loseRoot(false) },
 	"recover-two-regions":  func(i *Injector) { i.loseRoot(true) },
+	"resize-region":        (*Injector).resizeRegion,
+	"disturb-pools":        func(i *Injector) { i.disturbPool(i.listMembers()); i.disturbPool(i.listMembers()) },
 	rollbackFault:          (*Injector).rollBackCluster,
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -32,12 +33,33 @@ type Settings struct {
 	usesRestore, usesArchive               bool
 	nodesPerRegion, replicaCount           int
 	processorCounts                        string
+	// regionSizes replaces nodesPerRegion for the first regions.
+	regionSizes    []int
+	spareNodeCount int
+}
+
+func (s *Settings) getRegionSize(regionIndex int) int {
+	if regionIndex < len(s.regionSizes) {
+		return max(s.nodesPerRegion, s.regionSizes[regionIndex])
+	}
+	return s.nodesPerRegion
+}
+
+// countNodes includes the spare nodes.
+func (s *Settings) countNodes() int {
+	nodeCount := s.spareNodeCount
+	for regionIndex := range regionNames {
+		nodeCount += s.getRegionSize(regionIndex)
+	}
+	return nodeCount
 }
 
 func parseFlags() *Settings {
 	defaultFaults := slices.DeleteFunc(
 		slices.Sorted(maps.Keys(faultsByName)),
-		func(name string) bool { return name == rollbackFault || slices.Contains(recoveryFaults, name) },
+		func(name string) bool {
+			return name == rollbackFault || slices.Contains(recoveryFaults, name) || slices.Contains(poolFaults, name)
+		},
 	)
 	settings := &Settings{}
 	flag.StringVar(&settings.binary, "binary", "", "path of the cutline binary")
@@ -45,7 +67,7 @@ func parseFlags() *Settings {
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the faults and the workload")
 	flag.StringVar(&settings.faults, "faults", strings.Join(defaultFaults, ","),
 		"comma-separated fault names; "+rollbackFault+" must cause a violation")
-	flag.IntVar(&settings.basePort, "base-port", 26000, "first of 1,000 loopback ports, of which a run takes 100")
+	flag.IntVar(&settings.basePort, "base-port", 26000, "first of 1,000 loopback ports, of which a run takes 100, or three for each node")
 	flag.IntVar(&settings.benchRate, "bench-rate", 0, "requests per second of the background cutline bench; 0 disables it")
 	flag.StringVar(&settings.flushSize, "flush-size", "1MiB", "--flush-size of the servers")
 	flag.DurationVar(&settings.replaceAfter, "replace-after", 5*time.Minute, "--replace-after of the servers")
@@ -55,6 +77,13 @@ func parseFlags() *Settings {
 		"keep the temporary directory, which otherwise remains only after a failure")
 	flag.StringVar(&settings.historyFile, "history", "", "check this saved history.gob instead of running a cluster")
 	flag.IntVar(&settings.nodesPerRegion, "nodes", 4, "nodes in each region")
+	flag.Func("region-size", "nodes in the next region, if more than -nodes; may be repeated", func(text string) error {
+		size, err := strconv.Atoi(text)
+		settings.regionSizes = append(settings.regionSizes, size)
+		return err
+	})
+	flag.IntVar(&settings.spareNodeCount, "spare-nodes", 0, "nodes that the fault resize-region adds to the first region and removes")
+	flag.IntVar(&pinnedRate, "pinned-rate", 200, "operations per second of the client that uses only one node, for each node")
 	flag.IntVar(&settings.replicaCount, "replicas", 3, "replicas of each cell, and zones of each region: 3 or 5")
 	flag.StringVar(&settings.processorCounts, "procs", "2",
 		"comma-separated GOMAXPROCS values; each start of a node takes a random one")

@@ -10,7 +10,7 @@ import (
 )
 
 // pinnedRate is the operations per second of a client that uses only one node.
-const pinnedRate = 200
+var pinnedRate int
 
 const openLoopKeysPerShard = 60
 
@@ -24,8 +24,12 @@ func (o *Observers) startOpenLoopClients(ctx context.Context, running *sync.Wait
 	}
 	for index, node := range o.nodes {
 		startClient(7000+index, "pinned", node, []string{node.endpoint}, pinnedRate)
-		if index%o.settings.nodesPerRegion == 0 {
-			startClient(7100+index, "fast", node, o.listPreferredEndpoints(node), o.settings.fastRate)
+		if node == o.listRegionNodes(node.region)[0] {
+			endpoints := o.listPreferredEndpoints(node)
+			if index == 0 {
+				endpoints = append(endpoints, listEndpoints(o.spareNodes)...)
+			}
+			startClient(7100+index, "fast", node, endpoints, o.settings.fastRate)
 		}
 	}
 	if o.settings.useTLS {

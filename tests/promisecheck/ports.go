@@ -12,7 +12,7 @@ const (
 
 // reservePortBlock reserves the first free block of ports from basePort. Like the other tests of this repository, it
 // binds the UDP ports of the same numbers, so that none of them takes the port of a stopped node.
-func reservePortBlock(basePort int) (firstPort int, releasePorts func(), err error) {
+func reservePortBlock(basePort, portCount int) (firstPort int, releasePorts func(), err error) {
 	var sockets []net.PacketConn
 	releasePorts = func() {
 		for _, socket := range sockets {
@@ -25,7 +25,7 @@ func reservePortBlock(basePort int) (firstPort int, releasePorts func(), err err
 		if socket, err = net.ListenPacket("udp4", fmt.Sprintf("%s:%d", serverHost, firstPort+len(sockets))); err != nil {
 			releasePorts()
 			firstPort += portBlockSize
-		} else if sockets = append(sockets, socket); len(sockets) == portBlockSize {
+		} else if sockets = append(sockets, socket); len(sockets) >= max(portBlockSize, portCount) {
 			return firstPort, releasePorts, nil
 		}
 	}

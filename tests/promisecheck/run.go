@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +20,7 @@ import (
 
 // recordHistory runs a cluster in directory with the workload and the faults of settings.
 func recordHistory(settings *Settings, directory string) (*History, error) {
-	firstPort, releasePorts, err := reservePortBlock(settings.basePort)
+	firstPort, releasePorts, err := reservePortBlock(settings.basePort, 3*settings.countNodes())
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func recordHistory(settings *Settings, directory string) (*History, error) {
 		createCertificates(settings, directory)
 	}
 	cluster := createCluster(settings, directory, recorder)
-	defer stopNodes(syscall.SIGKILL, cluster.nodes...)
+	defer stopNodes(syscall.SIGKILL, slices.Concat(cluster.nodes, cluster.spareNodes)...)
 	if err := cluster.initializeNodes(); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func createCertificates(settings *Settings, directory string) {
 	runCerts("client", "admin")
 	runCerts("client", tenantName)
 	for _, region := range regionNames {
-		for index := range settings.nodesPerRegion {
+		for index := range settings.getRegionSize(slices.Index(regionNames, region)) + settings.spareNodeCount {
 			runCerts("node", fmt.Sprintf("%s-n%d", region, index), "--host", serverHost+","+proxyHost)
 		}
 	}
