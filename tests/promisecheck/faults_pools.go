@@ -67,18 +67,21 @@ func (i *Injector) removeSpareNodes() {
 func (i *Injector) disturbPool(candidates []*Node) {
 	status, _ := getStatus(i.store)
 	poolsByName, ranksByName, zoneSizes := map[string]uint32{}, map[string]int{}, map[string]int{}
+	getZoneKey := func(node *Node) string { return fmt.Sprint(node.region, "/", poolsByName[node.name], "/", node.zone) }
 	for _, node := range status.GetNodes() {
-		zone := fmt.Sprint(node.Region, node.Pool, node.Zone)
-		poolsByName[node.Name], ranksByName[node.Name] = node.Pool, zoneSizes[zone]
-		zoneSizes[zone]++
+		poolsByName[node.Name] = node.Pool
+		zoneKey := getZoneKey(i.findNode(node.Name))
+		ranksByName[node.Name] = zoneSizes[zoneKey]
+		zoneSizes[zoneKey]++
 	}
 	chosen := chooseElement(i.random, i.listRegionNodes(regionNames[0]))
 	part := chooseElement(i.random, []string{"paired nodes", "paired nodes", "zone", "zone", "pool"})
 	nodes := slices.DeleteFunc(slices.Clone(candidates), func(node *Node) bool {
 		isInZone, isInPool := node.zone == chosen.zone, poolsByName[node.name] == poolsByName[chosen.name]
+		hasPairedRank := ranksByName[node.name] == ranksByName[chosen.name]%max(1, zoneSizes[getZoneKey(node)])
 		isInPart := map[string]bool{
 			// In an undivided region, that is the chosen node.
-			"paired nodes": isInZone && ranksByName[node.name] == ranksByName[chosen.name] && (!isInPool || poolsByName[node.name] == 0),
+			"paired nodes": isInZone && hasPairedRank && (!isInPool || poolsByName[node.name] == 0),
 			"zone":         isInZone && isInPool,
 			"pool":         isInPool,
 		}
