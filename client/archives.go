@@ -11,7 +11,7 @@ import (
 type ArchiveSettings struct {
 	// URL is file:///PATH or s3://BUCKET/PREFIX. The nodes use their own credentials.
 	URL string
-	// Retention is how long the archive keeps history. 0, the default, is forever.
+	// Retention is how long the archive keeps history. 0 is forever, which is the default for each new URL.
 	Retention *time.Duration
 	// Interval is the time between two rounds of uploads, 30 s by default.
 	Interval *time.Duration

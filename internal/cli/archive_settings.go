@@ -35,7 +35,7 @@ environment. They keep their history until it is archived.`,
 	}
 	flags := command.Flags()
 	region := flags.String("region", "", "the `REGION` whose history is archived")
-	retention := flags.Duration("retention", 0, "how long the archive keeps history that no pin holds; 0 is forever, as for a new archive")
+	retention := flags.Duration("retention", 0, "how long the archive keeps history that no pin holds; 0 is forever, as after each change of the URL")
 	interval := flags.Duration("interval", 0, "the time between two rounds of uploads; 30s for a new archive")
 	command.MarkFlagsOneRequired("region")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {

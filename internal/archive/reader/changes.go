@@ -132,6 +132,9 @@ func (f *feed) startFeed(ctx context.Context) (lastNumber uint64, err error) {
 		return 0, err
 	}
 	if *f.request.FromCut > last.GetCut() {
+		if f.request.ToCut == nil {
+			return 0, cutlinev1.Errorf(codeUnavailable, "the archive does not have cut %d yet; its newest cut is %d", *f.request.FromCut, last.GetCut())
+		}
 		return 0, cutlinev1.Errorf(codeInvalid, "the feed starts after cut %d, which is above its last cut %d", *f.request.FromCut, last.GetCut())
 	}
 	f.completed = cut.New(0, 0, cut.Positions{Starts: [][]byte{nil}, Values: []int64{0}})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/archive/format"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -51,6 +52,7 @@ type model struct {
 	// cuts[i] has the number i.
 	cuts   []*cut.Cut
 	chains [2][]format.Chain
+	pins   []*cutlinev1.Pin
 }
 
 func getRegionName(index int) string { return fmt.Sprint("r0", index) }
@@ -175,7 +177,7 @@ func (m *model) writeRound(replacesChains bool) {
 // writeManifest completes manifest with the current time, and with a directory whose only cell is in region r01.
 func (m *model) writeManifest(region int, manifest format.Manifest) {
 	voters := directory.Membership{Voters: []directory.ReplicaID{directory.NewReplicaID(1, 1)}}
-	settings := format.Settings{Directory: &directory.Directory{
+	settings := format.Settings{Pins: m.pins, Directory: &directory.Directory{
 		ClusterID: clusterID, Retention: time.Hour, Nodes: []directory.Node{{ID: 1}}, Root: voters,
 		Cells: []directory.Cell{{ID: directory.FirstCellID, Region: getRegionName(1), Membership: voters}},
 	}}

@@ -233,3 +233,40 @@ func TestCostOfGetIsIndependentOfHistory(t *testing.T) {
 		t.Errorf("ten times the history takes %d requests instead of %d", requestCounts[1], requestCounts[0])
 	}
 }
+
+// Region r00 has no cells in the directory of the model, like a region whose cells were recovered elsewhere.
+func TestDefaultSnapshotIgnoresRegionWithoutCells(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 1, 40)
+	m.revision++
+	m.writeManifest(1, format.Manifest{LastCut: 30, ArchivedCut: 20})
+	for expected, stores := range map[uint64][]objectstore.Store{20: {m.stores[0], m.stores[1]}, 10: {m.stores[0]}} {
+		source, err := Open(t.Context(), stores...)
+		requireNoError(t, err)
+		if resolved, err := source.ResolveSnapshot(t.Context(), keyspace.Range{}, nil); resolved.GetCut() != expected {
+			t.Errorf("the default of %d archives is %v with error %v; expected cut %d", len(stores), resolved, err, expected)
+		}
+	}
+}
+
+// Region r00 is cut off from the root, so its later manifest has the pin from before it was created again.
+func TestPinIsResolvedByRegionWithNewestCut(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 1, 40)
+	for _, region := range []int{1, 0} {
+		m.revision++
+		m.pins = []*cutlinev1.Pin{{Name: "close", Snapshot: selectCut(uint64(1+region), false)}}
+		m.writeManifest(region, format.Manifest{LastCut: uint64(20 + region)})
+	}
+	resolved, err := m.openReader().ResolveSnapshot(t.Context(), keyspace.Range{}, &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Pin{Pin: "close"}})
+	if resolved.GetCut() != 2 {
+		t.Errorf("the pin is %v with error %v; expected cut 2", resolved, err)
+	}
+}
+
+func TestFeedFromUnarchivedCutIsUnavailable(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1, 1, 40)
+	request := &cutlinev1.ChangesRequest{FromCut: new(uint64(11))}
+	m.requireFailure(m.openReader().Changes(t.Context(), request, func(*cutlinev1.ChangesResponse) bool { return true }), codeUnavailable, "cut 11 yet")
+}

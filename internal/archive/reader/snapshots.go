@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/archive/format"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -19,14 +20,15 @@ import (
 const maxOverlappingCount = 4
 
 // ResolveSnapshot returns the cut or the time that snapshot selects for keys. The default is the newest cut that is
-// complete in all regions of r.
+// complete in all regions of r that have cells.
 func (r *Reader) ResolveSnapshot(ctx context.Context, keys keyspace.Range, snapshot *cutlinev1.Snapshot) (*cutlinev1.Snapshot, error) {
 	if snapshot.GetSelector() != nil && snapshot.GetPin() == "" {
 		return snapshot, nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	archivedCuts, latestTime := map[string]uint64{}, int64(0)
+	// A region that is cut off from the root repeats outdated settings, so the newest cut selects them, and not the time.
+	archivedCuts, newest, newestStore := map[string]uint64{}, new(format.Manifest), r.regions[0].store
 	for _, source := range r.regions {
 		manifest, err := source.findLatestManifest(ctx)
 		if err != nil {
@@ -34,28 +36,49 @@ func (r *Reader) ResolveSnapshot(ctx context.Context, keys keyspace.Range, snaps
 		}
 		manifest = cmp.Or(manifest, new(format.Manifest))
 		archivedCuts[source.identity.Region] = max(archivedCuts[source.identity.Region], manifest.ArchivedCut)
-		latestTime = max(latestTime, manifest.Time)
+		if cmp.Or(cmp.Compare(manifest.LastCut, newest.LastCut), cmp.Compare(manifest.Time, newest.Time)) > 0 {
+			newest, newestStore = manifest, source.store
+		}
+	}
+	if newest.SettingsName == "" {
+		return nil, cutlinev1.Errorf(codeUnavailable, "no cut is archived in all regions yet")
+	}
+	settings, err := format.ReadSettings(ctx, newestStore, newest.SettingsName)
+	if err != nil {
+		return nil, err
 	}
 	if snapshot.GetPin() == "" {
-		number := slices.Min(slices.Collect(maps.Values(archivedCuts)))
+		number := selectDefaultCut(archivedCuts, settings.Directory)
 		if number == 0 {
 			return nil, cutlinev1.Errorf(codeUnavailable, "no cut is archived in all regions yet")
 		}
 		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: number}, AsReported: snapshot.GetAsReported()}, nil
 	}
-	settings, err := r.findSettings(ctx, latestTime)
-	if err != nil {
-		return nil, err
-	}
 	index := slices.IndexFunc(settings.Pins, func(pin *cutlinev1.Pin) bool { return pin.Name == snapshot.GetPin() })
 	if index < 0 {
-		return nil, cutlinev1.Errorf(codeExpired, "the archive has no pin %q; that of a prefix administrator is named ~PRINCIPAL//NAME", snapshot.GetPin())
+		return nil, cutlinev1.Errorf(codeExpired, "the archive has no pin %q; a new pin is archived in the next round, "+
+			"and that of a prefix administrator is named ~PRINCIPAL//NAME", snapshot.GetPin())
 	}
 	pin := settings.Pins[index]
 	if pinned := apimodel.ConvertRange(pin.Range); !keys.IsEmpty() && !pinned.Includes(keys) {
 		return nil, cutlinev1.Errorf(codeInvalid, "pin %q keeps only the keys %v; limit the read to them", pin.Name, pinned)
 	}
 	return &cutlinev1.Snapshot{Selector: pin.Snapshot.GetSelector(), AsReported: snapshot.AsReported}, nil
+}
+
+// selectDefaultCut returns the lowest of archivedCuts, by region. It prefers the regions that have cells in cluster, because
+// the archive of a lost region ends with cuts and writes that the recovery has given up.
+func selectDefaultCut(archivedCuts map[string]uint64, cluster *directory.Directory) uint64 {
+	var numbers []uint64
+	for index := range cluster.Cells {
+		if number, isGiven := archivedCuts[cluster.Cells[index].Region]; isGiven {
+			numbers = append(numbers, number)
+		}
+	}
+	if len(numbers) == 0 {
+		numbers = slices.Collect(maps.Values(archivedCuts))
+	}
+	return slices.Min(numbers)
 }
 
 // findSnapshotPieces returns pieces in key order that hold all of keys in snapshot.

@@ -268,6 +268,9 @@ func (r *round) uploadCells() {
 	for index := range cluster.Cells {
 		cell := &cluster.Cells[index]
 		if cell.Region != r.archive.Region {
+			if cluster.FindArchive(cell.Region) == nil {
+				r.addDepartureGaps(cell.Range, remaining)
+			}
 			continue
 		}
 		failureCount := s.failureCountsByCell[cell.ID]
@@ -292,6 +295,15 @@ func (r *round) uploadCells() {
 		r.uploadCell(cell, finishCell)
 	}
 	finishCell()
+}
+
+// addDepartureGaps reports the last writes of keys that have moved to a region without an archive, which no node uploads.
+func (r *round) addDepartureGaps(keys keyspace.Range, open []format.Chain) {
+	for _, chain := range open {
+		if chain.Keys.Overlaps(keys) {
+			r.addGaps(format.Gap{Keys: chain.Keys.Intersect(keys), After: chain.Through, Before: r.time})
+		}
+	}
 }
 
 // listUploaders returns the voters of cell, with the avoided ones last. The first voter is the preferred leader, so this

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -156,9 +157,26 @@ func (s *Service) getStore(ctx context.Context, url string) (_ objectstore.Store
 		if s.store, err = s.config.OpenStore(ctx, url); err != nil {
 			return nil, err
 		}
+		if strings.HasPrefix(url, "file:") {
+			s.store = mountedStore{s.store}
+		}
 		s.storeURL = url
 	}
 	return s.store, nil
+}
+
+// mountedStore fails a Put after which the directory lacks the identity. It was then unmounted, so the object may be on the
+// disk of the node, and must not release any history.
+type mountedStore struct{ objectstore.Store }
+
+func (s mountedStore) Put(ctx context.Context, name string, content []byte) error {
+	if err := s.Store.Put(ctx, name, content); err != nil {
+		return err
+	}
+	if _, err := format.ReadIdentity(ctx, s.Store); err != nil {
+		return fmt.Errorf("check the mount after the write of %s: %w", name, err)
+	}
+	return nil
 }
 
 // openArchive returns the store of archive once it has found its identity there. A node without the mount of a shared

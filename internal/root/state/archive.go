@@ -21,7 +21,8 @@ import (
 // DefaultArchiveInterval is directory.Archive.Interval unless a request sets another one.
 const DefaultArchiveInterval = 30 * time.Second
 
-// ArchiveUpdate sets the archive of Region, or removes it if URL is empty. A nil field keeps its value.
+// ArchiveUpdate sets the archive of Region, or removes it if URL is empty. A nil field keeps its value, except that
+// another URL does not inherit the retention, which would delete the older history of an existing archive.
 type ArchiveUpdate struct {
 	Region    string         `json:"region"`
 	URL       string         `json:"url,omitempty"`
@@ -73,12 +74,11 @@ func (s *State) updateArchive(authorID uint32, update *ArchiveUpdate) *cutlinev1
 	next.Archives = slices.DeleteFunc(slices.Clone(next.Archives), func(other directory.Archive) bool { return other.Region == update.Region })
 	if update.URL != "" {
 		updated := *cmp.Or(previous, &directory.Archive{Region: update.Region, Interval: DefaultArchiveInterval})
+		if updated.URL != update.URL {
+			updated.URL, updated.SetVersion, updated.Retention = update.URL, next.Version, 0
+		}
 		updated.Retention = *cmp.Or(update.Retention, &updated.Retention)
 		updated.Interval = *cmp.Or(update.Interval, &updated.Interval)
-		if updated.URL != update.URL {
-			updated.URL = update.URL
-			updated.SetVersion = next.Version
-		}
 		next.Archives = append(next.Archives, updated)
 		slices.SortFunc(next.Archives, func(left, right directory.Archive) int { return cmp.Compare(left.Region, right.Region) })
 	}

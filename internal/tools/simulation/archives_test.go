@@ -247,3 +247,65 @@ func TestArchiveWaitsForFinalizedUpgrade(t *testing.T) {
 		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the request returns %v", err)
 	})
 }
+
+func TestArchiveRetentionIsNotAppliedToAnotherURL(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: time.Second}, func(s *scenario) {
+		s.StartArchives(0)
+		firstCut, _ := s.WaitForArchives()
+		s.requireSuccess(s.SetArchive(&cutlinev1.SetArchiveRequest{Region: "r00", Url: "s3://trial", RetentionMs: new(uint64(1000))}))
+		s.Scheduler.RunFor(5 * archiveInterval)
+		s.requireSuccess(s.SetArchive(&cutlinev1.SetArchiveRequest{Region: "r00", Url: formatArchiveURL(0)}))
+		s.Scheduler.RunFor(5 * archiveInterval)
+		s.requireArchived(Target{Cut: firstCut}, checker.OutcomeOK)
+	})
+}
+
+// The directory is unmounted during each write of an object, so that write reaches the disk below the mount point.
+func TestWriteToUnmountedDirectoryReleasesNoHistory(t *testing.T) {
+	const url = "file:///mnt/archive"
+	for _, prefix := range []string{format.ManifestPrefix, format.DataPrefix} {
+		t.Run(prefix, func(t *testing.T) {
+			runScenario(t, scenarioOptions{meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+				s.requireSuccess(s.SetArchive(&cutlinev1.SetArchiveRequest{Region: "r00", Url: url, IntervalMs: new(uint64(1000))}))
+				s.WaitForArchives()
+				isUnmounted := false
+				s.GetStore(url).SetFaults(func(operation memorystore.Operation, name string) (fault memorystore.Fault) {
+					if isUnmounted && name == format.IdentityName {
+						fault.Err = objectstore.ErrNotFound
+					}
+					isUnmounted = operation == memorystore.OperationPut && strings.HasPrefix(name, prefix)
+					return fault
+				})
+				s.Scheduler.RunFor(10 * time.Second)
+				status := s.ListArchives()[0]
+				s.require(status.LagMs > 8000 && strings.Contains(status.Error, "after the write of "+prefix), "the status is %v", status)
+			})
+		})
+	}
+}
+
+func TestMoveToRegionWithoutArchiveLeavesReportedGap(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}, meanDelay: time.Second}, func(s *scenario) {
+		s.StartArchives(0)
+		s.WaitForArchives()
+		s.requireSuccess(s.SetArchive(&cutlinev1.SetArchiveRequest{Region: "r00"}))
+		store := s.GetStore(formatArchiveURL(1))
+		store.SetFaults(func(memorystore.Operation, string) memorystore.Fault {
+			return memorystore.Fault{Err: objectstore.ErrFull}
+		})
+		s.Scheduler.RunFor(3 * archiveInterval)
+		lostAt := s.GetTrueTime()
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			Request(s.Nodes[0], attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+				running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte("r01"), Region: new("r00")}, serverTimeout, respond)
+			}, func(_ *cutlinev1.Rule, err error) { done(err) })
+		}))
+		s.WaitUntil(RecoveryTimeout, "the cell has moved", func() bool { return s.GetDirectory().FindCellByID(s.cell.ID).Region == "r00" })
+		s.Scheduler.RunFor(3 * archiveInterval)
+		store.SetFaults(nil)
+		_, archives := s.WaitForArchives()
+		s.require(slices.ContainsFunc(archives[0].Gaps, func(gap *cutlinev1.ArchiveGap) bool {
+			return gap.After < lostAt && lostAt < gap.Before && string(gap.Start) == string(s.cell.Range.Start)
+		}), "the status at %d is %v", lostAt, archives[0])
+	})
+}
