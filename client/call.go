@@ -28,7 +28,7 @@ const (
 	owningKind callKind = iota
 	// borrowingKind is owningKind without the copy.
 	borrowingKind
-	// A blockingKind call is part of a blockingCall, whose goroutine may reuse it while the callback still runs.
+	// A blockingKind call is part of a blockingCall. Its callback only stores the result, and a wakeGroup does the rest.
 	blockingKind
 )
 
@@ -39,6 +39,8 @@ type call struct {
 	operation cutlinev1.PreparedOperation
 	callerID  uint64
 	done      func(*cutlinev1.Result)
+	// blocking replaces done in a call of blockingKind.
+	blocking *blockingCall
 	// callbackState is memory that done reads. It may be empty.
 	callbackState cpucache.Range
 
@@ -332,7 +334,7 @@ func (p *call) runCallback() {
 	result.Id = p.callerID
 	switch p.kind {
 	case blockingKind:
-		p.done(result)
+		result.CloneInto(&p.blocking.result, &p.blocking.row)
 		return
 	case owningKind:
 		p.done(result.Clone())
