@@ -138,12 +138,20 @@ func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
 // isUselessRelay reports whether a node of this pool has passed on c, and the local replica has lost its leader. That
 // node must learn it at once, to try another voter within the timeout of its client.
 // The same holds for the origin of a write that isCutOffFromLeadingVoter.
+//
+// A call from another pool waits here for an election, during which all other pools would otherwise connect to each node
+// of this one. It returns only if this node is cut off from the cell.
 func (f *FrontEnd) isUselessRelay(c *call) bool {
 	if c.scope == scopeRegion && c.failureCount > 0 && f.isCutOffFromLeadingVoter(c) {
 		return true
 	}
-	return c.scope != scopeOrigin && f.gateway.hasLostLeader(c.route.cellID) && c.origin != nil &&
-		f.config.Endpoint.IsRegional(c.origin.address.Node) && !f.isFromOtherPool(c) && !c.isSnapshotGet()
+	if c.origin == nil || c.isSnapshotGet() {
+		return false
+	}
+	if f.isFromOtherPool(c) {
+		return c.failureCount > 0 && f.config.Endpoint.IsRegional(c.origin.address.Node) && !f.gateway.MayReachLeader(c.key)
+	}
+	return f.gateway.hasLostLeader(c.route.cellID) && f.config.Endpoint.IsRegional(c.origin.address.Node)
 }
 
 func (g *Gateway) hasLostLeader(cellID directory.GroupID) bool {
