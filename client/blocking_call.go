@@ -18,13 +18,14 @@ type blockingCall struct {
 	finished chan struct{}
 	result   cutlinev1.Result
 	row      cutlinev1.Row
-	// nextInGroup links the calls that the goroutine of this one must wake.
-	nextInGroup *blockingCall
 }
 
 var blockingCallPool = sync.Pool{New: func() any {
 	created := &blockingCall{finished: make(chan struct{}, 1)}
-	created.pending.blocking = created
+	created.pending.done = func(result *cutlinev1.Result) {
+		result.CloneInto(&created.result, &created.row)
+		created.finished <- struct{}{}
+	}
 	return created
 }}
 
@@ -71,7 +72,6 @@ func (c *Client) awaitOperation(
 			<-blocking.finished
 		}
 	}
-	blocking.wakeRestOfGroup()
 	if failure := blocking.result.Error; failure != nil {
 		err = &Error{Detail: failure.LimitMessage(), cause: cause}
 	} else {
@@ -84,8 +84,9 @@ func (c *Client) awaitOperation(
 }
 
 func (b *blockingCall) releaseCall() {
+	done := b.pending.done
 	b.pending.resetCall()
-	b.pending.blocking = b
+	b.pending.done = done
 	b.result = cutlinev1.Result{}
 	b.row = cutlinev1.Row{}
 	blockingCallPool.Put(b)

@@ -28,7 +28,7 @@ const (
 	owningKind callKind = iota
 	// borrowingKind is owningKind without the copy.
 	borrowingKind
-	// A blockingKind call is part of a blockingCall. Its callback only stores the result, and a wakeGroup does the rest.
+	// A blockingKind call is part of a blockingCall, whose goroutine may reuse it while the callback still runs.
 	blockingKind
 )
 
@@ -39,8 +39,6 @@ type call struct {
 	operation cutlinev1.PreparedOperation
 	callerID  uint64
 	done      func(*cutlinev1.Result)
-	// blocking replaces done in a call of blockingKind.
-	blocking *blockingCall
 	// callbackState is memory that done reads. It may be empty.
 	callbackState cpucache.Range
 
@@ -334,7 +332,7 @@ func (p *call) runCallback() {
 	result.Id = p.callerID
 	switch p.kind {
 	case blockingKind:
-		result.CloneInto(&p.blocking.result, &p.blocking.row)
+		p.done(result)
 		return
 	case owningKind:
 		p.done(result.Clone())

@@ -20,7 +20,6 @@ func (c *Client) takeFinishedCalls() *call {
 
 // runCallbacks runs the callbacks of the list that starts at finished. The caller does not hold the mutex.
 func runCallbacks(finished *call) {
-	var group wakeGroup
 	for failedCount := 0; finished != nil; {
 		if finished.failure != nil {
 			if failedCount++; failedCount%yieldCallCount == 0 {
@@ -29,17 +28,9 @@ func runCallbacks(finished *call) {
 		}
 		next := finished.next
 		finished.next = nil
-		if blocking := finished.blocking; blocking != nil {
-			finished.runCallback()
-			group.addCall(blocking)
-		} else {
-			// This callback may wait for a blocking call.
-			group.wakeFirstCall()
-			finished.runCallback()
-		}
+		finished.runCallback()
 		finished = next
 	}
-	group.wakeFirstCall()
 }
 
 // finishSubmission is unlockAndFlush for startCall, whose caller may be a callback.
