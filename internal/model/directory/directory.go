@@ -74,6 +74,8 @@ type Cell struct {
 	// Generation counts the splits and merges of this cell. A report names it.
 	Generation uint32    `json:"generation,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
+	// LayoutRevision is that of the last split or merge that has changed Range, or 0. It needs FeatureLevelLineages.
+	LayoutRevision int64 `json:"layout_revision,omitempty"`
 	// HasKeptBoundary is set once the audit log shows who has exempted Range.Start, which an automatic split had chosen,
 	// from automatic merges. It needs FeatureLevelCorrectedApply.
 	HasKeptBoundary bool `json:"has_kept_boundary,omitempty"`

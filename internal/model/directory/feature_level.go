@@ -119,7 +119,8 @@ const (
 	// FeatureLevelArchive adds the archives in the directory, their root calls and changes, and the peer calls of uploads.
 	FeatureLevelArchive
 
-	// FeatureLevelLineages adds the forks of the directory and of a cell, and the ID of a pending recovery of the root.
+	// FeatureLevelLineages adds the forks of the directory and of a cell, Cell.LayoutRevision, and the ID of a pending
+	// recovery of the root.
 	FeatureLevelLineages
 
 	// FeatureLevelRenumberedKeys lets a recovery give new modification revisions to the etcd writes in its lost interval.

@@ -114,12 +114,13 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	}
 
 	// The position of a range is also one of each part into which it has split. A merge follows the positions
-	// of both its cells.
+	// of both its cells. The parts of a split that s lacks start at its revision: if only one reported a later position, a cut
+	// could otherwise have half of a transaction from before that split.
 	var positions cut.Positions
 	for _, cell := range next.Cells {
 		positions.Starts = append(positions.Starts, cell.Range.Start)
 		first, end := s.Latest.Positions.FindOverlap(cell.Range)
-		positions.Values = append(positions.Values, slices.Max(s.Latest.Positions.Values[first:end]))
+		positions.Values = append(positions.Values, max(slices.Max(s.Latest.Positions.Values[first:end]), cell.LayoutRevision))
 	}
 	s.Directory = next
 	s.rangeIndexes = indexCells(next)

@@ -150,3 +150,16 @@ func TestRootRefusesSourceThatLacksKeysOfItsCell(t *testing.T) {
 		assertEqual(t, fmt.Sprint("the recovery at level ", level), applyNewChange(t, root, startTime, change), expected)
 	}
 }
+
+func TestRecoveredRootStartsPartsOfLostSplitAtItsRevision(t *testing.T) {
+	cluster := newDirectory(1)
+	cluster.FeatureLevel = directory.FeatureLevelLineages
+	source := New(cluster)
+	majority, parent := *source, cluster.Cells[0]
+	split := directory.Split{
+		Parent: parent.ID, Generation: 1, Key: []byte("m"), Child: directory.FirstChildID, Revision: 500, Membership: parent.Membership,
+	}
+	assertEqual(t, "the result of the split", applyNewChange(t, &majority, 600, Change{Splits: &[]directory.Split{split}}), codeOK)
+	recovered := startNextEpoch(t, *source, majority.Directory)
+	assertEqual(t, "the first positions", recovered.Latest.Positions.Values, []int64{500, 500})
+}

@@ -35,7 +35,11 @@ func recordSplit(cluster *directory.Directory, positions *cut.Positions, split d
 	case cluster.HasRecordedSplit(split):
 		return nil
 	case split.Merge != nil:
-		return recordMerge(cluster, positions, split.Merge, split.Revision)
+		err := recordMerge(cluster, positions, split.Merge, split.Revision)
+		if left := cluster.FindCellIndex(split.Key); err == nil && cluster.Cells[left].ID == split.Parent {
+			setLayoutRevision(cluster, left, split.Revision)
+		}
+		return err
 	case parent.ID != split.Parent || parent.Generation+1 != split.Generation || bytes.Equal(parent.Range.Start, split.Key):
 		return newInvalid("split %d of cell %d does not follow generation %d of cell %d, which owns its key", split.Generation, split.Parent, parent.Generation, parent.ID)
 	case split.Membership.GetEpoch() < parent.Membership.GetEpoch():
@@ -50,7 +54,15 @@ func recordSplit(cluster *directory.Directory, positions *cut.Positions, split d
 	cluster.WithdrawKeyGroups(split.Key)
 	cluster.InsertCell(split.Key, split.Child, split.Membership)
 	cluster.AssignRevisionClass(index + 1)
+	setLayoutRevision(cluster, index, split.Revision)
+	setLayoutRevision(cluster, index+1, split.Revision)
 	positions.Values[index] = max(positions.Values[index], split.Revision)
 	positions.Starts, positions.Values = slices.Insert(positions.Starts, index+1, split.Key), slices.Insert(positions.Values, index+1, positions.Values[index])
 	return nil
+}
+
+func setLayoutRevision(cluster *directory.Directory, index int, revision int64) {
+	if cluster.FeatureLevel >= directory.FeatureLevelLineages {
+		cluster.Cells[index].LayoutRevision = max(cluster.Cells[index].LayoutRevision, revision)
+	}
 }
