@@ -58,6 +58,22 @@ The review expected about 3,500 lines to go, mostly by the first two rows. They 
 
 Without tests and generated code, the change adds about 1,500 lines and removes about 950. The page on recovery has 3,400 words instead of 3,980, and the runbook of a lost region five steps and 227 words instead of eight and 465.
 
+## New seeds
+
+| Test | Seeds | Result |
+| --- | --- | --- |
+| `TestRandomDisasters` | 2000 to 2499 | 496 pass. They ran before the narrower stop of missed recoveries of cells, the reason of a refused renewal and `Cell.LayoutRevision`. |
+| `TestRandomMissedRecoveries` | 10 to 49 | 39 passed at first, and seed 32 after its fix. |
+| `TestRandomDisastersBesideAbandonedDisks` | 10 to 49 | 39 passed at first, and seed 33 after the fix of the checker. |
+
+| Failed seed | Finding |
+| --- | --- |
+| 2359 | [Half of a transaction](bugs/recovered-root-divides-transaction-at-lost-split.md) in a cut of a recovered root. It is fixed. |
+| 2014, 2251 | The checker is inconclusive, without a violation: its search for an order of a contended lock exceeds 20M steps. Whether the end of recovered leases causes that was not examined. |
+| 2127 | A revision is one hour ahead. A node had restarted after a recovery, and was then cut off and had its wall clock stepped. It looks like the known start alone with a wrong clock, but was not examined further. |
+
+Of the 40 reproductions of earlier bugs of recovery, 35 pass on real processes. Four need `etcdctl` and did not run, and one renews a recovered lease.
+
 ## Still open
 
 - After `CONFIRM_ABANDON`, the writes of the earlier side are in no lost interval if their cell has kept its majority on the later one. The node has reported their time, and keeps them for `inspect`.
