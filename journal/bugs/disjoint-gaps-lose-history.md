@@ -29,7 +29,11 @@ Three rules replace the refusal of every source with a gap.
 
 A manifest has one gap, which spans all missed intervals. If B misses intervals 1 and 3, and C misses 2, the gap of B includes that of C although B has interval 2.
 A replica therefore reports only the part of its gap after its last file in it. In that case no copy narrows a gap, so both stay open until the retention has passed them. Each read goes to the replica that has
-its interval, `status` warns, and nothing is given up. The same holds if the receiver has collected the chain at the start of its gap. A planned move counts only whole histories, so it could remove such a replica.
+its interval, `status` warns, and nothing is given up. The same holds if the receiver has collected the chain at the start of its gap.
+
+A planned move counted only whole histories, so it removed such a replica, and its interval was then `EXPIRED`. The leader now removes no replica that answers while none has the whole history
+(`TestMoveKeepsLastCopyOfIntervalBetweenGaps`). A heartbeat has only the last missed interval, so it cannot show that another replica has everything that the removed one has.
+Pins in both gaps, with a split between the outages, after them or after the loss of the leader, lost nothing in three seeds each.
 
 | Other option | Why not |
 | --- | --- |

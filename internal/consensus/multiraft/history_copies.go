@@ -13,6 +13,7 @@ import (
 //
 // It removes a replica that has the history only if two others have it, or a new one. Without this rule, a decommission
 // of the nodes A, B and C could replace one after the other, each as soon as its successor votes, and delete every copy.
+// While no replica has the whole history, it removes none that answers, because each may have the last copy of an interval.
 //
 // It gives up its gap once every other replica lacks that whole interval too, or is on a retired node. It then counts as
 // complete, and the others copy from it, so all give the same answers. If the gaps differ, the replicas first narrow them
@@ -45,13 +46,16 @@ func (c *membershipChanges) keepsHistoryCopies(current, next directory.Membershi
 	}
 	remaining := slices.Concat(next.Voters, next.Learners)
 	var remainingCount, addedCount, removedCount int
+	removesPart := false
 	for _, member := range current.ListReplicas() {
 		isSelf, known := member == g.replicaID, l.readiness[member]
+		isSilent := !isSelf && l.firstReplyAt != 0 && now-max(known.respondedAt, l.firstReplyAt) > joinSilenceTimeout
+		isUsable, isRemoved := !isSilent && !g.host.config.Endpoint.IsRetired(member.GetNode()), !slices.Contains(remaining, member)
 		switch {
 		case l.getHistoryGap(member).IsOpen:
-		case !slices.Contains(remaining, member):
-			isSilent := !isSelf && l.firstReplyAt != 0 && now-max(known.respondedAt, l.firstReplyAt) > joinSilenceTimeout
-			if !isSilent && !g.host.config.Endpoint.IsRetired(member.GetNode()) {
+			removesPart = removesPart || isRemoved && isUsable
+		case isRemoved:
+			if isUsable {
 				removedCount++
 			}
 		case isSelf || now < known.until:
@@ -60,6 +64,9 @@ func (c *membershipChanges) keepsHistoryCopies(current, next directory.Membershi
 				addedCount++
 			}
 		}
+	}
+	if removesPart && remainingCount == 0 {
+		return false
 	}
 	return remainingCount >= MinHistoryCopyCount || addedCount >= removedCount
 }

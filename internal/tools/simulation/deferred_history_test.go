@@ -384,3 +384,20 @@ func TestReplicaKeepsHistoryBetweenTwoMissedIntervals(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveKeepsLastCopyOfIntervalBetweenGaps(t *testing.T) {
+	runDeferredScenario(t, func(s *deferredScenario) {
+		holder := s.followers[0]
+		targets := []Target{s.missInterval(holder), s.missInterval(s.followers[1]), s.missInterval(holder)}
+		s.replaceLostLeader()
+		for range 30 {
+			if membership := s.GetMembership(s.cell.ID); !membership.IsChanging() && membership.HasNode(holder.GetID()) {
+				s.RequestMove(s.cell.ID, holder, s.findSubstitute(holder))
+			}
+			s.Scheduler.RunFor(2 * time.Second)
+		}
+		for _, s.old = range targets {
+			s.requireOldRows(s.scanOld(s.followers[1]))
+		}
+	})
+}
