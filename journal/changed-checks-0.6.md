@@ -218,10 +218,19 @@ The replacement restores exactly the former condition, so the fault is the same 
 | Former test | Replacement | Change |
 | --- | --- | --- |
 | `TestKnownBugRollbackOfAcknowledgingFollowerIsUndetected` | `TestRollbackOfAcknowledgingFollowerLosesNoWriteOfReachableVoter` | It also requires that the write survives, in 12 seeds instead of 2. |
-| `TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision` | `TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision` | The assertion is inverted. Its namespace, and that of the test with a running leader, is now in the directory, as each real one is, because the recovery reopens only those. **The recorded check is looser with it:** `checkMeanings` permits one revision for each recovery to a put that overlaps a lost interval, because [the promise has changed](renumbered-keys.md). It still forbids two meanings of a revision. |
+| `TestKnownBugTailOfRestartedDeposedLeaderReusesEtcdRevision` | `TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision` | The assertion is inverted. Its namespace, and that of the test with a running leader, is now in the directory, as each real one is, because the recovery reopens only those. `checkMeanings` permits a second revision of a put in a lost interval, because [the promise has changed](renumbered-keys.md). It still forbids two meanings of a revision. |
 | `TestKnownBugDisjointGapsLoseHistory` | `TestReplicasWithDisjointGapsFillEachOther` | It requires three snapshots on all three replicas. A disk fault keeps the gaps open until the leader is lost. |
 | `TestKnownBugBurstLiftsDiskShareBesideOtherData` | `TestFollowerKeepsDiskShareAfterBurstBesideOtherData` | It still requires that the prefix resumes, and adds that it cannot fill the follower. `TestLogOfBurstDoesNotLiftDiskShare` shares its setup, and is otherwise unchanged. |
 | `TestKnownBugWritesForSilentLeaderWaitInQueueOfSlowVoter` | `TestWritesForSilentLeaderLeaveQueueOfSlowVoter` | It has the same faults and traffic, and requires the limit of 1 s that the former one had to exceed. |
+
+An independent review read the first four rows, and the other checks of 8f7fd6c4, a60f7bee, b29e9c6f and 2aed4a43.
+
+| Check | Verdict |
+| --- | --- |
+| The first, third and fourth row, and the second without `checkMeanings` | Stricter. The third now keeps its gaps open by a disk fault, so it no longer shows that ordinary timing reaches that state. |
+| `checkMeanings` | **Looser than the promise, and tightened.** A put whose call came within the clock tolerance of any interval could have any revision after each recovery, also after unrelated ones. Now the native version of the put, or its earlier renumbering, must lie in that interval, and the new revision within 100,000 of its end. The recovery run of `promisecheck` passes with that; the tightening itself has had no independent review. |
+| `TestKnownBugBoundedReadExceedsBoundAfterFreezeOfBothClocks`, `TestLogOfBurstDoesNotLiftDiskShare` | As strict. Only their setups have moved into helpers. |
+| The deliberate fault `sample_below_floor` | It removes the same condition under its new name, and `TestScripts` still catches it. |
 
 ## The schedule of CI
 

@@ -81,6 +81,16 @@ The first case that does not follow and is open needs a snapshot from the last s
 B and C could refuse if the position at the root is above every revision in their logs. They must do so before an election, whose first entry supersedes the log of A.
 Each admission with a silent voter would then load the cell and ask the root, and a wrong comparison across a split, a merge or a lost interval would stop an intact majority. No code was tried.
 
+## A review of five unrecognizable cases
+
+| Case | Attempt to refute it | Verdict |
+| --- | --- | --- |
+| A restored cluster | Give each cluster its own residue of revisions. | It holds while one number is both a time and a revision: the new cluster must answer for every time. That is a choice of the API, which programs of 0.5 rely on. |
+| A failed retry | Drop the uncommitted entries of the source. | It holds. That would lose acknowledged writes that a survivor has, after every power loss of a region. |
+| A client of 0.3 | Refuse each client that names no release, since only 0.5 is supported. | It holds, but not because of 0.4: a generated gRPC client that follows the manual of 0.5 names none either. The manual now says that. |
+| A late `Unlock` | Give each repeated `Lock` a new key, or honour the deadline of the `Unlock`. | It holds. A delayed `Lock` would then invalidate the key of the holder, and a gRPC timeout starts only when the call arrives. |
+| A rollback in place | Ask the root. | It holds only without a reachable root. The README had that exception, and the fault model now has it too. |
+
 ## What did not move
 
 Encryption at rest is a missing feature, and the manual describes volume encryption. All other known issues are bugs.

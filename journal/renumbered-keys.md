@@ -22,6 +22,9 @@ The reopening entry of a recovery gives new revisions to the current keys whose 
 
 `TestTailOfRestartedDeposedLeaderReusesNoEtcdRevision` was the test of the bug. It still failed at first, because its namespace was not in the directory, and so got no reopening entry. `TestRecoveryKeepsOrderOfElectionInTail` covers the first two rules, and `TestReopeningOfEarlierLevelKeepsRevisionsOfTail` the third.
 
+A `concurrency.Election` with a leader and two waiters also ran on three processes, which were killed just after the last campaign, and recovered from each disk in turn. Two of the three recoveries renumbered
+the key of a waiter. Each kept one leader, whose `Proclaim` and `Resign` worked, and the first waiter followed.
+
 ## What remains
 
 | Case | Why |

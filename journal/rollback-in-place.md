@@ -19,6 +19,14 @@ The test of the known bug asserted only that the rollback is undetected. With a 
 The floor restricts only votes, campaigns and the samples of quorum reads, so it cannot violate a rule of Raft. A restart can take up to 5 s longer if the voter with the best log runs but cannot lead, as during a long load.
 The write is still lost if that lasts longer, or if an election ends before the reply arrives.
 
+To measure that cost, three processes with 12 cells and 200,000 keys were killed at 10,000 writes/s, and started again. The table has the seconds until each cell had acknowledged a put.
+The versions alternated on three cores of a busy machine. The page cache survived, unlike in a power loss. No start came near the 5 s.
+
+| Logs | 0.5 | With the floor |
+| --- | --- | --- |
+| Equal | 3.13, 0.76, 1.70 | 1.24, 1.56, 1.12 |
+| One node was paused for the last 2 s | 3.08, 1.55, 1.57 | 1.58, 1.99, 1.54 |
+
 ## Not built: the position at the root
 
 A cut can contain a write whose follower has sent no later stamp to another region. Those stamps travel twice a second, so the snapshot must be from about the last second of that node, or from a time at which it reached only its own region.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/muralto/cutline/client"
@@ -10,6 +9,9 @@ import (
 // A recovery compacts a namespace, so no etcd watch can be its reference. With -recover, Log is the native history of
 // its rows instead. That has the values which have survived, in order, but with the revisions of the cell. The etcd
 // revision of a value comes from the responses that have shown it.
+
+// maxRenumberedRevisionCount bounds the revisions that the reopening entries of a cell take after a lost interval.
+const maxRenumberedRevisionCount = 100_000
 
 // etcdValue identifies one put of one call.
 type etcdValue struct {
@@ -61,28 +63,19 @@ func (c *EtcdChecker) countRecoveriesBelow(revision int64) (count int) {
 	return count
 }
 
-// checkMeanings fills revisions. It requires that no revision has two calls, even if lost. A value has one revision,
-// unless its put overlaps a lost interval: a recovery may then give it one more, above that interval.
+// checkMeanings fills revisions. It requires that no revision has two calls, even if lost, and no value two revisions
+// unless isRenumbering permits them.
 func (c *EtcdChecker) checkMeanings() {
-	type recoveredValue struct {
-		etcdValue
-		recoveryCount int
-	}
-	callIDs, revisions := map[int64]int64{}, map[recoveredValue]int64{}
+	callIDs, revisionsByValue := map[int64]int64{}, map[etcdValue][]int64{}
 	addRow := func(row Version) {
 		value, callID := etcdValue{row.Key, row.Value}, row.Value/valueFactor
-		recovered := recoveredValue{etcdValue: value}
-		if writer := c.callByID[callID]; writer != nil && c.overlapsLoss(writer.CallTime, writer.ReturnTime) {
-			recovered.recoveryCount = c.countRecoveriesBelow(row.Revision)
-		}
-		if earlier, isKnown := revisions[recovered]; isKnown && earlier != row.Revision {
-			c.addViolation("namespace", "%+v also has revision %d", row, earlier)
-		}
 		if earlier, isKnown := callIDs[row.Revision]; isKnown && earlier != callID {
 			c.addViolation("namespace", "revision %d has two meanings: %+v, and a put of call %d", row.Revision, row, earlier)
 		}
-		revisions[recovered], callIDs[row.Revision] = row.Revision, callID
-		c.revisions[value] = min(row.Revision, cmp.Or(c.revisions[value], row.Revision))
+		callIDs[row.Revision] = callID
+		if !slices.Contains(revisionsByValue[value], row.Revision) {
+			revisionsByValue[value] = append(revisionsByValue[value], row.Revision)
+		}
 		c.requireWriter(row)
 	}
 	for _, call := range c.Calls {
@@ -104,6 +97,26 @@ func (c *EtcdChecker) checkMeanings() {
 			}
 		}
 	}
+	for value, revisions := range revisionsByValue {
+		slices.Sort(revisions)
+		c.revisions[value] = revisions[0]
+		for index, revision := range revisions[1:] {
+			if !c.isRenumbering(value, revisions[index], revision) {
+				c.addViolation("namespace", "%+v has revision %d, and also %d", value, revisions[index], revision)
+			}
+		}
+	}
+}
+
+// isRenumbering reports whether a recovery may have moved value from the revision former to the end of its lost interval. That
+// interval must hold the put, as its native version shows, or an earlier renumbering, after which former is a time.
+func (c *EtcdChecker) isRenumbering(value etcdValue, former, revision int64) bool {
+	return slices.ContainsFunc(c.intervals, func(lost LostInterval) bool {
+		isInInterval := func(revision int64) bool { return lost.After < revision && revision <= lost.Through }
+		isLostPut := func(version Version) bool { return version.Value == value.value && isInInterval(version.Revision) }
+		isAtEnd := former <= lost.Through && lost.Through < revision && revision <= lost.Through+maxRenumberedRevisionCount
+		return isAtEnd && (isInInterval(former) || slices.ContainsFunc(c.versionsByKey[value.key], isLostPut))
+	})
 }
 
 func (c *EtcdChecker) requireWriter(row Version) {
