@@ -87,6 +87,7 @@ type Client struct {
 	loop            executor.Loop
 	highestRevision atomic.Int64
 	ownWrites       ownWrites
+	lostRevisions   lostRevisions
 	// directoryVersion is the highest that SetRule or a change of a node has returned.
 	directoryVersion atomic.Int64
 	cluster          *clusterBinding
@@ -112,6 +113,8 @@ type Client struct {
 	// primary and standby are the best two ready connections; either may be nil.
 	primary, standby *connection
 	directRoutes     directRoutes
+	// lineage is the latest that any node has reported, or nil.
+	lineage *cutlinev1.Lineage
 	// baseline judges the scores of all connections.
 	baseline    flow.PeerBaseline
 	hedgeBudget flow.HedgeBudget

@@ -72,6 +72,9 @@ type connection struct {
 	isSlow bool
 	// region is that of the node. It never changes after the first response.
 	region string
+	// lineage is nil if the node has reported none, as a proxy does.
+	lineage     *cutlinev1.Lineage
+	missedForks []missedFork
 }
 
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
@@ -82,7 +85,8 @@ func (n *connection) recordInput(byteCount int) { n.receivedBytes.Add(int64(byte
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	credentials := observingCredentials{c.certificates.NewClientCredentials(), c}
-	options = append(options, grpc.WithTransportCredentials(credentials), grpc.WithPerRPCCredentials(c.cluster))
+	options = append(options, grpc.WithTransportCredentials(credentials), grpc.WithPerRPCCredentials(c.cluster),
+		grpc.WithChainUnaryInterceptor(c.lostRevisions.interceptCall), grpc.WithChainStreamInterceptor(c.lostRevisions.interceptStream))
 	if c.config.restoreAttempt != "" {
 		options = append(options, grpc.WithPerRPCCredentials(restoreHeader(c.config.restoreAttempt)))
 	}
@@ -192,6 +196,9 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	wasReady, hadResponded := source.isReady(), source.hasResponded
 	wasSlow := source.isSlow
 	source.recordResponse(response, now)
+	if response.Lineage != nil || !wasReady {
+		c.recordLineage(source, response, now)
+	}
 	if source.isReady() {
 		source.endpoint.disconnectCount = 0
 	} else {
@@ -213,6 +220,9 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	for _, result := range response.Results {
 		highestID = max(highestID, result.Id)
 		if pending := source.inFlight.findCall(result.Id); pending != nil {
+			if len(source.missedForks) > 0 {
+				result = source.checkResult(pending, result, now)
+			}
 			c.handleResult(pending, result, now)
 		}
 	}

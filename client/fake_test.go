@@ -57,6 +57,8 @@ type fakeNode struct {
 	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
 	isSlow                          atomic.Bool
+	// lineage is sent in every response, unless it is nil.
+	lineage atomic.Pointer[cutlinev1.Lineage]
 	// addedTime advances fakeClusterTime.
 	addedTime atomic.Int64
 	// omitsClusterID makes the stream behave like that of release 0.2.
@@ -180,6 +182,9 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 		}
 		if f.isSlow.Load() {
 			response = cutlinev1.AppendSlowFlag(response)
+		}
+		if lineage := f.lineage.Load(); lineage != nil {
+			response = cutlinev1.AppendLineage(response, lineage)
 		}
 		if !hasSentClusterID {
 			response, hasSentClusterID = cutlinev1.AppendRegion(cutlinev1.AppendClusterID(response, cmp.Or(f.clusterID, fakeClusterID)), f.region), true

@@ -53,10 +53,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 		return c.getWithinBounds(ctx, key, &settings)
 	}
 	if snapshot := settings.snapshot; settings.replica == "" && (snapshot.GetCut() != 0 || snapshot.GetAsOf() != 0) {
-		// MarshalVT fails only for a nested message, and Snapshot has none.
-		encoded, _ := snapshot.MarshalVT()
-		operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET, Value: encoded}
-		return c.awaitRow(ctx, key, operation)
+		return c.getAtSnapshot(ctx, key, snapshot)
 	}
 	request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
 	if failure := cutlinev1.ValidateKey(request.Key); failure != nil {
@@ -71,6 +68,21 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 	}
 	c.observeRevision(max(response.Revision, response.Row.GetRevision()))
 	return convertOptionalRow(key, response.Row, response.Revision)
+}
+
+// getAtSnapshot uses the stream of operations. Like lostRevisions.interceptCall, it checks snapshot again after the result.
+func (c *Client) getAtSnapshot(ctx context.Context, key string, snapshot *cutlinev1.Snapshot) (Row, error) {
+	checkSnapshot := func() error { return ConvertError(c.lostRevisions.checkRevision(selectKey(key), snapshot.GetAsOf())) }
+	if err := checkSnapshot(); err != nil {
+		return Row{}, err
+	}
+	// MarshalVT fails only for a nested message, and Snapshot has none.
+	encoded, _ := snapshot.MarshalVT()
+	row, err := c.awaitRow(ctx, key, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_SNAPSHOT_GET, Value: encoded})
+	if lostErr := checkSnapshot(); lostErr != nil {
+		return Row{}, lostErr
+	}
+	return row, err
 }
 
 // isAbsentPinError reports whether failure, which may be nil, is that of a get through a pin that does not exist. A get of an

@@ -55,7 +55,8 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.LeaseEndRevisionHeader, strconv.FormatInt(leaseEndRevision, 10))
 		}
 		response = new(Response)
-		err := channel.Invoke(attemptContext, method, request, response)
+		sentAt := c.getElapsed()
+		err := c.checkUnaryTxn(state.carrier, request, sentAt, channel.Invoke(attemptContext, method, request, response))
 		failure := cutlinev1.FindError(err)
 		isUncertain = isUncertain || failure == nil || failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 		return err

@@ -91,6 +91,10 @@ func (c *Client) readWatch(ctx context.Context, request *cutlinev1.StartWatch, v
 		return ConvertError(failure)
 	}
 	w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, visit: visit, request: request}
+	w.checkedSpanCount = len(c.lostRevisions.listSpans())
+	if failure := c.lostRevisions.checkRevision(convertKeyRange(request.Range), request.GetFromRevision()); failure != nil && len(request.ResumeToken) == 0 {
+		return ConvertError(failure)
+	}
 	return w.runAttempts(ctx, func(channel *grpc.ClientConn) error { return w.runAttempt(ctx, channel) })
 }
 
@@ -112,6 +116,8 @@ type watcher struct {
 	linkProber linkProber
 	// lastChangeAt is the time of the last update with changes, or 0.
 	lastChangeAt time.Duration
+	// checkedSpanCount is the number of lost spans that precede the watch.
+	checkedSpanCount int
 }
 
 var errWatchMoved = errors.New("another node reaches a lagging range of the watch, or has a faster link")
@@ -202,6 +208,9 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		}
 		var err error
 		updates, err = queue.takeUpdates(updates)
+		if failure := w.checkLaterSpans(); failure != nil {
+			return failure
+		}
 		isProgress, receivedAt := false, w.client.getElapsed()
 		for _, update := range updates {
 			hasAdvanced := !bytes.Equal(update.ResumeToken, w.request.ResumeToken)

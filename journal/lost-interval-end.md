@@ -102,7 +102,7 @@ So it would turn a wrong answer that needs two faults outside the model into ref
 
 ## Positions that name their cluster and fork
 
-A `Position{ClusterID, ForkID, Revision}` would drop premise 4 for `cut wait`, watches and reads as of a revision. It is not built.
+A `Position{ClusterID, ForkID, Revision}` would drop premise 4 for `cut wait`, watches and reads as of a revision. It is not built; a [smaller rule in the Go client](client-lineages.md) covers the revisions that this client has received itself.
 
 The cluster needs no new type. A Go client stays with one cluster, and a program that stores a revision can store `GetClusterID` with it and pass that as `Config.ClusterID`, which a restored cluster refuses.
 A `Position` would be the same pair, and a bare number would remain a valid time.

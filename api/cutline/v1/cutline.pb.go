@@ -2148,8 +2148,10 @@ type BatchResponse struct {
 	// On a stream, the client should leave this many microseconds between its requests,
 	// and collect operations meanwhile. It is 0 unless small messages keep the node busy.
 	RequestIntervalUs uint32 `protobuf:"varint,9,opt,name=request_interval_us,json=requestIntervalUs,proto3" json:"request_interval_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The forced recoveries that the node knows, in the first response of a stream and after each change.
+	Lineage       *Lineage `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2245,6 +2247,147 @@ func (x *BatchResponse) GetRequestIntervalUs() uint32 {
 	return 0
 }
 
+func (x *BatchResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage lists the forced recoveries of cells. A node that lacks a fork may serve its keys from the lost replicas.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the last recovery of the root, or 0. Lineages are ordered by this field, and then by version.
+	RootRecoveredAt int64  `protobuf:"varint,1,opt,name=root_recovered_at,json=rootRecoveredAt,proto3" json:"root_recovered_at,omitempty"`
+	Version         uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The last 64 recoveries.
+	Forks         []*Fork `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Lineage) GetRootRecoveredAt() int64 {
+	if x != nil {
+		return x.RootRecoveredAt
+	}
+	return 0
+}
+
+func (x *Lineage) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Lineage) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// Fork is one forced recovery of cells.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The smallest range with the keys of all its cells. An empty end is unbounded.
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The lowest start of their lost intervals.
+	LostAfter     int64 `protobuf:"varint,4,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Fork) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Fork) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Fork) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Fork) GetLostAfter() int64 {
+	if x != nil {
+		return x.LostAfter
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Range    *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -2268,7 +2411,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2423,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2436,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{22}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -2359,7 +2502,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2514,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2527,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{23}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2422,7 +2565,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2577,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2590,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{24}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DigestResponse) GetDigest() []byte {
@@ -2488,7 +2631,7 @@ type WriteReference struct {
 
 func (x *WriteReference) Reset() {
 	*x = WriteReference{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2643,7 @@ func (x *WriteReference) String() string {
 func (*WriteReference) ProtoMessage() {}
 
 func (x *WriteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2656,7 @@ func (x *WriteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReference.ProtoReflect.Descriptor instead.
 func (*WriteReference) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{25}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriteReference) GetKey() []byte {
@@ -2552,7 +2695,7 @@ type GetCutRequest struct {
 
 func (x *GetCutRequest) Reset() {
 	*x = GetCutRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2707,7 @@ func (x *GetCutRequest) String() string {
 func (*GetCutRequest) ProtoMessage() {}
 
 func (x *GetCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2720,7 @@ func (x *GetCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCutRequest.ProtoReflect.Descriptor instead.
 func (*GetCutRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{26}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCutRequest) GetSelector() isGetCutRequest_Selector {
@@ -2683,7 +2826,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2838,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2851,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{27}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RangePosition) GetStart() []byte {
@@ -2764,7 +2907,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2919,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2932,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{28}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cut) GetNumber() uint64 {
@@ -2852,7 +2995,7 @@ type WatchCutsRequest struct {
 
 func (x *WatchCutsRequest) Reset() {
 	*x = WatchCutsRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3007,7 @@ func (x *WatchCutsRequest) String() string {
 func (*WatchCutsRequest) ProtoMessage() {}
 
 func (x *WatchCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3020,7 @@ func (x *WatchCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCutsRequest.ProtoReflect.Descriptor instead.
 func (*WatchCutsRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{29}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchCutsRequest) GetFrom() uint64 {
@@ -2914,7 +3057,7 @@ type CreatePinRequest struct {
 
 func (x *CreatePinRequest) Reset() {
 	*x = CreatePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3069,7 @@ func (x *CreatePinRequest) String() string {
 func (*CreatePinRequest) ProtoMessage() {}
 
 func (x *CreatePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3082,7 @@ func (x *CreatePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePinRequest.ProtoReflect.Descriptor instead.
 func (*CreatePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreatePinRequest) GetName() string {
@@ -2999,7 +3142,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3154,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3167,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pin) GetName() string {
@@ -3095,7 +3238,7 @@ type ListPinsRequest struct {
 
 func (x *ListPinsRequest) Reset() {
 	*x = ListPinsRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3250,7 @@ func (x *ListPinsRequest) String() string {
 func (*ListPinsRequest) ProtoMessage() {}
 
 func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3263,7 @@ func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsRequest.ProtoReflect.Descriptor instead.
 func (*ListPinsRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{32}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPinsRequest) GetWithDiskBytes() bool {
@@ -3148,7 +3291,7 @@ type ListPinsResponse struct {
 
 func (x *ListPinsResponse) Reset() {
 	*x = ListPinsResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3303,7 @@ func (x *ListPinsResponse) String() string {
 func (*ListPinsResponse) ProtoMessage() {}
 
 func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3316,7 @@ func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsResponse.ProtoReflect.Descriptor instead.
 func (*ListPinsResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{33}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPinsResponse) GetPins() []*Pin {
@@ -3199,7 +3342,7 @@ type RenewPinRequest struct {
 
 func (x *RenewPinRequest) Reset() {
 	*x = RenewPinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3354,7 @@ func (x *RenewPinRequest) String() string {
 func (*RenewPinRequest) ProtoMessage() {}
 
 func (x *RenewPinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3367,7 @@ func (x *RenewPinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPinRequest.ProtoReflect.Descriptor instead.
 func (*RenewPinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{34}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RenewPinRequest) GetName() string {
@@ -3257,7 +3400,7 @@ type PinSchedule struct {
 
 func (x *PinSchedule) Reset() {
 	*x = PinSchedule{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3412,7 @@ func (x *PinSchedule) String() string {
 func (*PinSchedule) ProtoMessage() {}
 
 func (x *PinSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3425,7 @@ func (x *PinSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSchedule.ProtoReflect.Descriptor instead.
 func (*PinSchedule) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{35}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PinSchedule) GetName() string {
@@ -3349,7 +3492,7 @@ type ChangeId struct {
 
 func (x *ChangeId) Reset() {
 	*x = ChangeId{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3504,7 @@ func (x *ChangeId) String() string {
 func (*ChangeId) ProtoMessage() {}
 
 func (x *ChangeId) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3517,7 @@ func (x *ChangeId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeId.ProtoReflect.Descriptor instead.
 func (*ChangeId) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{36}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeId) GetRandom() []byte {
@@ -3399,7 +3542,7 @@ type ListPinSchedulesRequest struct {
 
 func (x *ListPinSchedulesRequest) Reset() {
 	*x = ListPinSchedulesRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3554,7 @@ func (x *ListPinSchedulesRequest) String() string {
 func (*ListPinSchedulesRequest) ProtoMessage() {}
 
 func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3567,7 @@ func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{37}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{39}
 }
 
 type ListPinSchedulesResponse struct {
@@ -3436,7 +3579,7 @@ type ListPinSchedulesResponse struct {
 
 func (x *ListPinSchedulesResponse) Reset() {
 	*x = ListPinSchedulesResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3591,7 @@ func (x *ListPinSchedulesResponse) String() string {
 func (*ListPinSchedulesResponse) ProtoMessage() {}
 
 func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3604,7 @@ func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{38}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPinSchedulesResponse) GetSchedules() []*PinSchedule {
@@ -3480,7 +3623,7 @@ type DeletePinRequest struct {
 
 func (x *DeletePinRequest) Reset() {
 	*x = DeletePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3635,7 @@ func (x *DeletePinRequest) String() string {
 func (*DeletePinRequest) ProtoMessage() {}
 
 func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3648,7 @@ func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinRequest.ProtoReflect.Descriptor instead.
 func (*DeletePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{39}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeletePinRequest) GetName() string {
@@ -3523,7 +3666,7 @@ type DeletePinResponse struct {
 
 func (x *DeletePinResponse) Reset() {
 	*x = DeletePinResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3678,7 @@ func (x *DeletePinResponse) String() string {
 func (*DeletePinResponse) ProtoMessage() {}
 
 func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[40]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3691,7 @@ func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinResponse.ProtoReflect.Descriptor instead.
 func (*DeletePinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{40}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{42}
 }
 
 var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
@@ -3711,7 +3854,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
 	"operations\x12%\n" +
-	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xb8\x02\n" +
+	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xe7\x02\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
@@ -3722,7 +3865,19 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12.\n" +
-	"\x13request_interval_us\x18\t \x01(\rR\x11requestIntervalUs\"\xa5\x02\n" +
+	"\x13request_interval_us\x18\t \x01(\rR\x11requestIntervalUs\x12-\n" +
+	"\alineage\x18\n" +
+	" \x01(\v2\x13.cutline.v1.LineageR\alineage\"w\n" +
+	"\aLineage\x12*\n" +
+	"\x11root_recovered_at\x18\x01 \x01(\x03R\x0frootRecoveredAt\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
+	"\x05forks\x18\x03 \x03(\v2\x10.cutline.v1.ForkR\x05forks\"]\n" +
+	"\x04Fork\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"lost_after\x18\x04 \x01(\x03R\tlostAfter\"\xa5\x02\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +
@@ -3899,7 +4054,7 @@ func file_cutline_v1_cutline_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_cutline_v1_cutline_proto_goTypes = []any{
 	(ErrorCode)(0),                   // 0: cutline.v1.ErrorCode
 	(ErrorReason)(0),                 // 1: cutline.v1.ErrorReason
@@ -3927,31 +4082,33 @@ var file_cutline_v1_cutline_proto_goTypes = []any{
 	(*Result)(nil),                   // 23: cutline.v1.Result
 	(*BatchRequest)(nil),             // 24: cutline.v1.BatchRequest
 	(*BatchResponse)(nil),            // 25: cutline.v1.BatchResponse
-	(*ScanRequest)(nil),              // 26: cutline.v1.ScanRequest
-	(*ScanResponse)(nil),             // 27: cutline.v1.ScanResponse
-	(*DigestResponse)(nil),           // 28: cutline.v1.DigestResponse
-	(*WriteReference)(nil),           // 29: cutline.v1.WriteReference
-	(*GetCutRequest)(nil),            // 30: cutline.v1.GetCutRequest
-	(*RangePosition)(nil),            // 31: cutline.v1.RangePosition
-	(*Cut)(nil),                      // 32: cutline.v1.Cut
-	(*WatchCutsRequest)(nil),         // 33: cutline.v1.WatchCutsRequest
-	(*CreatePinRequest)(nil),         // 34: cutline.v1.CreatePinRequest
-	(*Pin)(nil),                      // 35: cutline.v1.Pin
-	(*ListPinsRequest)(nil),          // 36: cutline.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),         // 37: cutline.v1.ListPinsResponse
-	(*RenewPinRequest)(nil),          // 38: cutline.v1.RenewPinRequest
-	(*PinSchedule)(nil),              // 39: cutline.v1.PinSchedule
-	(*ChangeId)(nil),                 // 40: cutline.v1.ChangeId
-	(*ListPinSchedulesRequest)(nil),  // 41: cutline.v1.ListPinSchedulesRequest
-	(*ListPinSchedulesResponse)(nil), // 42: cutline.v1.ListPinSchedulesResponse
-	(*DeletePinRequest)(nil),         // 43: cutline.v1.DeletePinRequest
-	(*DeletePinResponse)(nil),        // 44: cutline.v1.DeletePinResponse
-	(*TxnCondition)(nil),             // 45: cutline.v1.TxnCondition
-	(*LeaseCheck)(nil),               // 46: cutline.v1.LeaseCheck
-	(*TxnRead)(nil),                  // 47: cutline.v1.TxnRead
-	(*TxnPut)(nil),                   // 48: cutline.v1.TxnPut
-	(*TxnDelete)(nil),                // 49: cutline.v1.TxnDelete
-	(*TxnIncrement)(nil),             // 50: cutline.v1.TxnIncrement
+	(*Lineage)(nil),                  // 26: cutline.v1.Lineage
+	(*Fork)(nil),                     // 27: cutline.v1.Fork
+	(*ScanRequest)(nil),              // 28: cutline.v1.ScanRequest
+	(*ScanResponse)(nil),             // 29: cutline.v1.ScanResponse
+	(*DigestResponse)(nil),           // 30: cutline.v1.DigestResponse
+	(*WriteReference)(nil),           // 31: cutline.v1.WriteReference
+	(*GetCutRequest)(nil),            // 32: cutline.v1.GetCutRequest
+	(*RangePosition)(nil),            // 33: cutline.v1.RangePosition
+	(*Cut)(nil),                      // 34: cutline.v1.Cut
+	(*WatchCutsRequest)(nil),         // 35: cutline.v1.WatchCutsRequest
+	(*CreatePinRequest)(nil),         // 36: cutline.v1.CreatePinRequest
+	(*Pin)(nil),                      // 37: cutline.v1.Pin
+	(*ListPinsRequest)(nil),          // 38: cutline.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),         // 39: cutline.v1.ListPinsResponse
+	(*RenewPinRequest)(nil),          // 40: cutline.v1.RenewPinRequest
+	(*PinSchedule)(nil),              // 41: cutline.v1.PinSchedule
+	(*ChangeId)(nil),                 // 42: cutline.v1.ChangeId
+	(*ListPinSchedulesRequest)(nil),  // 43: cutline.v1.ListPinSchedulesRequest
+	(*ListPinSchedulesResponse)(nil), // 44: cutline.v1.ListPinSchedulesResponse
+	(*DeletePinRequest)(nil),         // 45: cutline.v1.DeletePinRequest
+	(*DeletePinResponse)(nil),        // 46: cutline.v1.DeletePinResponse
+	(*TxnCondition)(nil),             // 47: cutline.v1.TxnCondition
+	(*LeaseCheck)(nil),               // 48: cutline.v1.LeaseCheck
+	(*TxnRead)(nil),                  // 49: cutline.v1.TxnRead
+	(*TxnPut)(nil),                   // 50: cutline.v1.TxnPut
+	(*TxnDelete)(nil),                // 51: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil),             // 52: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
@@ -3961,15 +4118,15 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	8,  // 4: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
 	8,  // 5: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
 	8,  // 6: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
-	45, // 7: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
+	47, // 7: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
 	17, // 8: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
 	17, // 9: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
 	8,  // 10: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
-	46, // 11: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
-	47, // 12: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
-	48, // 13: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
-	49, // 14: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
-	50, // 15: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
+	48, // 11: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
+	49, // 12: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
+	50, // 13: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
+	51, // 14: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
+	52, // 15: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
 	16, // 16: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
 	19, // 17: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
 	5,  // 18: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
@@ -3982,69 +4139,71 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	5,  // 25: cutline.v1.Result.rows:type_name -> cutline.v1.Row
 	22, // 26: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
 	23, // 27: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
-	6,  // 28: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
-	7,  // 29: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 30: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
-	7,  // 31: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
-	7,  // 32: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
-	29, // 33: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
-	6,  // 34: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
-	31, // 35: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
-	31, // 36: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	31, // 37: cutline.v1.Cut.snapshot_ranges:type_name -> cutline.v1.RangePosition
-	6,  // 38: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	7,  // 39: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 40: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
-	7,  // 41: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 42: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
-	35, // 43: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	3,  // 44: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
-	6,  // 45: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	40, // 46: cutline.v1.PinSchedule.change_id:type_name -> cutline.v1.ChangeId
-	39, // 47: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	9,  // 48: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	11, // 49: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	12, // 50: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	14, // 51: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	16, // 52: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
-	20, // 53: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	24, // 54: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	24, // 55: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	26, // 56: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	26, // 57: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	30, // 58: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	33, // 59: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	34, // 60: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	36, // 61: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	43, // 62: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	38, // 63: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	39, // 64: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	41, // 65: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	43, // 66: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	10, // 67: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	13, // 68: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	13, // 69: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	15, // 70: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	18, // 71: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
-	21, // 72: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	25, // 73: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	25, // 74: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	27, // 75: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	28, // 76: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	32, // 77: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	32, // 78: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	35, // 79: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	37, // 80: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	44, // 81: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	35, // 82: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	39, // 83: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	42, // 84: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	44, // 85: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	67, // [67:86] is the sub-list for method output_type
-	48, // [48:67] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	26, // 28: cutline.v1.BatchResponse.lineage:type_name -> cutline.v1.Lineage
+	27, // 29: cutline.v1.Lineage.forks:type_name -> cutline.v1.Fork
+	6,  // 30: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 31: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 32: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
+	7,  // 33: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
+	7,  // 34: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
+	31, // 35: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
+	6,  // 36: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
+	33, // 37: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
+	33, // 38: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
+	33, // 39: cutline.v1.Cut.snapshot_ranges:type_name -> cutline.v1.RangePosition
+	6,  // 40: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	7,  // 41: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 42: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 43: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 44: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	37, // 45: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	3,  // 46: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	6,  // 47: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	42, // 48: cutline.v1.PinSchedule.change_id:type_name -> cutline.v1.ChangeId
+	41, // 49: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	9,  // 50: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	11, // 51: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	12, // 52: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	14, // 53: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	16, // 54: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	20, // 55: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	24, // 56: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	24, // 57: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	28, // 58: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	28, // 59: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	32, // 60: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	35, // 61: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	36, // 62: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	38, // 63: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	45, // 64: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	40, // 65: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	41, // 66: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	43, // 67: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	45, // 68: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	10, // 69: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	13, // 70: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	13, // 71: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	15, // 72: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	18, // 73: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	21, // 74: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	25, // 75: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	25, // 76: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	29, // 77: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	30, // 78: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	34, // 79: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	34, // 80: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	37, // 81: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	39, // 82: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	46, // 83: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	37, // 84: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	41, // 85: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	44, // 86: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	46, // 87: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	69, // [69:88] is the sub-list for method output_type
+	50, // [50:69] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }
@@ -4069,20 +4228,20 @@ func file_cutline_v1_cutline_proto_init() {
 		(*TxnOperation_Txn)(nil),
 	}
 	file_cutline_v1_cutline_proto_msgTypes[18].OneofWrappers = []any{}
-	file_cutline_v1_cutline_proto_msgTypes[26].OneofWrappers = []any{
+	file_cutline_v1_cutline_proto_msgTypes[28].OneofWrappers = []any{
 		(*GetCutRequest_Number)(nil),
 		(*GetCutRequest_CompleteThrough)(nil),
 		(*GetCutRequest_Containing)(nil),
 		(*GetCutRequest_SealedBy)(nil),
 	}
-	file_cutline_v1_cutline_proto_msgTypes[36].OneofWrappers = []any{}
+	file_cutline_v1_cutline_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cutline_proto_rawDesc), len(file_cutline_v1_cutline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	clusterIDTag       = 7<<3 | bytesField
 	regionTag          = 8<<3 | bytesField
 	requestIntervalTag = 9<<3 | varintField
+	lineageTag         = 10<<3 | bytesField
 	// responseLimitTag belongs to a BatchRequest, and the other tags to a BatchResponse.
 	responseLimitTag = 2<<3 | varintField
 )
@@ -323,6 +324,13 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.Region = string(reader.content)
 		case slowTag:
 			b.Response.Slow = reader.integer != 0
+		case lineageTag:
+			if b.Response.Lineage == nil {
+				b.Response.Lineage = new(Lineage)
+			}
+			if err := b.Response.Lineage.UnmarshalVT(reader.content); err != nil {
+				return err
+			}
 		}
 	}
 	b.Response.Results = b.results.listUsed()
@@ -442,6 +450,12 @@ func AppendRedirect(buffer []byte, endpoint string) []byte {
 // AppendRegion appends the field region to an encoded BatchResponse.
 func AppendRegion(buffer []byte, region string) []byte {
 	return protowire.AppendString(append(buffer, byte(regionTag)), region)
+}
+
+// AppendLineage appends the field lineage to an encoded BatchResponse.
+func AppendLineage(buffer []byte, lineage *Lineage) []byte {
+	encoded, _ := lineage.MarshalVT() // It has no failing path.
+	return protowire.AppendBytes(append(buffer, byte(lineageTag)), encoded)
 }
 
 // AppendClusterID appends the field cluster_id to an encoded BatchResponse.

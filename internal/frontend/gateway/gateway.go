@@ -73,6 +73,8 @@ type Gateway struct {
 	config Config
 	self   directory.NodeID
 	routes atomic.Pointer[routingTable]
+	// lineage is written under the mutex of sources.
+	lineage atomic.Pointer[cutlinev1.Lineage]
 	// nextExtraSampleAt is an elapsed time.
 	nextExtraSampleAt atomic.Int64
 

@@ -57,6 +57,8 @@ func (g *Gateway) SetDirectory(recorded *directory.Directory) {
 	defer g.sources.mutex.Unlock()
 	g.sources.recorded = recorded
 	g.mergeSources(g.sources.hints)
+	// Clients trust this node with the keys of a fork from now on, so the routes must come first.
+	g.updateLineage(recorded)
 }
 
 // AddHints adds hints to the routes.

@@ -41,6 +41,8 @@ type fakeBackend struct {
 
 func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
 
+func (*fakeBackend) GetLineage() *cutlinev1.Lineage { return nil }
+
 func (*fakeBackend) GetTransitDelay() time.Duration { return 0 }
 
 func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }

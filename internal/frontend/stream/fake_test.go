@@ -105,6 +105,8 @@ func newFixture(t *testing.T) *fixture {
 func (*fixture) GetClusterTime() int64       { return 1 }
 func (*fixture) IsSlowForClient(uint64) bool { return false }
 
+func (*fixture) GetLineage() *cutlinev1.Lineage { return nil }
+
 func (f *fixture) GetTransitDelay() time.Duration { return f.transitDelay }
 
 func (*fixture) BeginBatch([]*cutlinev1.Operation) {}

@@ -39,6 +39,8 @@ type NodeStatus interface {
 	GetClusterTime() int64
 	IsSlowForClient(key uint64) bool
 	GetTransitDelay() time.Duration
+	// GetLineage returns the same pointer until the lineage changes.
+	GetLineage() *cutlinev1.Lineage
 }
 
 // Config holds the dependencies of a Server.

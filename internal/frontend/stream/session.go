@@ -84,6 +84,7 @@ type streamState struct {
 	redirect string
 	// unsentClusterID is empty after the first response.
 	unsentClusterID string
+	sentLineage     *cutlinev1.Lineage
 }
 
 // openSession returns a session that lasts until it calls endStream, or until closeSession.
@@ -344,6 +345,9 @@ func (s *session) takeResponse() *response {
 		taken.frame = cutlinev1.AppendClusterID(taken.frame, s.unsentClusterID)
 		taken.frame = cutlinev1.AppendRegion(taken.frame, s.loop.server.config.Region)
 		s.unsentClusterID = ""
+	}
+	if lineage := status.GetLineage(); lineage != s.sentLineage {
+		taken.frame, s.sentLineage = cutlinev1.AppendLineage(taken.frame, lineage), lineage
 	}
 	frames.FinishMessage(taken.frame)
 	s.isResponseDue = false

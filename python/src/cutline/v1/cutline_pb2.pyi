@@ -61,10 +61,11 @@ class BatchRequest(_message.Message):
     def __init__(self, operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., response_limit: _Optional[int] = ...) -> None: ...
 
 class BatchResponse(_message.Message):
-    __slots__ = ["cluster_id", "cluster_time", "draining", "redirect", "region", "request_interval_us", "request_limit", "results", "slow"]
+    __slots__ = ["cluster_id", "cluster_time", "draining", "lineage", "redirect", "region", "request_interval_us", "request_limit", "results", "slow"]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_TIME_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
     REDIRECT_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     REQUEST_INTERVAL_US_FIELD_NUMBER: _ClassVar[int]
@@ -74,13 +75,14 @@ class BatchResponse(_message.Message):
     cluster_id: str
     cluster_time: int
     draining: bool
+    lineage: Lineage
     redirect: str
     region: str
     request_interval_us: int
     request_limit: int
     results: _containers.RepeatedCompositeFieldContainer[Result]
     slow: bool
-    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., cluster_time: _Optional[int] = ..., draining: bool = ..., redirect: _Optional[str] = ..., slow: bool = ..., request_limit: _Optional[int] = ..., cluster_id: _Optional[str] = ..., region: _Optional[str] = ..., request_interval_us: _Optional[int] = ...) -> None: ...
+    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., cluster_time: _Optional[int] = ..., draining: bool = ..., redirect: _Optional[str] = ..., slow: bool = ..., request_limit: _Optional[int] = ..., cluster_id: _Optional[str] = ..., region: _Optional[str] = ..., request_interval_us: _Optional[int] = ..., lineage: _Optional[_Union[Lineage, _Mapping]] = ...) -> None: ...
 
 class ChangeId(_message.Message):
     __slots__ = ["change_count", "random"]
@@ -176,6 +178,18 @@ class Error(_message.Message):
     revision: int
     def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., revision: _Optional[int] = ..., node_wide: bool = ..., lease_end_revision: _Optional[int] = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., lease: _Optional[int] = ..., key: _Optional[bytes] = ...) -> None: ...
 
+class Fork(_message.Message):
+    __slots__ = ["end", "id", "lost_after", "start"]
+    END_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LOST_AFTER_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    end: bytes
+    id: int
+    lost_after: int
+    start: bytes
+    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., lost_after: _Optional[int] = ...) -> None: ...
+
 class GetCutRequest(_message.Message):
     __slots__ = ["complete_through", "containing", "number", "ranges", "require_current", "sealed_by"]
     COMPLETE_THROUGH_FIELD_NUMBER: _ClassVar[int]
@@ -245,6 +259,16 @@ class KeyRange(_message.Message):
     prefix: bytes
     start: bytes
     def __init__(self, prefix: _Optional[bytes] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ...) -> None: ...
+
+class Lineage(_message.Message):
+    __slots__ = ["forks", "root_recovered_at", "version"]
+    FORKS_FIELD_NUMBER: _ClassVar[int]
+    ROOT_RECOVERED_AT_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    forks: _containers.RepeatedCompositeFieldContainer[Fork]
+    root_recovered_at: int
+    version: int
+    def __init__(self, root_recovered_at: _Optional[int] = ..., version: _Optional[int] = ..., forks: _Optional[_Iterable[_Union[Fork, _Mapping]]] = ...) -> None: ...
 
 class ListPinSchedulesRequest(_message.Message):
     __slots__ = []
