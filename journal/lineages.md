@@ -70,7 +70,7 @@ Without tests and generated code, the change adds about 1,500 lines and removes 
 | --- | --- |
 | 2359 | [Half of a transaction](bugs/recovered-root-divides-transaction-at-lost-split.md) in a cut of a recovered root. It is fixed. |
 | 2014, 2251 | The checker is inconclusive, without a violation: its search for an order of a contended lock exceeds 20M steps. Whether the end of recovered leases causes that was not examined. |
-| 2127 | A revision is one hour ahead. A node had restarted after a recovery, and was then cut off and had its wall clock stepped. It looks like the known start alone with a wrong clock, but was not examined further. |
+| 2127 | A revision is one hour ahead. The only voter of a recovered cell had restarted, and was then cut off and had its wall clock stepped. It looks like the known start alone with a wrong clock, but was not examined further. |
 
 Of the 40 reproductions of earlier bugs of recovery, 35 pass on real processes. Four need `etcdctl` and did not run, and one renews a recovered lease.
 
