@@ -22,6 +22,8 @@ type piece struct {
 	region *region
 	// position is that of the read.
 	position int64
+	// manifestTime is that of the round from which the chain was taken.
+	manifestTime int64
 }
 
 // chainSearch finds chains that hold the positions from after through position, for all keys of uncovered.
@@ -140,7 +142,7 @@ func (s *chainSearch) takeChains(source *region, manifest *format.Manifest) {
 		for _, keys := range s.uncovered {
 			for _, part := range keys.Divide([][]byte{chain.Keys.Start, chain.Keys.End}) {
 				if chain.Keys.Includes(part) && !s.isSuperseded(chain, part) {
-					s.pieces = append(s.pieces, piece{Chain: chain.NarrowTo(part), region: source, position: s.position})
+					s.pieces = append(s.pieces, piece{Chain: chain.NarrowTo(part), region: source, position: s.position, manifestTime: manifest.Time})
 				} else {
 					remaining = append(remaining, part)
 				}

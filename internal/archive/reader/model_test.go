@@ -53,6 +53,8 @@ type model struct {
 	cuts   []*cut.Cut
 	chains [2][]format.Chain
 	pins   []*cutlinev1.Pin
+	// editDirectory, unless it is nil, changes the directory of each manifest.
+	editDirectory func(*directory.Directory)
 }
 
 func getRegionName(index int) string { return fmt.Sprint("r0", index) }
@@ -181,6 +183,9 @@ func (m *model) writeManifest(region int, manifest format.Manifest) {
 		ClusterID: clusterID, Retention: time.Hour, Nodes: []directory.Node{{ID: 1}}, Root: voters,
 		Cells: []directory.Cell{{ID: directory.FirstCellID, Region: getRegionName(1), Membership: voters}},
 	}}
+	if m.editDirectory != nil {
+		m.editDirectory(settings.Directory)
+	}
 	manifest.Identity = format.NewIdentity(clusterID, getRegionName(region))
 	manifest.Time = m.revision
 	manifest.SettingsName = m.writeObject(region, format.DataPrefix, settings.Encode())

@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/archive/format"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/objectstore"
 )
 
@@ -37,6 +39,9 @@ type Reader struct {
 	// lastSettings is the result of findSettings for lastSettingsTime.
 	lastSettings     *format.Settings
 	lastSettingsTime int64
+	// newestDirectory is the result of findNewestDirectory.
+	newestDirectory       *directory.Directory
+	newestDirectoryReadAt time.Time
 
 	indexes indexCache
 }

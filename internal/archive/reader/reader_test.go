@@ -10,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/archive/format"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/objectstore"
 	"github.com/muralto/cutline/internal/platform/objectstore/memorystore"
@@ -269,4 +270,44 @@ func TestFeedFromUnarchivedCutIsUnavailable(t *testing.T) {
 	m := newModel(t, 1, 1, 40)
 	request := &cutlinev1.ChangesRequest{FromCut: new(uint64(11))}
 	m.requireFailure(m.openReader().Changes(t.Context(), request, func(*cutlinev1.ChangesResponse) bool { return true }), codeUnavailable, "cut 11 yet")
+}
+
+// Region r00 is cut off, and archives its part of a transaction. Region r01 aborts the other part after the recovery.
+func TestLostCrossCellWritesAreNotCombinedWithRecoveredOnes(t *testing.T) {
+	t.Parallel()
+	const lostAfter, position, lostThrough = 100e6, 110e6, 500e6
+	lostKeys, keptKeys := keyspace.Range{End: []byte("k50")}, keyspace.Range{Start: []byte("k50")}
+	for _, uploadedAt := range []int64{position + 1, lostThrough + 1} {
+		m := newModel(t, 1, 0, 40)
+		m.editDirectory = func(cluster *directory.Directory) {
+			cluster.Rules = []directory.Rule{{Prefix: []byte("k"), CrossCell: new(directory.CrossCellDeclaration)}}
+			cluster.Cells = append(cluster.Cells, cluster.Cells[0])
+			cluster.Cells[0].Range, cluster.Cells[1].Range, cluster.Cells[1].ID = lostKeys, keptKeys, directory.FirstCellID+1
+			if m.revision > lostThrough {
+				cluster.Cells[0].Losses = &directory.Losses{Intervals: []directory.LostInterval{{After: lostAfter, Through: lostThrough}}}
+			}
+		}
+		m.revision = position + 1
+		m.writeManifest(0, format.Manifest{Chains: []format.Chain{{Keys: lostKeys, Through: m.revision}}})
+		for _, m.revision = range []int64{uploadedAt, lostThrough + 2} {
+			m.writeManifest(1, format.Manifest{Chains: []format.Chain{{Keys: keptKeys, Through: m.revision}}})
+		}
+		_, err := m.scanRows(m.openReader(), lostKeys, selectTime(position), keyspace.Ascending)
+		if uploadedAt > lostThrough {
+			m.requireFailure(err, codeExpired, "the lost interval of a recovery")
+		} else {
+			requireNoError(t, err)
+		}
+		lostRegion, err := Open(t.Context(), m.stores[0])
+		requireNoError(t, err)
+		m.checkSnapshotIsReadable(lostRegion, lostKeys, position)
+		m.checkSnapshotIsReadable(m.openReader(), keptKeys, position)
+		m.checkSnapshotIsReadable(m.openReader(), keyspace.Range{}, lostAfter)
+	}
+}
+
+func (m *model) checkSnapshotIsReadable(source *Reader, keys keyspace.Range, position int64) {
+	m.Helper()
+	_, err := m.scanRows(source, keys, selectTime(position), keyspace.Ascending)
+	requireNoError(m.T, err)
 }

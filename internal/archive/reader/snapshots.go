@@ -27,23 +27,7 @@ func (r *Reader) ResolveSnapshot(ctx context.Context, keys keyspace.Range, snaps
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A region that is cut off from the root repeats outdated settings, so the newest cut selects them, and not the time.
-	archivedCuts, newest, newestStore := map[string]uint64{}, new(format.Manifest), r.regions[0].store
-	for _, source := range r.regions {
-		manifest, err := source.findLatestManifest(ctx)
-		if err != nil {
-			return nil, err
-		}
-		manifest = cmp.Or(manifest, new(format.Manifest))
-		archivedCuts[source.identity.Region] = max(archivedCuts[source.identity.Region], manifest.ArchivedCut)
-		if cmp.Or(cmp.Compare(manifest.LastCut, newest.LastCut), cmp.Compare(manifest.Time, newest.Time)) > 0 {
-			newest, newestStore = manifest, source.store
-		}
-	}
-	if newest.SettingsName == "" {
-		return nil, cutlinev1.Errorf(codeUnavailable, "no cut is archived in all regions yet")
-	}
-	settings, err := format.ReadSettings(ctx, newestStore, newest.SettingsName)
+	settings, archivedCuts, err := r.readNewestSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +48,28 @@ func (r *Reader) ResolveSnapshot(ctx context.Context, keys keyspace.Range, snaps
 		return nil, cutlinev1.Errorf(codeInvalid, "pin %q keeps only the keys %v; limit the read to them", pin.Name, pinned)
 	}
 	return &cutlinev1.Snapshot{Selector: pin.Snapshot.GetSelector(), AsReported: snapshot.AsReported}, nil
+}
+
+// readNewestSettings also returns the archived cut of each region. A region that is cut off from the root repeats outdated
+// settings, so the newest cut selects them, and not the time. It requires r.mutex.
+func (r *Reader) readNewestSettings(ctx context.Context) (_ *format.Settings, archivedCuts map[string]uint64, _ error) {
+	archivedCuts, newest, newestStore := map[string]uint64{}, new(format.Manifest), r.regions[0].store
+	for _, source := range r.regions {
+		manifest, err := source.findLatestManifest(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		manifest = cmp.Or(manifest, new(format.Manifest))
+		archivedCuts[source.identity.Region] = max(archivedCuts[source.identity.Region], manifest.ArchivedCut)
+		if cmp.Or(cmp.Compare(manifest.LastCut, newest.LastCut), cmp.Compare(manifest.Time, newest.Time)) > 0 {
+			newest, newestStore = manifest, source.store
+		}
+	}
+	if newest.SettingsName == "" {
+		return nil, nil, cutlinev1.Errorf(codeUnavailable, "no cut is archived in all regions yet")
+	}
+	settings, err := format.ReadSettings(ctx, newestStore, newest.SettingsName)
+	return settings, archivedCuts, err
 }
 
 // selectDefaultCut returns the lowest of archivedCuts, by region. It prefers the regions that have cells in cluster, because
@@ -97,7 +103,10 @@ func (r *Reader) findSnapshotPieces(ctx context.Context, keys keyspace.Range, sn
 		} else if failure := apimodel.CheckExistedAt(settings.Directory, "as_of", selector.AsOf); failure != nil {
 			return nil, failure
 		}
-		return r.findPieces(ctx, keys, selector.AsOf, selector.AsOf)
+		if pieces, err = r.findPieces(ctx, keys, selector.AsOf, selector.AsOf); err != nil {
+			return nil, err
+		}
+		return pieces, r.checkLostTransactions(ctx, pieces, settings.Directory.ListCrossCellKeys())
 	}
 	found, err := r.findCut(ctx, snapshot.GetCut())
 	if err != nil {
@@ -110,7 +119,7 @@ func (r *Reader) findSnapshotPieces(ctx context.Context, keys keyspace.Range, sn
 		}
 		pieces = append(pieces, added...)
 	}
-	return pieces, nil
+	return pieces, r.checkLostTransactions(ctx, pieces, found.CrossCellKeys)
 }
 
 // iteratePositions yields the parts of keys in order, with their positions in one view of source.
