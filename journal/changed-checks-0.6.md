@@ -291,3 +291,8 @@ No independent review has read these changes.
 | --- | --- | --- |
 | `Cluster.CheckArchives` | It required every archive to have no gap. It now requires the archives together to answer every second of each gap, with verified rows. | A cell left a region whose store was failing, and returned. The other region had archived that history, so the cluster could release it. A gap of cuts, or any gap of a single archive, still fails. |
 | `TestMergedHistoryMatchesModel` and the tests of late versions | They also export the history, and compare the tables with the model. | Stricter. The export draws no random numbers, so their runs are the same. |
+
+## The setup of a stalled cut log
+
+`TestCutLookupsAvoidStalledCutLog` requires that its stall fails the first lookups of cut 10. On seeds 2 and 6 of 8, the load had read that cut before, so the replica answered from its cache.
+The test now evicts that cache first. Its assertions, limits and seeds are unchanged.

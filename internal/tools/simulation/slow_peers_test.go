@@ -59,6 +59,10 @@ func TestCutLookupsAvoidStalledCutLog(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: config, seedCount: 2}, func(s *scenario) {
 		s.Scheduler.RunFor(45 * time.Second)
 		stalled, gateways := s.findRootFollower()
+		// The load may have read cut 10. These lookups evict it from the cache of the cut log, which has 16 entries.
+		for number := range uint64(16) {
+			s.requireSuccess(s.getCutError(stalled, &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 100 + number}}))
+		}
 		stalled.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
 		request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 10}}
 		// The first attempts start together, before a read of the load can reveal the stall to their nodes.
