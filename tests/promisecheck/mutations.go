@@ -14,7 +14,7 @@ type Mutation struct {
 	name string
 	// check must report a violation whose message contains expectedMessage.
 	check, expectedMessage string
-	// corrupt returns false if the history has no suitable element.
+	// corrupt returns false if the history has no element whose change is certainly that violation.
 	corrupt func(*History) bool
 }
 
@@ -133,13 +133,24 @@ var mutations = []Mutation{
 		}),
 	},
 	{"missing cut", "cuts", "delivered cut", func(history *History) bool {
-		return mutateElement(
-			&history.CutStreams,
-			func(stream *[]CutObservation) bool { *stream = removeMiddle(*stream); return true },
-		)
+		return mutateElement(&history.CutStreams, func(stream *[]CutObservation) bool {
+			if len(*stream) < 3 { // A stream may end at any cut.
+				return false
+			}
+			*stream = removeMiddle(*stream)
+			return true
+		})
 	}},
 	{"changed cut", "cuts", "changed after", func(history *History) bool {
-		return mutateElement(&history.Cuts, func(cut *Cut) bool { cut.SealedAt++; return true })
+		return mutateElement(&history.Cuts, func(cut *Cut) bool {
+			isStreamed := slices.ContainsFunc(history.CutStreams, func(stream []CutObservation) bool {
+				return uint64(len(stream)) >= cut.Number
+			})
+			if isStreamed {
+				cut.SealedAt++
+			}
+			return isStreamed
+		})
 	}},
 	{"decreasing position", "cuts", "decreases", func(history *History) bool {
 		return mutateElement(

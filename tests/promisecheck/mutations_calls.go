@@ -23,7 +23,8 @@ func mutateSubscription(space KeySpace, mutate func(*Subscription)) func(*Histor
 	return func(history *History) bool {
 		return mutateElement(&history.Spaces[space].Subscriptions, func(subscription **Subscription) bool {
 			changed := **subscription
-			if count := len(changed.Events); count < 3 || changed.Events[count/2].Version.Revision > changed.ClosedRevision {
+			count, lastRevision := len(changed.Events), min(changed.ClosedRevision, history.Spaces[space].FinalRevision)
+			if count < 3 || max(changed.Events[0].Version.Revision, changed.Events[count/2].Version.Revision) > lastRevision {
 				return false
 			}
 			mutate(&changed)
@@ -78,17 +79,73 @@ func delayCall(call *Call) bool {
 	return true
 }
 
-var callMutations = []Mutation{
-	{"early expiry of a lease", "leases", "lasts until", func(history *History) bool {
-		history.Spaces[leaseSpace].Calls = slices.Clone(history.Spaces[leaseSpace].Calls)
-		for index, call := range history.Spaces[leaseSpace].Calls {
-			if call.Kind == "renew" {
-				history.Spaces[leaseSpace].Calls[index] = new(*call)
-				history.Spaces[leaseSpace].Calls[index].TTL += 500_000
-			}
+// mutateCallIf is mutateCall for the calls that isSuitable accepts. isSuitable gets the indexes of the valid history.
+func mutateCallIf(space KeySpace, kind string, isSuitable func(*CallChecker, *Call) bool, mutate func(*Call) bool) func(*History) bool {
+	return func(history *History) bool {
+		valid := (&Checker{History: history}).createCallChecker(new(history.Spaces[space]))
+		return mutateCall(space, kind, func(call *Call) bool { return isSuitable(valid, call) && mutate(call) })(history)
+	}
+}
+
+// hasObservedOverwrite reports whether a client has seen a later version of a key that call has read.
+// Otherwise call may return the same rows at any later time.
+func (e *CallChecker) hasObservedOverwrite(call *Call) bool {
+	return slices.ContainsFunc(call.Reads, func(read Read) bool {
+		return slices.ContainsFunc(e.listKeys(read.Keys), func(key string) bool {
+			next, exists := e.findNextVersion(key, read.Revision)
+			return exists && e.getObserveTime(next) != math.MaxInt64
+		})
+	})
+}
+
+// hasStableRow reports whether call has listed a row that was visible before call, and unchanged until after its return.
+// A list may omit any other row.
+func (e *CallChecker) hasStableRow(call *Call) bool {
+	return slices.ContainsFunc(call.Reads, func(read Read) bool {
+		return slices.ContainsFunc(read.Rows, func(row Version) bool {
+			next, exists := e.findNextVersion(row.Key, row.Revision)
+			return e.getObserveTime(row) < call.CallTime && (!exists || next.Revision > call.ReturnTime+clockTolerance)
+		})
+	})
+}
+
+func removeReads(call *Call) bool {
+	call.Reads = nil
+	return true
+}
+
+// extendRenewalPastExpiry makes a renewal last 1 microsecond beyond clockTolerance after the expiry of a row of its lease.
+func extendRenewalPastExpiry(history *History) bool {
+	leaseByKey, expiryByLease := map[string]int64{}, map[int64]int64{}
+	for _, version := range history.Spaces[leaseSpace].Log {
+		if lease := leaseByKey[version.Key]; version.Expired && lease != 0 {
+			expiryByLease[lease] = version.Revision
 		}
-		return len(history.Spaces[leaseSpace].Calls) > 0
-	}},
+		leaseByKey[version.Key] = version.Lease
+	}
+	return mutateCall(leaseSpace, "renew", func(call *Call) bool {
+		revision, isExpired := expiryByLease[call.Lease]
+		call.TTL = revision + clockTolerance + 1 - call.CallTime
+		return isExpired
+	})(history)
+}
+
+// removeEtcdDeletes removes all calls that delete keys, if a row without a lease was deleted.
+func removeEtcdDeletes(history *History) bool {
+	space := &history.Spaces[etcdSpace]
+	space.Calls = slices.DeleteFunc(slices.Clone(space.Calls), func(call *Call) bool { return len(call.Deletes) > 0 })
+	leaseByKey := map[string]int64{}
+	for _, version := range space.Log {
+		if version.Deleted && leaseByKey[version.Key] == 0 {
+			return true
+		}
+		leaseByKey[version.Key] = version.Lease
+	}
+	return false
+}
+
+var callMutations = []Mutation{
+	{"early expiry of a lease", "leases", "lasts until", extendRenewalPastExpiry},
 	{"repeated expiry", "leases", "follows", func(history *History) bool {
 		index := slices.IndexFunc(history.Spaces[leaseSpace].Log, func(version Version) bool { return version.Expired })
 		if index >= 0 {
@@ -113,7 +170,7 @@ var callMutations = []Mutation{
 		"after the release",
 		mutateCall(leaseSpace, "fenced-put", func(call *Call) bool { call.Fence.Revision--; return true }),
 	},
-	{"stale get", "leases", "is stale", mutateCall(leaseSpace, "get", func(call *Call) bool {
+	{"stale get", "leases", "is stale", mutateCallIf(leaseSpace, "get", (*CallChecker).hasObservedOverwrite, func(call *Call) bool {
 		return len(call.Reads[0].Rows) > 0 && call.Reads[0].Rows[0].Lease != 0 && delayCall(call)
 	})},
 	{"incomplete etcd range", "etcd", "not exact", mutateCall(etcdSpace, "etcd-range", func(call *Call) bool {
@@ -152,7 +209,12 @@ var callMutations = []Mutation{
 		"too low",
 		mutateCall(etcdSpace, "etcd-put", func(call *Call) bool { call.Header -= 20e6; return true }),
 	},
-	{"stale get of a fast client", "open-loop", "is stale", mutateCall(openLoopSpace, "fast-get", delayCall)},
+	{
+		"stale get of a fast client",
+		"open-loop",
+		"is stale",
+		mutateCallIf(openLoopSpace, "fast-get", (*CallChecker).hasObservedOverwrite, delayCall),
+	},
 	{
 		"lost write of a fast client",
 		"open-loop",
@@ -165,18 +227,12 @@ var callMutations = []Mutation{
 	{"missing row in a get at a cut", "open-loop", "not exact", mutateCall(openLoopSpace, "get-at-cut", removeReadRow)},
 	{"request with a revoked grant", "open-loop", "without a grant", func(history *History) bool {
 		history.Revocations = []Revocation{{Prefix: openLoopSpace.getKeys().Start, EndTime: math.MaxInt64}}
-		return true
+		return slices.ContainsFunc(history.Spaces[openLoopSpace].Calls, func(call *Call) bool {
+			return call.Kind == "fast-put" && call.Outcome == outcomeSucceeded
+		})
 	}},
-	{"empty list", "leases", "lacks", mutateCall(leaseSpace, "list", func(call *Call) bool {
-		rowCount := len(call.Reads)
-		call.Reads = nil
-		return rowCount > 30
-	})},
-	{"unrequested deletion", "etcd", "no call requested the deletion", func(history *History) bool {
-		calls := &history.Spaces[etcdSpace].Calls
-		*calls = slices.DeleteFunc(slices.Clone(*calls), func(call *Call) bool { return call.Kind == "etcd-delete" })
-		return len(*calls) > 0
-	}},
+	{"empty list", "leases", "lacks", mutateCallIf(leaseSpace, "list", (*CallChecker).hasStableRow, removeReads)},
+	{"unrequested deletion", "etcd", "no call requested the deletion", removeEtcdDeletes},
 	{
 		"gap in an etcd watch",
 		"etcd",

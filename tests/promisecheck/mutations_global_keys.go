@@ -15,7 +15,7 @@ func mutatePlacement(mutate func(*Placement)) func(*History) bool {
 func exceedStalenessBound(kind string) func(*History) bool {
 	return func(history *History) bool {
 		return mutateCall(openLoopSpace, kind, func(call *Call) bool {
-			if call.Bounds.MaxStaleness == 0 {
+			if call.Bounds.MaxStaleness == 0 || len(call.Reads) == 0 {
 				return false
 			}
 			for _, put := range history.Spaces[openLoopSpace].Calls {
@@ -31,6 +31,9 @@ func exceedStalenessBound(kind string) func(*History) bool {
 }
 
 func raiseMinRevision(call *Call) bool {
+	if len(call.Reads) == 0 {
+		return false
+	}
 	call.Bounds.MinRevision = call.Reads[len(call.Reads)-1].Revision + 1
 	return true
 }
@@ -39,9 +42,10 @@ func raiseOwnWrite(call *Call) bool {
 	for _, read := range call.Reads {
 		if read.Keys.Contains(call.Bounds.OwnWrite.Key) {
 			call.Bounds.OwnWrite.Revision = read.Revision + 1
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 var globalKeyMutations = []Mutation{
@@ -52,9 +56,12 @@ var globalKeyMutations = []Mutation{
 	{"get without the own write", "leases", "without the own write", mutateCall(leaseSpace, "own-get", raiseOwnWrite)},
 	{"list without the own write", "leases", "without the own write", mutateCall(leaseSpace, "own-list", raiseOwnWrite)},
 	{"missing row in a bounded page", "transfers", "not exact", mutateCall(transferSpace, "bounded-list", removeReadRow)},
-	{"stale cache", "transfers", "beyond the staleness", mutateCall(transferSpace, "cache-list", func(call *Call) bool {
-		return len(call.Reads) > 0 && delayCall(call)
-	})},
+	{
+		"stale cache",
+		"transfers",
+		"beyond the staleness",
+		mutateCallIf(transferSpace, "cache-list", (*CallChecker).hasObservedOverwrite, delayCall),
+	},
 	{"missing voter", "placements", "replica count", mutatePlacement(func(p *Placement) { p.Regions = p.Regions[1:] })},
 	{"shared zone", "placements", "in one zone", mutatePlacement(func(p *Placement) { p.ZoneCount-- })},
 	{"majority in one region", "placements", "has a majority", mutatePlacement(func(p *Placement) {

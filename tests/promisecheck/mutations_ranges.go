@@ -35,12 +35,32 @@ func mutateCallPage(kind string, mutate func(*Call)) func(*History) bool {
 	})
 }
 
-func mutateRowCount(space KeySpace, kind string, offset int64) func(*History) bool {
-	return mutateCall(space, kind, func(call *Call) bool {
+func shiftRowCount(offset int64) func(*Call) bool {
+	return func(call *Call) bool {
 		call.RowCount = new(*call.RowCount)
 		call.RowCount.Count += offset
 		return true
-	})
+	}
+}
+
+func shiftCurrentCount(offset int64) func(*History) bool {
+	return mutateCallIf(transferSpace, "list-count", (*CallChecker).hasSettledAccounts, shiftRowCount(offset))
+}
+
+// removeOverwrittenChange removes, from the first partition, a change whose key has a later one. Without its only
+// change, a key would be in no partition, which is another violation.
+func removeOverwrittenChange(history *History) bool {
+	isRemoved := false
+	return mutatePartitions(func(first, _ *Feed) {
+		laterKeys := map[string]bool{}
+		for index, change := range slices.Backward(first.Changes) {
+			if isRemoved = laterKeys[change.Key]; isRemoved {
+				first.Changes = slices.Concat(first.Changes[:index], first.Changes[index+1:])
+				return
+			}
+			laterKeys[change.Key] = true
+		}
+	})(history) && isRemoved
 }
 
 // mutatePartitions changes copies of the first two partitions.
@@ -128,24 +148,21 @@ var rangeMutations = []Mutation{
 	{"list above its limit", "leases", "above its limit", mutateCallPage("list-page", func(call *Call) {
 		call.Page.Limit = len(call.Page.RowKeys) - 1
 	})},
-	{"reverse list without its rows", "leases", "lacks", mutateCallPage("list-page", func(call *Call) {
-		call.Reads = nil
-	})},
+	{"reverse list without its rows", "leases", "lacks",
+		mutateCallIf(leaseSpace, "list-page", (*CallChecker).hasStableRow, func(call *Call) bool {
+			return call.Page.IsReverse && removeReads(call)
+		})},
 	{"values in a scan of keys", "leases", "not exact", mutateCallPage("scan-page", func(call *Call) {
 		call.Page.IsKeysOnly = true
 	})},
-	{"wrong count of a snapshot", "leases", "counted", mutateRowCount(leaseSpace, "scan-count", 1)},
-	{"current count too high", "transfers", "counted", mutateRowCount(transferSpace, "list-count", 1)},
-	{"current count too low", "transfers", "counted", mutateRowCount(transferSpace, "list-count", -1)},
+	{"wrong count of a snapshot", "leases", "counted", mutateCall(leaseSpace, "scan-count", shiftRowCount(1))},
+	{"current count too high", "transfers", "counted", shiftCurrentCount(1)},
+	{"current count too low", "transfers", "counted", shiftCurrentCount(-1)},
 	{"diff in the wrong direction", "transfers", "not exact", mutateCall(transferSpace, "diff", func(call *Call) bool {
 		call.Diff = &Diff{call.Diff.Keys, call.Diff.To, call.Diff.From, call.Diff.Differences}
 		return len(call.Diff.Differences) > 0
 	})},
-	{"gap in a partition", "partitions", "differs", mutatePartitions(func(first, _ *Feed) {
-		key := first.Changes[len(first.Changes)/2].Key
-		index := slices.IndexFunc(first.Changes, func(change Change) bool { return change.Key == key })
-		first.Changes = slices.Concat(first.Changes[:index], first.Changes[index+1:])
-	})},
+	{"gap in a partition", "partitions", "differs", removeOverwrittenChange},
 	{"write in two partitions", "partitions", "is in both", mutatePartitions(func(first, second *Feed) {
 		second.Changes = slices.Concat(second.Changes, first.Changes[:1])
 	})},
