@@ -150,9 +150,11 @@ func (c *Cluster) CheckArchives(startedAt int64, firstCut uint64) {
 			if gap.BeforeCut != 0 || len(archives) == 1 {
 				c.Failf("the archive has gaps: %v", archive)
 			}
-			for asOf := gap.After + 1; asOf < gap.Before; asOf += min(gap.Before-gap.After, archiveInterval.Microseconds()) {
-				scan(Target{AsOf: asOf}, keyspace.Range{Start: gap.Start, End: gap.End})
+			keys := keyspace.Range{Start: gap.Start, End: gap.End}
+			for asOf := gap.After + 1; asOf < gap.Before; asOf += archiveInterval.Microseconds() {
+				scan(Target{AsOf: asOf}, keys)
 			}
+			scan(Target{AsOf: gap.Before - 1}, keys)
 		}
 	}
 	endedAt := c.History.Cuts[slices.IndexFunc(c.History.Cuts, func(cut *checker.CutObservation) bool { return cut.Number == lastCut })].Watermark
