@@ -99,6 +99,12 @@ func (u *upload) buildResponse() (response uploadResponse) {
 	for _, chain := range u.request.Chains {
 		boundaries = append(boundaries, chain.Keys.Start, chain.Keys.End)
 	}
+	// Keys without a chain start at their own floors. The highest floor of the cell would skip history of the others.
+	for _, span := range u.service.config.Replicas.GetRetention().ListSpans(u.request.Keys) {
+		if !slices.ContainsFunc(u.request.Chains, func(chain format.Chain) bool { return chain.Keys.Contains(span.Keys.Start) }) {
+			boundaries = append(boundaries, span.Keys.Start)
+		}
+	}
 	var err error
 	for _, keys := range u.request.Keys.Divide(boundaries) {
 		var chain *format.Chain

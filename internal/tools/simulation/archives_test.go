@@ -309,3 +309,23 @@ func TestMoveToRegionWithoutArchiveLeavesReportedGap(t *testing.T) {
 		}), "the status at %d is %v", lostAt, archives[0])
 	})
 }
+
+// The keys of a cell also have different floors if it has merged and moved since the last upload of its old region.
+func TestFirstUploadStartsAtFloorOfEachKey(t *testing.T) {
+	runScenario(t, scenarioOptions{meanDelay: time.Second}, func(s *scenario) {
+		s.StopLoad()
+		key := formatKey(s.cell, "key")
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+			Request(s.Nodes[0], attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+				running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte(key), RetentionMs: new(uint64(3_600_000))}, serverTimeout, respond)
+			}, func(_ *cutlinev1.Rule, err error) { done(err) })
+		}))
+		written := s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		s.Scheduler.RunFor(3 * s.config.Retention)
+		s.StartArchives(0)
+		s.WaitForArchives()
+		read, err := s.ScanArchives(Target{AsOf: written.Revision}, keyspace.NewKeyRange([]byte(key)))
+		s.require(err == nil && len(read.Rows) == 1 && read.Rows[0].Revision == written.Revision, "the read is %+v with error %v", read, err)
+	})
+}
