@@ -156,8 +156,8 @@ func (c *call) continueCall(result *cutlinev1.Result) bool {
 		return !isFinal && c.scheduleRetry()
 	case code == codeUnavailable:
 		return c.repeatThroughLog(result.Error) || !isVoteAhead(result.Error) && c.scheduleRetry()
-	case result.Error == errLinkBacklogged && c.isOutcomeUnknown:
-		// Only another attempt can settle the outcome, so the call waits for a credit.
+	case c.isOutcomeUnknown && result.Error.Message == errLinkBacklogged.Message:
+		// Only another attempt can settle the outcome, so the call waits for a credit. The error of a relay is a decoded copy.
 		return c.scheduleRetry()
 	default:
 		return c.coordinateRefusedTxn(result)

@@ -44,3 +44,17 @@ func checkLeaderWithLongTurns(t *testing.T, c *Cluster) {
 	checkAtMost(t, "the write outage", report.LongestWriteOutage, time.Second)
 	checkAtMost(t, "the slowest write", report.Writes.Max, time.Second)
 }
+
+// In this seed, a gateway repeats a write whose relay is 500 ms behind, and a relay refuses the next attempt.
+func TestRepeatedWriteOutlastsRefusalOfRelay(t *testing.T) {
+	const seed, valueBytes = 16, 256 << 10
+	reserveClusterSlot(t)
+	c := newSeededLimitedCluster(t, seed, 3, 24, newMachineForValues(valueBytes))
+	capacity := measureCapacity(t, c, valueBytes)
+	traffic := c.StartTraffic(TrafficConfig{Rate: capacity / 3, ValueBytes: valueBytes, KeysPerCell: 2})
+	runBaseline(c, time.Duration(300/(capacity/3)*float64(time.Second)))
+	traffic.SetRate(2 * capacity)
+	window := c.RunWindow(6 * time.Second)
+	traffic.Stop()
+	checkAtMost(t, "the number of unknown outcomes", logWindow(t, "overload", traffic, window).UnknownCount, 0)
+}
