@@ -267,7 +267,8 @@ These changes have not been reviewed independently yet.
 
 ## Node pools
 
-No independent review has read these changes. See [the placement in pools](pool-placement.md).
+An independent review read only the first row. Its shapes and limits are unchanged, so it is as strict at the present level. It is **looser** for the case that its reason names, where the product no longer has the bound.
+See [the placement in pools](pool-placement.md).
 
 | Check | Change | Reason |
 | --- | --- | --- |
@@ -277,7 +278,12 @@ No independent review has read these changes. See [the placement in pools](pool-
 
 ## The scheduler
 
-No independent review has read these changes.
+An independent review read these changes.
+
+- The first row is stricter. Its window ends 3 s after the start of the load, so only `TestFlowControlIsolatesCell` covers a later time.
+- The second was **looser:** no test required that a limit ends with its overload, and [it did not](scheduler.md#an-independent-test). `TestHotCellLimitEndsWithItsOverload` now requires that of a cluster. It allows 13 s, where the quota had one adjustment.
+- The third is as strict: all four tests have their former bounds and durations.
+- `TestWritesForSilentLeaderLeaveQueueOfSlowVoter`, in an earlier section, is stricter than its predecessor. Only the assertion is inverted, and 16 of 16 seeds pass.
 
 | Check | Change | Reason |
 | --- | --- | --- |

@@ -109,7 +109,7 @@ Without the hot cell that p99 is about 3 and 4.8 ms. In `bench-hot-cell` on thre
 
 A closed loop of 2,000 checked requests to one range ran for 24 s beside the mix, while each of three nodes was paused and then killed. No request failed, no answer was wrong, and `verify` found no mismatch.
 
-**A remaining risk.** Beside busy neighbours, a limited cell has about 60% of its capacity. A load between that and the full capacity, which a burst has once made hot, stays limited until it falls. That was reasoned, and not measured.
+**A remaining risk.** Beside busy neighbours, a limited cell has about 60% of its capacity. A load between that and the full capacity, which a burst has once made hot, stays limited until it falls. [An independent test](#an-independent-test) has confirmed that, and reduced it.
 
 ## Overload with values of 256 KiB
 
@@ -134,3 +134,58 @@ Three one-core nodes served 386,000 and 303,000 requests/s before, and 331,000 a
 - Uploads to the archive have a lower kernel priority, and do not pass the scheduler.
 - A replay of a feed keeps its pace, and so its effect on the p99. In one pair of runs on one-core nodes, the write p99 went from 26 to 46 ms before, and from 42 to 47 ms after, at gains of 3.9 and 5.6 s/s. The noise exceeds that difference.
 - Hot reads have no limit of their own.
+
+## An independent test
+
+### A hot cell after a burst
+
+In the simulation, one cell took a steady rate of 8 KiB puts, 5,000/s for 1 s, and the steady rate again. Its capacity is about 1,400/s. The figures are from 4 s after the burst, in one seed.
+
+| Other requests/s | Steady puts/s | Before: refused, %; p50, ms | After |
+| --- | --- | --- | --- |
+| 100 | 700-1,300 | 0; 3-9 | 0; 3-9 |
+| 1,500 | 700 | 0; 4 | 0; 4 |
+| 1,500 | 900 | 0; 6 | **10; 222** |
+| 1,500 | 1,100 | 0; 8 | **22; 289** |
+| 1,500 | 1,300 | 0; 16 | **36; 321** |
+
+The low target held the cell at 825 puts/s, which sustained the queue that kept the limit. The leader cannot compute the demand, because the gateways refuse the excess. It now tries the highest target at growing intervals.
+The next table has a burst of 3 s, and figures from 12-13 s after it.
+
+| Option | Result |
+| --- | --- |
+| The highest target for 2 s | 900 puts/s recover. At 1,100, the queue fell from 230 to 130 puts, and the 2 s ended. |
+| Extended while the queue shrinks | 1,100 still fail. |
+| Twice that target | 1,100 recover in four seeds beside 750 puts/s, but not beside 1,500 mixed requests/s. The cell there served only 1,080/s at a commit time of 20 ms, which was not traced. 1,300 fail. |
+| **The highest target, extended, and a drained queue ends the limit** | 1,100 recover in six of six seeds beside 750 puts/s. The other two cases were not repeated, and count as open. |
+
+The cost is that a lasting overload raises the p99 of the neighbours for about 2 s in each minute. A limited cell at twice its capacity split in 44 ms in three seeds, with no unknown outcome or wrong answer.
+
+### The failing seeds with 256 KiB
+
+**Seed 16 was a bug of the product.** A gateway [left a backlogged relay](overdue-leaders.md#an-independent-test), and gave up at the refusal of the next attempt. It is fixed.
+
+**In seeds 19, 21 and 39, the reference is at fault.** These are the puts/s of the reference's own closed loop in consecutive periods of 2 s. The test uses only the first.
+
+| Seed | Periods | Mean of the later five | Goodput under overload |
+| --- | --- | --- | --- |
+| 19 | 73.5, 68, 69.5, 69, 73.5, 59 | 67.8 | 66 |
+| 21 | 72.5, 67, 67.5, 57.5, 63, 63 | 63.6 | 64 |
+| 39 | 75, 58, 63, 66, 71.5, 63.5 | 64.4 | 65 |
+
+The closed loop misses the bound of 10% against its own first period in 8 of those 15 periods. The test is unchanged. A reference of 12 s, or a constant of about 60 puts/s, would still detect a regression of both clusters.
+
+### Background work on real processes
+
+Three nodes shared six CPUs of a machine with a load average near 190, with 500,000 keys. The versions alternated twice, and compiles disturbed the last run. No request failed.
+
+| Seconds: idle; beside 20,000 requests/s | 0.5 | 6b569b1b |
+| --- | --- | --- |
+| Scan | 1.97, 0.70; 1.19, 1.20 | 0.70, 1.73; 0.97, 0.91 |
+| Backup | 0.29, 0.54; 0.51, 0.61 | 0.43, 1.71; 0.73, 1.20 |
+| Import | 0.30, 0.68; 0.77, 0.46 | 0.49, 0.66; 0.35, 0.90 |
+
+200 parallel scans read 4.7 and 6.0 million rows/s on the idle 0.5, and 5.3 and 3.6 million now. Beside the load, the write p99 was 122 and 60 ms, and is 161 and 47 ms. None failed.
+That noise hides any difference below a factor of two. **Backups were slower in both pairs,** which needs a quiet machine.
+
+**Uploads still do not pass the scheduler.** A table of 8 MiB in `Scans` would stop feeds for its whole deficit, and in `Copies` it would delay repairs. A third queue needs a floor above the rate of writes, or the archive falls behind.

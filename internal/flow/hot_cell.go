@@ -11,6 +11,9 @@ import "time"
 //  3. It then gets the size at which the earlier rate of the cell would need that time.
 //  4. From there it follows a delay target, like the rates of a Scheduler. A batch passes the stages of a commit in
 //     turn, so a low target costs the cell throughput. The target is therefore higher the less the other cells write.
+//  5. A low target must not sustain the queue of a load that the cell can serve, and the leader does not see the writes
+//     that gateways refuse. The highest target therefore applies until a standing queue has not shrunk for
+//     maxDrainTime. It is tried again after each of a series of growing intervals.
 
 const (
 	minHotWindowBytes = 16 << 10
@@ -27,6 +30,9 @@ const (
 	hotCellHoldTime = time.Second
 	// It also ends while the cell commits nothing, so that the waiting writes get their timeouts.
 	maxCommitGap = 500 * time.Millisecond
+	// See step 5.
+	maxDrainTime                       = 2 * time.Second
+	minDrainInterval, maxDrainInterval = 8 * time.Second, 64 * time.Second
 )
 
 // CellUsage is the input of HotCellLimit.UpdateLimit.
@@ -49,6 +55,10 @@ type HotCellLimit struct {
 	// It is 0 once the baseline is known.
 	ownRate, otherRate, initialRate                          float64
 	startedAt, adjustedAt, limitedAt, contendedAt, appliedAt time.Duration
+	// The highest target applies before drainDeadline, and again drainInterval after it. drainQueuedBytes is the size of
+	// the queue when drainDeadline was set.
+	drainDeadline, drainInterval time.Duration
+	drainQueuedBytes             int
 	// usage is the argument of UpdateLimit at adjustedAt.
 	usage CellUsage
 }
@@ -95,6 +105,7 @@ func (l *HotCellLimit) UpdateLimit(usage CellUsage, now time.Duration) {
 	} else {
 		l.hotIntervalCount = 0
 	}
+	l.updateDrain(float64(usage.QueuedBytes) >= max(lastRate*minHotDelay.Seconds(), float64(l.windowBytes)), now)
 	switch {
 	case !usage.CanLimit || now-min(l.limitedAt, l.contendedAt) >= hotCellHoldTime || now-l.appliedAt >= maxCommitGap:
 		l.windowBytes = 0
@@ -106,12 +117,32 @@ func (l *HotCellLimit) UpdateLimit(usage CellUsage, now time.Duration) {
 	}
 }
 
+// updateDrain schedules the periods with the highest target.
+func (l *HotCellLimit) updateDrain(hasStandingQueue bool, now time.Duration) {
+	switch {
+	case !l.IsActive() || !hasStandingQueue:
+		if l.drainInterval > minDrainInterval && now < l.drainDeadline {
+			// The overload has ended.
+			l.windowBytes = 0
+		}
+		l.drainInterval = minDrainInterval
+	case now >= l.drainDeadline+l.drainInterval:
+		l.drainInterval = min(2*l.drainInterval, maxDrainInterval)
+	case now >= l.drainDeadline || l.usage.QueuedBytes >= l.drainQueuedBytes*7/8:
+		return
+	}
+	l.drainDeadline, l.drainQueuedBytes = now+maxDrainTime, l.usage.QueuedBytes
+}
+
 func (l *HotCellLimit) scaleWindow(now time.Duration) {
 	byteRatio := l.ownRate / max(l.otherRate, 1)
 	tolerance := min(max(byteRatio/4, minHotTolerance), maxHotTolerance)
 	if byteRatio < 1 {
 		// The target rises again for a cell that writes less than the others together.
 		tolerance = min(minHotTolerance/byteRatio, maxHotTolerance)
+	}
+	if now < l.drainDeadline {
+		tolerance = maxHotTolerance
 	}
 	l.commits.minTarget = time.Duration(tolerance * float64(minCommitBaseline))
 	l.commits.measureDelay(now, l.windowBytes == minHotWindowBytes)

@@ -24,3 +24,20 @@ func TestHotCellKeepsTailLatencyOfOtherCells(t *testing.T) {
 		t.Errorf("the hot cell has %v; expected %d puts/s and no error", report, minHotGoodput)
 	}
 }
+
+// The rate is above what the cell serves at the low target that applies beside busy cells.
+func TestHotCellLimitEndsWithItsOverload(t *testing.T) {
+	const valueBytes, normalRate = 8 << 10, 1100
+	c := startLimitedCluster(t, 6, 12, newTwoCoreMachine())
+	others := c.StartTraffic(TrafficConfig{Rate: 750, ValueBytes: valueBytes, Cells: c.Initial.Cells[1:]})
+	hot := c.StartTraffic(TrafficConfig{Rate: normalRate, ValueBytes: valueBytes, KeysPerCell: 1, Cells: c.Initial.Cells[:1]})
+	beforeWindow := runBaseline(c, time.Second)
+	hot.SetRate(5000)
+	c.Scheduler.RunFor(3 * time.Second)
+	hot.SetRate(normalRate)
+	c.Scheduler.RunFor(13 * time.Second)
+	afterWindow := c.RunWindow(time.Second)
+	others.Stop()
+	hot.Stop()
+	checkTailLatency(t, logWindow(t, "after the burst", hot, afterWindow), logWindow(t, "before the burst", hot, beforeWindow), 3)
+}
