@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // clientAttemptTimeout is the timeout of the first two attempts of the Go client.
@@ -59,12 +60,17 @@ func TestCutLookupsAvoidStalledCutLog(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: config, seedCount: 2}, func(s *scenario) {
 		s.Scheduler.RunFor(45 * time.Second)
 		stalled, gateways := s.findRootFollower()
-		// The load may have read cut 10. These lookups evict it from the cache of the cut log, which has 16 entries.
-		for number := range uint64(16) {
-			s.requireSuccess(s.getCutError(stalled, &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 100 + number}}))
+		// A replica returns a pinned cut from its state, without a read of the cut log.
+		number := uint64(10)
+		for slices.ContainsFunc(s.History.Pins, func(pin *checker.Pin) bool { return pin.Cut == number }) {
+			number++
+		}
+		// These lookups evict the cut from the cache of the cut log, which has 16 entries.
+		for offset := range uint64(16) {
+			s.requireSuccess(s.getCutError(stalled, &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 100 + offset}}))
 		}
 		stalled.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
-		request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 10}}
+		request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: number}}
 		// The first attempts start together, before a read of the load can reveal the stall to their nodes.
 		gateways = append(gateways, stalled)
 		timeoutCount := 0
