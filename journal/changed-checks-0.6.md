@@ -297,8 +297,43 @@ An independent review read these changes.
 | --- | --- | --- |
 | `Cluster.CheckArchives` | It required every archive to have no gap. It now requires the archives together to answer every second of each gap, with verified rows. | A cell left a region whose store was failing, and returned. The other region had archived that history, so the cluster could release it. A gap of cuts, or any gap of a single archive, still fails. |
 | `TestMergedHistoryMatchesModel` and the tests of late versions | They also export the history, and compare the tables with the model. | Stricter. The export draws no random numbers, so their runs are the same. |
+| `bulk.TestBackupDirectoryIsNoURL`, `cli.TestPathArgumentsRejectURLs`, `cli.TestPathVariablesRejectURLs` | They pass `gs://` instead of `s3://`. | An S3 URL is now a valid location of a backup. |
+
+An independent review read these three changes.
+
+| Check | Verdict |
+| --- | --- |
+| `Cluster.CheckArchives` | **Looser, accepted, and tightened.** docs/archive.md names that cause of a gap. The check no longer fails for a needless gap that another archive covers, and it samples rows without reading changes. It also omitted up to a second at the end of each gap, and now reads the last microsecond. No scenario had such a gap, so `TestOtherArchiveAnswersGapOfCellThatLeftAndReturned` is new. It passes in 12 seeds, and fails in the gap if the reader lacks the other archive. |
+| The model tests of the history | Stricter. They only gain calls of `checkExport`, which draws no random number. `exportChain` now reverses the tables of each export, whose order has changed; the expected rows and versions are the same. |
+| The tests of refused URLs | As strict for each scheme that is still refused. `import`, `--data-dir` and the other local paths no longer get `s3://`, but they call `RejectURL`, whose own test has that scheme. With `RejectURL` disabled, that test and the one of `bulk` fail. |
 
 ## The setup of a stalled cut log
 
 `TestCutLookupsAvoidStalledCutLog` requires that its stall fails the first lookups of cut 10. On seeds 2 and 6 of 8, the load had read that cut before, so the replica answered from its cache.
 The test now evicts that cache first. Its assertions, limits and seeds are unchanged.
+
+**Independent review: as strict, but incomplete.** With the eviction, seed 2 still failed its precondition. Its load pins cut 10, and a replica returns a pinned cut from its state, without the cut log.
+The test now looks up the first cut from 10 on that the load has not pinned. That addition has had no independent review.
+
+| Setup | Unchanged product | `selectReplica` ignores slow replicas |
+| --- | --- | --- |
+| Eviction | 11 of 12 seeds pass | 11 fail at the second lookup, and seed 2 at the precondition |
+| Eviction, and an unpinned cut | 24 of 24 pass | 12 of 12 fail at the second lookup |
+
+## The mutations of the promise check
+
+Two runs ended with `ERROR`, because the checker missed a mutation of its own history. Neither showed a blind spot, and no check has changed. These changes of the mutations have had no independent review.
+
+| Mutation | Why it was missed, or could be | Its element now |
+| --- | --- | --- |
+| Current count too high, or too low | **Observed.** A count of 23 overlapped the transfer that created account 24, so 24 was legal too. | A count whose accounts all had an acknowledged write before the call: 139 of the 202 counts of that history |
+| Gap in a partition | **Observed**, but that history was not kept. In another one, the removal of the only change of a key is reported as "in no partition" instead of "differs". | A change whose key has a later one |
+| Stale get, stale get of a fast client, stale cache | A late read is legal if no client has seen a later version. | A read with an observed overwrite |
+| Transfer against real time | The last transfer of its accounts may be late. | One with a later acknowledged write |
+| Early expiry of a lease | It added 500 ms to all renewals, and needed an expiry within that time. | One renewal, extended just past the expiry and the clock tolerance |
+| Empty list, reverse list without its rows | A list may omit any row that changed during the call. | A list with a stable row, instead of one with 20 or 30 rows |
+| Unrequested deletion | Another call may explain the deletion. | All calls that delete, if a row without a lease was deleted |
+| List or get without the own write | It counted as applied if no read contained the key. | A read that contains it |
+| Missing cut, changed cut, gap or duplicate in a watch, revoked grant, bounds of a page | Short streams, events after the final revision, or no suitable call | Each tests that condition. |
+
+All 82 applicable mutations are detected in the history with that count, as in a new run of 15 s with a light load. The mutations of reverts were not examined in detail.
