@@ -61,3 +61,14 @@ At 250,000 requests/s, three further runs of `disk-and-peers=35` had no error ei
 - **In `disk-and-link`, the p99 is still 1-2 s.** Writes there take 130-250 ms, which is close to the 300 ms that [admission](overload.md#the-exact-rules-of-admission) allows. It refuses some at the onset, and its limit then grows by about a quarter in each period.
 - **The separate machines use BBR too,** and their round trip under load is far above its minimum. That could explain their [requests that are stuck behind a full queue of replies](scores-and-hedging.md#what-remains), but was not measured there.
   [One earlier run](forwarding.md#what-did-not-help) with Reno had the same median and p99.
+
+## An independent test
+
+`node-loss=5` with `-mtu 1500` ran once for each version, on three one-core nodes at 30,000 requests/s. No request failed, and no leader changed. The versions differ in more than the algorithm, and a higher rate was not tried.
+
+| Version | Read p99, ms | Write p99, ms | Write outage, ms |
+| --- | --- | --- | --- |
+| 0.5, with BBR | 299 | 248 | 444 |
+| 6b569b1b, with Reno | 38 | 52 | 110 |
+
+A kernel that refuses the option was not run. `TuneForRegion` ignores the errors of both calls, so the connection then keeps its algorithm.

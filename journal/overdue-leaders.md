@@ -52,3 +52,31 @@ Its client [waits six median latencies for a ping](scores-and-hedging.md#clients
 In the simulation, a node whose loops run once in 1.4 s causes a write outage of 0.7 s, also beside a demoted follower.
 
 **Such a node is still worse than a dead one,** by about half a second. In one run of the first table, two cells took 2.1 s, which was not traced.
+
+## An independent test
+
+The promises at stake: a write takes effect at most once, a refused one never, and an acknowledged one is durable. Reads are linearizable. Overload causes refusals, and neither unknown outcomes nor elections.
+
+`tests/promisecheck` ran three times on eight CPUs, in three regions and with voters across them. It found no violation. The last run has the fix below. `TestAcknowledgedWritesSurvivePowerLoss` passed on 6b569b1b.
+
+| Run | Faults | Operations in `pc/`; other calls |
+| --- | --- | --- |
+| Seed 61: starved nodes and majorities, slow disks, short stalls, pauses, kills, overload | 13 | 71,580; 1,365,929 |
+| The flags of `test-promises-plain` | 12 | 47,075; 2,508,160 |
+| Seed 62: similar to seed 61, with large values and interrupted moves | 9 | 38,355; 956,931 |
+
+`bench-region` ran three one-core nodes for 8 s, at 30,000 requests/s except in `saturation`. Each entry is one run, except the two of `stalls` on the unmixed clusters. No answer was wrong.
+
+| Changes of leader; failed requests; write outage, s | 0.5 | New | One node of 0.5 | Two nodes of 0.5 |
+| --- | --- | --- | --- | --- |
+| `saturation` | 0; 0; 0.5 | 0; 0; 0.3 | 0; 0; 0.3 | 0; 0; 0.5 |
+| `two-slow=10` | 0; 12,196; 4.2 | 0; 0; 0.8 | | |
+| `stalls` | 34; 0; 0.6 | 40; 0; 0.3 | 32; 0; 0.3 | 40; 0; 0.4 |
+| `zone-cpu=5` | 16; 0; 2.3 | 16; 0; 0.7 | 16; 572; 4.4 | 15; 0; 3.1 |
+
+A mixed cluster has the outage of 0.5 beside a slow leader, as expected while a follower lacks the new rules. A region whose nodes are all slow was tested only by `saturation`.
+
+**One bug: a needless unknown outcome.** The third rule also repeats a write that waits at a relay while the leader is unchanged. If a relay refused the next attempt for a backlog, the gateway gave up,
+because it compared the decoded error by its address. `TestRepeatedWriteOutlastsRefusalOfRelay` failed before the fix. It depends on its seed, so a change of timing can make it pass without reaching that case.
+
+Two other fixes failed. Requiring a credit of the leader's link changed nothing. Requiring a new leader made a write take 2.9 s in one of 16 seeds of `TestLeaderWithLongTurnsIsReplacedBesideDemotedFollower`.

@@ -163,7 +163,7 @@ The cost is that a lasting overload raises the p99 of the neighbours for about 2
 
 ### The failing seeds with 256 KiB
 
-**Seed 16 was a bug of the product.** A gateway [left a backlogged relay](overdue-leaders.md#an-independent-test), and gave up at the refusal of the next attempt. It is fixed.
+**Seed 16 was a bug of the product.** A gateway [left a backlogged relay](overdue-leaders.md#an-independent-test), and gave up at the refusal of the next attempt. It is fixed, and 37 of 40 seeds pass.
 
 **In seeds 19, 21 and 39, the reference is at fault.** These are the puts/s of the reference's own closed loop in consecutive periods of 2 s. The test uses only the first.
 
@@ -187,5 +187,7 @@ Three nodes shared six CPUs of a machine with a load average near 190, with 500,
 
 200 parallel scans read 4.7 and 6.0 million rows/s on the idle 0.5, and 5.3 and 3.6 million now. Beside the load, the write p99 was 122 and 60 ms, and is 161 and 47 ms. None failed.
 That noise hides any difference below a factor of two. **Backups were slower in both pairs,** which needs a quiet machine.
+
+A single saturated cell served 119,000 and 89,000 writes/s on 0.5, and 95,000 and 104,000 now, in runs of 10 s. It split in three of them. With 40,000 requests in flight, both versions failed some: 60,668 and 1,191; 333 and 25,460.
 
 **Uploads still do not pass the scheduler.** A table of 8 MiB in `Scans` would stop feeds for its whole deficit, and in `Copies` it would delay repairs. A third queue needs a floor above the rate of writes, or the archive falls behind.
