@@ -40,6 +40,7 @@ TLS disables compression, here as in the history files. At 13,000 writes/s for 6
 ## Bugs that the simulation found
 
 The first four random seeds passed. Of the next 30, five failed. Later batches of 50 and 36 had one failure each.
+After these fixes, seeds 200 to 259 passed at 832dc274. Seeds 260 to 271 passed at ed9d107c, whose check also reads the end of each gap.
 
 | Failure | Cause | Fix |
 | --- | --- | --- |
