@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/control/recovery/sources"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
@@ -101,6 +102,7 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 			}
 		}
 		if err != nil && strings.Contains(err.Error(), "needs a choice") && c.Scheduler.GetTime() >= choiceAt {
+			c.requireRefusalCause(request, err)
 			request = c.chooseSources(request, gateways)
 		}
 		if err == nil && sent.AcceptDataLoss {
@@ -117,6 +119,16 @@ func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool
 		if c.Scheduler.GetTime() >= deadline {
 			c.Failf("the recovery still returns {%v} and error %v; health: %v", response, err, c.CheckHealth())
 		}
+	}
+}
+
+// requireRefusalCause fails if request has needed a choice of sources although one rule ranks all copies. An unknown fork
+// needs a recovery of the root, and a checkpoint with later writes needs an abandoned disk or a replaced source.
+func (c *Cluster) requireRefusalCause(request *cutlinev1.RecoverRequest, refusal error) {
+	hasAbandonedDisk := slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.AbandonCount > 0 })
+	if !hasAbandonedDisk && !request.ReplaceSource && c.GetDirectory().Root.GetEpoch() == 0 &&
+		!strings.Contains(refusal.Error(), string(sources.LosingHistory)) {
+		c.Failf("the recovery {%v} is refused without an injected cause: %v", request, refusal)
 	}
 }
 
