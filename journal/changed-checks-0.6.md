@@ -244,7 +244,7 @@ The stubs left out the installation of programs. The memory limit of the simulat
 ## Recovery by lineages
 
 [Lineages](lineages.md) changes three behaviours on purpose: a recovered lease is not renewed, a restarted mirrored cell excuses no silent replica, and a superseded node waits for an operator.
-These changes have not been reviewed independently yet.
+[An independent review](#verdicts-on-the-recovery-by-lineages) follows the table.
 
 | Former check | Replacement | Change |
 | --- | --- | --- |
@@ -264,6 +264,24 @@ These changes have not been reviewed independently yet.
 | Three deliberate faults in `tests/mutation/recoveries_test.go` | The same | They patch the new code to the same effect. A node that stops without cause has a new message, which counts as a violation like the former one. |
 | The reproduction `old-epoch-deletes-keys-of-live-lease` of release 0.2 | `TestEarlierEpochDeletesNoKeyOfLiveLease` | It renews a recovered lease, and so stops at the refusal. |
 | `listVersionsBehind` | The same | A write also counts as kept if the row is absent, and the history of the source has that write at its committed revision. |
+
+### Verdicts on the recovery by lineages
+
+The review read the edited lines of the tests and invariants in the commits from 83ef6db3 to 4a840985 that change recovery. Of the deleted tests of leases, it read the names and comments.
+
+| Check | Verdict |
+| --- | --- |
+| `runRecovery` | **Looser, and tightened.** It answered every refusal in every test. With a deliberate fault that refuses each recovery of a cell, the two tests that were tried still passed. `requireRefusalCause` now requires an abandoned disk, a recovered root, a replaced source or missing history, and both tests fail with that fault. Only 3 of 210 tests of recoveries reach a choice. |
+| The deleted tests of dropped ends and recovered renewals | As strict for the new contract. **Looser, and restored** for the apply rules that remain for old logs: no test sent `ActionRepeatEnd`, `ActionMarkMissingKeys` or `ActionConfirmRenewal` any more. `cell.TestRecoveredLeaseCommandsOfRelease05ReplayUnchanged` has the same digest in release 0.5, and fails with a deliberate fault in each of the three. The read `ActionListReleases`, which only nodes of 0.5 send, **remains without a test**. |
+| `TestEarlierEpochDeletesNoKeyOfLiveLease` | As strict. Without the guard in `checkRecoveryVersion`, it loses the key in both seeds. |
+| `TestSupersededNodesKeepTheirWritesUntilOperatorGivesThemUp` | Stricter before the consent. It still requires the loss outside every interval after it, so the README lists that loss again. |
+| `tests.TestRecoveriesOfRootThatRefuseEachOthersCertificatesStayApart` | The same assertions and one more. The bug was documented, not fixed. |
+| `TestKnownBugLostIntervalStartsAtRevisionOfSupersededRoot` and the three other known bugs that became ordinary tests | Stricter: each successor requires the correct result. |
+| The tests of `recovery/kept_checkpoints_test.go` | The scripts have the parts, the older and the missing ones, and the unknown forks. A superseded checkpoint now causes a refusal where it was passed over, which is the new contract. |
+| `TestMirroredCellResumesAfterClusterRestartWithoutOneNode`, `…WithoutMinorities` | Looser in availability on purpose, as the changelog says. The new step requires the outage, so they are stricter in safety. |
+| `listVersionsBehind` | Slightly looser. A row that the source has at its committed revision, and that the derived cell lacks for any reason, counts as deleted by the tail. The checker does not read that tail. |
+| `TestLeasesOfMirrorRegionSurviveItsLoss`, `TestRecoveryContinuesFromFencedReplica`, `node.TestKeptCheckpointOfPlannedKeysIsVerified`, the tests of superseded roots | New contracts, compared as exactly as before. |
+| The deliberate faults | By reading, each has its former effect. Their patches apply; the faults were not run. |
 
 ## Node pools
 
