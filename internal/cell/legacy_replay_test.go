@@ -65,7 +65,7 @@ func TestRecoveredLeaseCommandsOfRelease05ReplayUnchanged(t *testing.T) {
 			})
 			_, _ = fmt.Fprintln(digest, result.GetCounter(), int(result.GetError().GetCode()))
 			for row := range h.cell.table.Scan(h.cell.keys) {
-				_, _ = fmt.Fprintln(digest, row.Key, row.Value, row.Revision)
+				_, _ = fmt.Fprintf(digest, "%d %d %d\n", row.Key, row.Value, row.Revision)
 			}
 		}
 	}
