@@ -355,3 +355,7 @@ Two runs ended with `ERROR`, because the checker missed a mutation of its own hi
 | Missing cut, changed cut, gap or duplicate in a watch, revoked grant, bounds of a page | Short streams, events after the final revision, or no suitable call | Each tests that condition. |
 
 All 82 applicable mutations are detected in the history with that count, as in a new run of 15 s with a light load. The mutations of reverts were not examined in detail.
+
+## Redundant expiries in the search for an order
+
+The checker omits [the expiry of a creation that no response can show](bugs/unknown-creations-exceed-search-limit.md). That only removes candidate orders, and the step limit is unchanged. It has had no independent review.

@@ -250,12 +250,14 @@ func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64, firstLo
 			isObserved[read.row.Value] = true
 		}
 	}
+	hasRedundantExpiry := findRedundantExpiries(key, isObserved)
+	steps = slices.DeleteFunc(steps, func(current *step) bool { return current.write.isExpiry && hasRedundantExpiry[current.write.Value] })
 	lastNumberByEffect := map[string]int{}
 	for index, current := range steps {
 		write := current.write
 		effect := Operation{Kind: write.Kind, IfRevision: write.IfRevision, Delta: write.Delta, Min: write.Min, Max: write.Max}
 		// An expiry observes the value of its put, so puts that may expire are not interchangeable.
-		mayExpire := write.isExpiry || write.ExpiresFrom != 0
+		mayExpire := write.isExpiry || write.ExpiresFrom != 0 && !hasRedundantExpiry[write.Value]
 		if isCounter || mayExpire || isObserved[write.Value] {
 			effect.Value = write.Value
 		}
@@ -264,6 +266,28 @@ func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64, firstLo
 		lastNumberByEffect[signature] = current.unknownNumber
 	}
 	return steps
+}
+
+// findRedundantExpiries returns the values of the creations with an unknown outcome that no response can show. No step
+// lies between such a creation and its expiry, so an order with both stays valid without both. Omitting these expiries
+// avoids a search of all subsets of the pairs.
+func findRedundantExpiries(key *keyHistory, isObserved map[ByteString]bool) map[ByteString]bool {
+	// A failed condition can show that the key is present, and an increment can keep its value.
+	if key.isCounter() || slices.ContainsFunc(key.writes, func(write *Operation) bool { return write.Outcome == OutcomeConditionFailed }) {
+		return nil
+	}
+	isRedundant := map[ByteString]bool{}
+	for _, write := range key.writes {
+		if write.Kind != KindPut {
+			continue
+		}
+		_, isRepeated := isRedundant[write.Value]
+		isCreation := write.IfRevision != nil && *write.IfRevision == 0
+		// hasOrderWithLostSuffix applies each lost write before the next, so it needs their expiries.
+		isRedundant[write.Value] = isCreation && write.Outcome == OutcomeUnknown && write.lostRevision == 0 &&
+			!isRepeated && !isObserved[write.Value]
+	}
+	return isRedundant
 }
 
 func (s searchState) applyStep(current *step) (next searchState, isPossible bool) {
