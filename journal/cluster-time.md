@@ -20,7 +20,8 @@ the cluster times and the wall clocks of most of them. Revisions never decrease,
 
 On Linux, the monotonic clock of a node includes the time for which its kernel was suspended, so such a suspend is a pause. A cluster of one region stays behind if a hypervisor has stopped all clocks of its machines.
 
-A starting node proposes nothing until a regional peer answers a ping within 1 s; it needs neither the root nor another region. It takes the first of:
+A starting node proposes nothing until a regional peer answers a ping within 1 s; it needs neither the root nor another region.
+The only voter of a recovered cell [may ask another region instead](bugs/isolated-sole-voter-starts-at-wrong-wall-time.md), and that of the root needs no other node. A starting node takes the first of:
 
 1. The time of a regional peer that is already serving.
 2. The time of the other regions, if the wall clocks of its region are implausible or more than 1 s ahead of it. The node waits up to 2 s for them.

@@ -69,8 +69,8 @@ Without tests and generated code, the change adds about 1,500 lines and removes 
 | Failed seed | Finding |
 | --- | --- |
 | 2359 | [Half of a transaction](bugs/recovered-root-divides-transaction-at-lost-split.md) in a cut of a recovered root. It is fixed. |
-| 2014, 2251 | The checker is inconclusive, without a violation: its search for an order of a contended lock exceeds 20M steps. Whether the end of recovered leases causes that was not examined. |
-| 2127 | A revision is one hour ahead. The only voter of a recovered cell had restarted, and was then cut off and had its wall clock stepped. It looks like the known start alone with a wrong clock, but was not examined further. |
+| 2014, 2251 | The checker [exceeded its search limit](bugs/unknown-creations-exceed-search-limit.md) on a contended lock. It is fixed, and both histories pass. |
+| 2127 | The only voter of a recovered cell [started at a wrong wall time](bugs/isolated-sole-voter-starts-at-wrong-wall-time.md), as in release 0.5. It is fixed, except for the only voter of the root. |
 
 Of the 40 reproductions of earlier bugs of recovery, 35 pass on real processes. Four need `etcdctl` and did not run, and one renews a recovered lease.
 

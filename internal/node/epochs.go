@@ -98,7 +98,9 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 	for _, group := range n.Host.ListGroups() {
 		if group.GetID() == directory.RootGroupID {
 			observeLaterEpoch(group, current.Root)
-			n.permitClockStart(current.Root)
+			if n.hasSoleVoter(current.Root) {
+				n.clock.PermitStartAlone()
+			}
 			continue
 		}
 		n.fenceIfSplitIsLost(current, group)
@@ -158,11 +160,9 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	return true
 }
 
-// permitClockStart lets the clock start without regional peers if this node has the only voter of membership.
-func (n *Node) permitClockStart(membership directory.Membership) {
-	if len(membership.Voters) == 1 && membership.Voters[0].GetNode() == n.endpoint.GetNodeID() {
-		n.clock.PermitStartAlone()
-	}
+// hasSoleVoter reports whether this node has the only voter of membership.
+func (n *Node) hasSoleVoter(membership directory.Membership) bool {
+	return len(membership.Voters) == 1 && membership.Voters[0].GetNode() == n.endpoint.GetNodeID()
 }
 
 func observeLaterEpoch(group *multiraft.Group, membership directory.Membership) {
@@ -175,7 +175,9 @@ func (n *Node) followCellEpoch(current *directory.Directory, cell *directory.Cel
 	group := n.Host.GetGroup(cell.ID)
 	isSourceNode := cell.Recovery != nil && cell.Recovery.SourceNode == n.endpoint.GetNodeID() &&
 		cell.Membership.IsEpochStart()
-	n.permitClockStart(cell.Membership)
+	if n.hasSoleVoter(cell.Membership) {
+		n.clock.PermitStartWithoutRegion()
+	}
 	switch {
 	case group != nil && isSourceNode && group.GetMembership().GetEpoch() < cell.Membership.GetEpoch() &&
 		n.isRecoverySaved(current):

@@ -72,8 +72,9 @@ type Cluster struct {
 	majority     atomic.Pointer[majorityTime]
 	recentSteps  atomic.Pointer[[]Step]
 	// isMajorityRequested is set by GetMajorityTime, and cleared by Adjust.
-	isMajorityRequested atomic.Bool
-	mayStartAlone       atomic.Bool
+	isMajorityRequested   atomic.Bool
+	mayStartAlone         atomic.Bool
+	mayStartWithoutRegion atomic.Bool
 	// isRecordedTimeNeeded is set once the wall clocks of a starting region have been below start.lastTime.
 	isRecordedTimeNeeded atomic.Bool
 	// unconfirmedDowntime is the result of GetUnconfirmedDowntime, in microseconds.
@@ -156,7 +157,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	if c.isMajorityRequested.Swap(false) || hasDistantTime(own, peers, regions) {
 		c.requestSurvey()
 	}
-	if len(peers) == 0 && (own.Trust == TrustValid || !c.mayStartAlone.Load()) {
+	if len(peers) == 0 && (own.Trust == TrustValid || !c.mayStartWithoutRegion.Load()) {
 		c.start.waitingSince = readAt
 		c.steps.isAgreed = false
 		c.updateMajorityTime(c.catchUpAlone(own, regions), regions)

@@ -1,6 +1,9 @@
 package clock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// agreementTimeout is how long a starting node waits for clocks that agree with its own before
@@ -13,7 +16,7 @@ const (
 type startState struct {
 	// lastTime is the argument of NewCluster.
 	lastTime int64
-	// waitingSince is the last elapsed time at which no regional peer had a reading.
+	// waitingSince is the last elapsed time at which the clock lacked the readings that it needs to start.
 	waitingSince time.Duration
 	// rejectedOffset, unless 0, is the higher time of a tie at the start, minus elapsed time.
 	rejectedOffset int64
@@ -24,9 +27,16 @@ type startState struct {
 // GetRecordedTime returns the last cluster time that the node had recorded before its start.
 func (c *Cluster) GetRecordedTime() int64 { return c.start.lastTime }
 
-// PermitStartAlone lets the clock become valid without a regional peer. The source of a recovery may be the
-// last node of its region, and no other can join before the root has a valid time.
-func (c *Cluster) PermitStartAlone() { c.mayStartAlone.Store(true) }
+// PermitStartAlone lets the clock become valid without a reading of any other node. The source of a recovery of the
+// root may be the last node of the cluster, and no other can join before the root has a valid time.
+func (c *Cluster) PermitStartAlone() {
+	c.mayStartAlone.Store(true)
+	c.PermitStartWithoutRegion()
+}
+
+// PermitStartWithoutRegion lets the clock become valid without a regional peer, once another region can check its
+// wall clock. The source of a recovery of a cell may be the last node of its region.
+func (c *Cluster) PermitStartWithoutRegion() { c.mayStartWithoutRegion.Store(true) }
 
 func isPlausibleStart(wallTime, lastTime int64) bool {
 	downtime := wallTime - lastTime
@@ -81,6 +91,10 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 		// The region alone cannot tell a downtime from an error that its wall clocks share.
 		c.requestSurvey()
 		wallTime := getMedianWallTime(readings)
+		if len(readings) == 1 && !c.mayStartAlone.Load() && !regions.canCheckWallTime(wallTime) {
+			c.start.waitingSince = c.readAt
+			return 0, false
+		}
 		isConfirmed := !hasWallTime && regions.confirmsWallTime(wallTime)
 		if isConfirmed {
 			// After a long downtime of the cluster, a later step would fail the writes in flight.
@@ -145,6 +159,12 @@ func (r RemoteRegions) listStartTimes() (times []int64) {
 		}
 	}
 	return times
+}
+
+// canCheckWallTime reports whether a region has a time for correctStartTime, or one of its nodes agrees with wallTime.
+func (r RemoteRegions) canCheckWallTime(wallTime int64) bool {
+	isNear := func(reading Reading) bool { return getDistance(reading.WallTime, wallTime) <= maxStep }
+	return len(r.listStartTimes()) > 0 || slices.ContainsFunc(slices.Concat(r...), isNear)
 }
 
 // canDecideStart reports whether all regions have answered, or a majority agrees with proposed.

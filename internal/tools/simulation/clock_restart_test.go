@@ -52,3 +52,22 @@ func TestRegionThatIsAheadSlowsDownOnceItsClocksAreCorrect(t *testing.T) {
 		s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes[0]))
 	})
 }
+
+// The only voter of a cell may start without a regional peer, but not on the evidence of its own wall clock alone.
+func TestIsolatedSoleVoterDoesNotStartAtWrongWallTime(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		region := s.ListRegionNodes(2)
+		survivor := region[2]
+		startLostNodes := cutPower(region[:2])
+		s.RecoverGroups(newPrefixRecovery("r02"), survivor)
+		s.require(len(s.GetMembership(s.cell.ID).Voters) == 1, "the recovered cell has several voters")
+
+		s.partitionNodes(survivor)
+		stepClocks(time.Hour, survivor)
+		restartNodes(survivor)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.Network.Heal()
+		s.requireTimeLead(0, maxTimeError, survivor)
+		startLostNodes()
+	})
+}

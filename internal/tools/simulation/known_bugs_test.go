@@ -68,3 +68,14 @@ func TestKnownBugRegionThatStartedAheadReturnsSlowly(t *testing.T) {
 		s.requireTimeLead(time.Hour, 4*time.Second, region...)
 	})
 }
+
+func TestKnownBugSoleVoterOfRootStartsAtWrongWallTime(t *testing.T) {
+	runSeeds(t, newSingleRegionRecoveryOptions(), func(s *scenario) {
+		survivor := s.Nodes[2]
+		cutPower(s.Nodes[:2])
+		s.recoverAllGroups(survivor)
+		s.invariants.expectedLead = time.Hour
+		s.restartWithClockStep(0, time.Hour, survivor)
+		s.requireTimeLead(time.Hour, maxTimeError, survivor)
+	})
+}
