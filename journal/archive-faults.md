@@ -53,7 +53,7 @@ Each has a test that failed before its fix.
 | 2 | **Half of a transaction, with exit code 0.** A cut-off region archived its part of a transfer, and the recovery aborted the other part. A scan at a time in the lost interval had 563 rows with a sum of 1. A backup had them too. | See below. | `TestLostCrossCellWritesAreNotCombinedWithRecoveredOnes` |
 | 3 | **Deleted history.** `archive set` with the URL of an archive without a retention inherited the retention of the previous URL. | A change of the URL resets the retention. | `TestArchiveRetentionIsNotAppliedToAnotherURL` |
 | 4 | **A manifest outside the archive.** The directory vanished during a round, and the node created it again for its manifest. That round would release its history. | Each write to a directory is followed by a read of the identity. | `TestWriteToUnmountedDirectoryReleasesNoHistory` |
-| 5 | **Lost history, without a reported gap.** A cell moved to a region without an archive during an outage. Neither the cluster nor the archive then had a cut below `archived_cut`. | The gap is reported. The loss remains, and is in the README. | `TestMoveToRegionWithoutArchiveLeavesReportedGap` |
+| 5 | **Lost history, without a reported gap.** A cell moved to a region without an archive during an outage. Neither the cluster nor the archive then had a cut below `archived_cut`. | The old region [completes the archive](archive-departures.md). The first fix only reported the gap. | `TestOldRegionArchivesCellThatMovedToRegionWithoutArchive` |
 | 6 | After a recovery, the default snapshot of all archives stayed the last cut of the lost region: it had lost writes, and lacked all later ones. | Regions without cells do not limit the default. | `TestDefaultSnapshotIgnoresRegionWithoutCells` |
 | 7 | From the code: a pin was resolved in the latest manifest, which can be that of a cut-off region with outdated pins. | The manifest with the newest cut resolves it. | `TestPinIsResolvedByRegionWithNewestCut` |
 | 8 | `changes --from-cut` above the archived cuts exited 2. | It exits 5. | `TestFeedFromUnarchivedCutIsUnavailable` |
@@ -67,9 +67,14 @@ A snapshot can have half of a transaction only if another cross-cell range was u
 later than a minute before the end of the interval. The minute covers a round that overlaps the recovery; a round that takes longer is not detected. The check costs a read of cross-cell keys the latest manifest of each region, and one object of settings.
 A feed does not have this check. It reads only cuts, so it needs a cut that was published between the recovery and the first report of the recovered cell.
 
+### An independent review of the fixes
+
+The review read the code of all eight fixes, and found one fault. The check of lost intervals exempted every other range that also had the position in a lost interval.
+If a later recovery emptied the surviving cell, its interval included all history, and the half of the transaction was readable again. Only the intervals that end at most a minute later are now exempt.
+`TestLostCrossCellWritesAreNotCombinedWithRecoveredOnes` has that case, which failed before. Two recoveries within a minute still count as one, and the check knows only the intervals of the newest settings in the given archives.
+
 ### Not fixed
 
-- Closing finding 5 needs either uploads by nodes that may have no access to the store, or a move that waits for a last upload after its writes have stopped.
 - No node reads the archive back, so the status does not show damage. The page of known issues has that.
 
 ## Not tested

@@ -228,7 +228,7 @@ An independent review read the first four rows, and the other checks of 8f7fd6c4
 | Check | Verdict |
 | --- | --- |
 | The first, third and fourth row, and the second without `checkMeanings` | Stricter. The third now keeps its gaps open by a disk fault, so it no longer shows that ordinary timing reaches that state. |
-| `checkMeanings` | **Looser than the promise, and tightened.** A put whose call came within the clock tolerance of any interval could have any revision after each recovery, also after unrelated ones. Now the native version of the put, or its earlier renumbering, must lie in that interval, and the new revision within 100,000 of its end. The recovery run of `promisecheck` passes with that; the tightening itself has had no independent review. |
+| `checkMeanings` | **Looser than the promise, and tightened.** A put whose call came within the clock tolerance of any interval could have any revision after each recovery, also after unrelated ones. Now the native version of the put, or its earlier renumbering, must lie in that interval, and the new revision within 100,000 of its end. The recovery run of `promisecheck` passes with that; [a later review](#a-review-of-five-later-changes) has accepted the tightening. |
 | `TestKnownBugBoundedReadExceedsBoundAfterFreezeOfBothClocks`, `TestLogOfBurstDoesNotLiftDiskShare` | As strict. Only their setups have moved into helpers. |
 | The deliberate fault `sample_below_floor` | It removes the same condition under its new name, and `TestScripts` still catches it. |
 
@@ -331,7 +331,7 @@ An independent review read these three changes.
 The test now evicts that cache first. Its assertions, limits and seeds are unchanged.
 
 **Independent review: as strict, but incomplete.** With the eviction, seed 2 still failed its precondition. Its load pins cut 10, and a replica returns a pinned cut from its state, without the cut log.
-The test now looks up the first cut from 10 on that the load has not pinned. That addition has had no independent review.
+The test now looks up the first cut from 10 on that the load has not pinned.
 
 | Setup | Unchanged product | `selectReplica` ignores slow replicas |
 | --- | --- | --- |
@@ -340,7 +340,7 @@ The test now looks up the first cut from 10 on that the load has not pinned. Tha
 
 ## The mutations of the promise check
 
-Two runs ended with `ERROR`, because the checker missed a mutation of its own history. Neither showed a blind spot, and no check has changed. These changes of the mutations have had no independent review.
+Two runs ended with `ERROR`, because the checker missed a mutation of its own history. Neither showed a blind spot, and no check has changed.
 
 | Mutation | Why it was missed, or could be | Its element now |
 | --- | --- | --- |
@@ -359,3 +359,18 @@ All 82 applicable mutations are detected in the history with that count, as in a
 ## Redundant expiries in the search for an order
 
 The checker omits [the expiry of a creation that no response can show](bugs/unknown-creations-exceed-search-limit.md). That only removes candidate orders, and the step limit is unchanged. It has had no independent review.
+
+## A review of five later changes
+
+An independent review read these changes. It did not repeat their runs of seeds, or the promise check.
+
+| Check | Verdict |
+| --- | --- |
+| The unpinned cut of `TestCutLookupsAvoidStalledCutLog` (620d4a33) | As strict. Only the number of the cut changes, and the test still requires two failed first attempts, so it cannot pass without the stall. |
+| The mutations of the promise check (6cfa6f94) | Accepted. No check of the product changes, and each mutation keeps its expected message. **The self-test is looser in two ways.** A mutation without a suitable element is only printed, no run requires a minimum count, and more mutations can now lack one. The mutation of deletions removes all deleting calls, so it no longer isolates those of `etcd-delete`. |
+| The end of a gap in `CheckArchives` (7607e620) | Stricter. It reads the former times, and the last microsecond. |
+| `checkMeanings` (6a652a58) | Stricter for the cases that it names, and two meanings of a revision still fail. The evidence is now the native version of the put instead of the time of its call. It does not require that the renumbered keys keep their order. |
+| `TestHotCellLimitEndsWithItsOverload` (fb442b8d) | **Looser than the deleted test, accepted, and tightened.** The 13 s cover the first interval of 8 s and the drains, and the known issues state that delay. It compared only the p99, so it now also requires no error. It covers one load; the higher loads that stay limited have no test. |
+
+The fix of [moves to a region without an archive](archive-departures.md) replaces `TestMoveToRegionWithoutArchiveLeavesReportedGap`, which required the loss. One successor requires the history and no gap,
+and `TestDiskPressureAfterDepartureLeavesReportedGap` requires the former gap after disk pressure. That replacement and the added assertion above have had no independent review.

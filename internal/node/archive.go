@@ -21,7 +21,7 @@ func (n *Node) newArchiveWriter() *writer.Service {
 		UploadWorkers: config.Executors.NewExecutor(ArchiveExecutor, writer.UploadWorkerCount),
 		StoreWorkers:  config.Executors.NewExecutor("store", archiveStoreWorkerCount),
 		GetDirectory:  n.Gateway.GetRoutedDirectory, DataDirectory: config.Disk.config.Path, OpenStore: config.OpenStore,
-		TableBytes: 8 * config.Tuning.PageBytes,
+		GetRecordedDirectory: n.GetDirectory, TableBytes: 8 * config.Tuning.PageBytes,
 	})
 }
 

@@ -38,7 +38,9 @@ func (r *Reader) checkLostTransactions(ctx context.Context, pieces []piece, cros
 		}
 		isChecked[check] = true
 		isAfterRecovery := func(other piece) bool {
-			_, isAlsoLost := findLostInterval(cluster, &other)
+			// The interval of a later recovery can include the position too, as that of an emptied cell does.
+			otherLost, isFound := findLostInterval(cluster, &other)
+			isAlsoLost := isFound && otherLost.Through <= lost.Through+recoveryMargin.Microseconds()
 			return !isAlsoLost && other.manifestTime >= lost.Through-recoveryMargin.Microseconds()
 		}
 		for _, declared := range crossCell {
@@ -67,8 +69,7 @@ func listCellStarts(cluster *directory.Directory, keys keyspace.Range) (starts [
 
 // findLostInterval returns the lost interval that contains the position of source for some of its keys.
 func findLostInterval(cluster *directory.Directory, source *piece) (_ directory.LostInterval, isFound bool) {
-	first := cluster.FindCellIndex(source.Keys.Start)
-	for _, cell := range cluster.Cells[first : first+1+len(cluster.ListCellsInside(source.Keys))] {
+	for _, cell := range cluster.ListOverlappingCells(source.Keys) {
 		if cell.Losses == nil {
 			continue
 		}

@@ -277,8 +277,12 @@ func TestLostCrossCellWritesAreNotCombinedWithRecoveredOnes(t *testing.T) {
 	t.Parallel()
 	const lostAfter, position, lostThrough = 100e6, 110e6, 500e6
 	lostKeys, keptKeys := keyspace.Range{End: []byte("k50")}, keyspace.Range{Start: []byte("k50")}
-	for _, uploadedAt := range []int64{position + 1, lostThrough + 1} {
-		m := newModel(t, 1, 0, 40)
+	for _, test := range []struct {
+		uploadedAt int64
+		// A second recovery has emptied the cell of keptKeys if isEmptied is set.
+		isEmptied bool
+	}{{position + 1, false}, {lostThrough + 1, false}, {lostThrough + 1, true}} {
+		m, uploadedAt := newModel(t, 1, 0, 40), test.uploadedAt
 		m.editDirectory = func(cluster *directory.Directory) {
 			cluster.Rules = []directory.Rule{{Prefix: []byte("k"), CrossCell: new(directory.CrossCellDeclaration)}}
 			cluster.Cells = append(cluster.Cells, cluster.Cells[0])
@@ -286,10 +290,13 @@ func TestLostCrossCellWritesAreNotCombinedWithRecoveredOnes(t *testing.T) {
 			if m.revision > lostThrough {
 				cluster.Cells[0].Losses = &directory.Losses{Intervals: []directory.LostInterval{{After: lostAfter, Through: lostThrough}}}
 			}
+			if test.isEmptied && m.revision > 2*lostThrough {
+				cluster.Cells[1].Losses = &directory.Losses{Intervals: []directory.LostInterval{{Through: 2 * lostThrough}}}
+			}
 		}
 		m.revision = position + 1
 		m.writeManifest(0, format.Manifest{Chains: []format.Chain{{Keys: lostKeys, Through: m.revision}}})
-		for _, m.revision = range []int64{uploadedAt, lostThrough + 2} {
+		for _, m.revision = range []int64{uploadedAt, 2*lostThrough + 1} {
 			m.writeManifest(1, format.Manifest{Chains: []format.Chain{{Keys: keptKeys, Through: m.revision}}})
 		}
 		_, err := m.scanRows(m.openReader(), lostKeys, selectTime(position), keyspace.Ascending)

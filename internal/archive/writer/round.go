@@ -265,25 +265,13 @@ func (r *round) uploadCells() {
 	s := r.service
 	cluster := s.config.GetDirectory()
 	remaining := slices.DeleteFunc(r.manifest.Chains, func(chain format.Chain) bool { return chain.IsClosed })
+	recorded := s.config.GetRecordedDirectory()
 	for index := range cluster.Cells {
-		cell := &cluster.Cells[index]
-		if cell.Region != r.archive.Region {
-			if cluster.FindArchive(cell.Region) == nil {
-				r.addDepartureGaps(cell.Range, remaining)
-			}
-			continue
+		if cell := &cluster.Cells[index]; cell.Region == r.archive.Region {
+			r.addCell(cell, cell.Range, remaining, 0)
+		} else {
+			r.addDepartedKeys(recorded, cell, remaining)
 		}
-		failureCount := s.failureCountsByCell[cell.ID]
-		added := &cellUpload{nodes: r.listUploaders(cell), request: uploadRequest{
-			target: r.target, Cell: cell.ID, Keys: cell.Range, Time: r.time, Timeout: minUploadTimeout << min(failureCount, maxTimeoutShift),
-		}}
-		for _, chain := range remaining {
-			if chain.Keys.Overlaps(cell.Range) {
-				added.request.Chains = append(added.request.Chains, chain.NarrowTo(cell.Range))
-			}
-		}
-		added.isArrival = findCompletePosition(cell.Range, added.request.Chains) == 0
-		r.cells = append(r.cells, added)
 	}
 	pendingCount := len(r.cells) + 1
 	finishCell := func() {
@@ -297,13 +285,19 @@ func (r *round) uploadCells() {
 	finishCell()
 }
 
-// addDepartureGaps reports the last writes of keys that have moved to a region without an archive, which no node uploads.
-func (r *round) addDepartureGaps(keys keyspace.Range, open []format.Chain) {
+// addCell adds the upload of keys, which lie in cell. open holds the open chains of all keys.
+func (r *round) addCell(cell *directory.Cell, keys keyspace.Range, open []format.Chain, relay directory.NodeID) {
+	timeout := minUploadTimeout << min(r.service.failureCountsByCell[cell.ID], maxTimeoutShift)
+	added := &cellUpload{nodes: r.listUploaders(cell), request: uploadRequest{
+		target: r.target, Cell: cell.ID, Keys: keys, Time: r.time, Timeout: timeout, Relay: relay,
+	}}
 	for _, chain := range open {
 		if chain.Keys.Overlaps(keys) {
-			r.addGaps(format.Gap{Keys: chain.Keys.Intersect(keys), After: chain.Through, Before: r.time})
+			added.request.Chains = append(added.request.Chains, chain.NarrowTo(keys))
 		}
 	}
+	added.isArrival = findCompletePosition(keys, added.request.Chains) == 0
+	r.cells = append(r.cells, added)
 }
 
 // listUploaders returns the voters of cell, with the avoided ones last. The first voter is the preferred leader, so this

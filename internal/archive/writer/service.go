@@ -48,6 +48,8 @@ type Config struct {
 	Loop, UploadWorkers, StoreWorkers executor.Executor
 	// GetDirectory should include the splits and merges that the root has not recorded yet.
 	GetDirectory func() *directory.Directory
+	// GetRecordedDirectory has only the changes that the root has recorded.
+	GetRecordedDirectory func() *directory.Directory
 	// DataDirectory is that of the node, which may hold no archive.
 	DataDirectory string
 	// OpenStore is nil for objectstore.Open.
@@ -89,6 +91,7 @@ func New(config Config) *Service {
 	s.lastObjectID.Store(config.Random.Uint64())
 	serveJSON(config.Endpoint, peer.MethodOpenArchive, s.serveOpen)
 	serveJSON(config.Endpoint, peer.MethodUpload, s.serveUpload)
+	serveJSON(config.Endpoint, peer.MethodStoreTable, s.serveStoreTable)
 	return s
 }
 

@@ -36,6 +36,8 @@ type uploadRequest struct {
 	Timeout time.Duration `json:"timeout"`
 	// AllowsGap is set once most replicas have found that history has expired.
 	AllowsGap bool `json:"allows_gap,omitempty"`
+	// Relay is the node that writes the tables, or 0 if the replica does. See departures.go.
+	Relay directory.NodeID `json:"relay,omitempty"`
 }
 
 // uploadResponse is valid even if it has an Error.
@@ -63,6 +65,9 @@ type upload struct {
 	// open and closed hold the chains of the response.
 	open, closed []format.Chain
 	gaps         []format.Gap
+	// relayed holds the tables for request.Relay, and relayedBytes their size.
+	relayed      []storeTableRequest
+	relayedBytes int
 }
 
 func (s *Service) serveUpload(request *uploadRequest, done func(uploadResponse, error)) {
@@ -77,14 +82,17 @@ func (s *Service) serveUpload(request *uploadRequest, done func(uploadResponse, 
 				return
 			}
 			s.config.UploadWorkers.Post(func() {
-				defer finishTask()
 				defer snapshot.View.Release()
 				snapshot.Position = min(snapshot.Position, request.Time)
 				started := &upload{
 					service: s, request: request, HistorySnapshot: snapshot,
 					dueAt: now + request.Timeout/2, deadline: now + request.Timeout*7/8,
 				}
-				done(started.buildResponse(), nil)
+				response := started.buildResponse()
+				started.relayTables(func(err error) {
+					finishTask()
+					done(response, err)
+				})
 			})
 		})
 	})
@@ -95,6 +103,9 @@ func (s *Service) serveUpload(request *uploadRequest, done func(uploadResponse, 
 
 func (u *upload) buildResponse() (response uploadResponse) {
 	u.exporter = history.Exporter{TableBytes: cmp.Or(u.service.config.TableBytes, defaultTableBytes), StoreTable: u.storeTable}
+	if u.request.Relay != 0 {
+		u.exporter.TableBytes = min(u.exporter.TableBytes, relayedTableBytes)
+	}
 	var boundaries [][]byte
 	for _, chain := range u.request.Chains {
 		boundaries = append(boundaries, chain.Keys.Start, chain.Keys.End)
@@ -116,7 +127,7 @@ func (u *upload) buildResponse() (response uploadResponse) {
 			u.open = append(u.open, *chain)
 		}
 	}
-	if err == nil && u.isBaseDue() {
+	if err == nil && u.request.Relay == 0 && u.isBaseDue() {
 		var next *format.Chain
 		if next, err = u.startChain(u.request.Keys, u.open[0].Through); err == nil {
 			u.closed, u.open = append(u.closed, u.open...), []format.Chain{*next}
@@ -201,13 +212,13 @@ func (u *upload) startChain(keys keyspace.Range, from int64) (*format.Chain, err
 	return &format.Chain{Keys: keys, From: from, Through: from, Tables: u.tables, Lineage: u.findLineage(from), SkippedTime: u.SkippedTime}, nil
 }
 
-// extendChain adds versions until the position of the replica, the next lost interval or dueAt.
+// extendChain adds versions until the position of the replica, the next lost interval, dueAt or maxRelayedBytes.
 func (u *upload) extendChain(chain *format.Chain) error {
 	end := u.Position
 	if lost, isLost := directory.FindNextLostInterval(u.LostIntervals, chain.Lineage+1); isLost {
 		end = min(end, lost.After)
 	}
-	for isFirst := true; chain.Through < end && (isFirst || u.service.config.Clock.GetElapsed() < u.dueAt); isFirst = false {
+	for isFirst := true; chain.Through < end && (isFirst || u.canContinue()); isFirst = false {
 		u.tables = nil
 		through, err := u.exporter.ExportChanges(u.View, chain.Keys, chain.Through, end)
 		if err != nil {
@@ -219,6 +230,10 @@ func (u *upload) extendChain(chain *format.Chain) error {
 		chain.SkippedTime = u.SkippedTime
 	}
 	return nil
+}
+
+func (u *upload) canContinue() bool {
+	return u.service.config.Clock.GetElapsed() < u.dueAt && u.relayedBytes < maxRelayedBytes
 }
 
 // isBaseDue is also true after a merge, so that the cell gets one chain again.
@@ -252,15 +267,8 @@ func (u *upload) storeTable(table history.ExportedTable, content []byte) (err er
 	if s.config.Clock.GetElapsed() >= u.deadline {
 		return fmt.Errorf("the upload has not finished within %v", u.request.Timeout)
 	}
-	if u.store == nil {
-		store, err := s.openArchive(s.ctx, u.request.target)
-		if err != nil {
-			return err
-		}
-		u.store = store
-	}
 	name := s.newObjectName(format.DataPrefix, u.request.Time)
-	if err := u.store.Put(s.ctx, name, content); err != nil {
+	if err := u.writeTable(name, content); err != nil {
 		return err
 	}
 	counter := &s.uploadedBytes.versions
@@ -270,6 +278,22 @@ func (u *upload) storeTable(table history.ExportedTable, content []byte) (err er
 	counter.Add(uint64(len(content)))
 	u.tables = append(u.tables, format.Table{Name: name, ExportedTable: table})
 	return nil
+}
+
+func (u *upload) writeTable(name string, content []byte) error {
+	if u.request.Relay != 0 {
+		u.relayed = append(u.relayed, storeTableRequest{target: u.request.target, Name: name, Content: slices.Clone(content)})
+		u.relayedBytes += len(content)
+		return nil
+	}
+	if u.store == nil {
+		store, err := u.service.openArchive(u.service.ctx, u.request.target)
+		if err != nil {
+			return err
+		}
+		u.store = store
+	}
+	return u.store.Put(u.service.ctx, name, content)
 }
 
 // findCompletePosition returns the lowest Through of open, which are in key order, or 0 unless they cover keys.

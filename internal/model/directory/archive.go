@@ -3,6 +3,8 @@ package directory
 import (
 	"slices"
 	"time"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // Archive holds the settings of the archive of one region. It needs FeatureLevelArchive.
@@ -16,6 +18,14 @@ type Archive struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	// Interval separates the starts of two rounds of uploads.
 	Interval time.Duration `json:"interval"`
+	// Departures holds the moves whose history is not archived yet.
+	Departures []Departure `json:"departures,omitempty"`
+}
+
+// Departure states that Keys have moved to a region without an archive at the cluster time Time.
+type Departure struct {
+	Keys keyspace.Range `json:"keys"`
+	Time int64          `json:"time"`
 }
 
 // FindArchive returns the archive of region, or nil.

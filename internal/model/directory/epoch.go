@@ -132,6 +132,11 @@ func (d *Directory) ListCellsInside(keys keyspace.Range) []Cell {
 	return following[:sort.Search(len(following), isOutside)]
 }
 
+// ListOverlappingCells returns the cells that have some of keys, which must not be empty.
+func (d *Directory) ListOverlappingCells(keys keyspace.Range) []Cell {
+	return d.Cells[d.FindCellIndex(keys.Start):][:1+len(d.ListCellsInside(keys))]
+}
+
 // IsUnusableLostChild reports whether a replica of group, with keys and in epoch, is the child of a split that a
 // recovery has lost, and can be no donor because it has all keys of no later cell. It becomes a kept checkpoint.
 func (d *Directory) IsUnusableLostChild(group GroupID, epoch Epoch, keys keyspace.Range) bool {

@@ -53,6 +53,8 @@ const (
 	// MethodPoolReports and MethodRefuseGrowth need directory.FeatureLevelNodePools.
 	MethodPoolReports
 	MethodRefuseGrowth
+	// MethodStoreTable needs directory.FeatureLevelArchive.
+	MethodStoreTable
 	methodCount
 )
 
@@ -80,7 +82,7 @@ type callTable struct {
 }
 
 func (m Method) getLane() transport.Lane {
-	if m == MethodReadPage || m == MethodReadChanges || m == MethodCheckpoint {
+	if m == MethodReadPage || m == MethodReadChanges || m == MethodCheckpoint || m == MethodStoreTable {
 		return transport.LaneBulk
 	}
 	if m == MethodSurveyClock {

@@ -17,6 +17,8 @@ import (
 //  2. The nodes of a region with an archive receive the lower of each floor and State.ArchivedPositions.
 //  3. The cut log keeps the cuts from ArchiveProgress.HeldCut on.
 //  4. A node with --shrink-retention and a low disk raises both to the floors. The archive may then get a gap.
+//  5. Keys that move to a region without an archive become a directory.Departure of the old region, which continues to
+//     archive them. Step 2 applies to them until a report of that region has reached the time of the move.
 
 // DefaultArchiveInterval is directory.Archive.Interval unless a request sets another one.
 const DefaultArchiveInterval = 30 * time.Second
@@ -123,6 +125,44 @@ func (s *State) recordArchiveReport(report *ArchiveReport) {
 	if reported := report.Positions; len(reported.Starts) > 0 && len(reported.Starts) == len(reported.Values) && len(reported.Starts[0]) == 0 {
 		progress.Gaps = report.Gaps
 		s.raiseArchivedPositions(reported)
+		s.removeArchivedDepartures(index, reported)
+	}
+}
+
+// recordDepartures follows a change that may have replaced previous by a new Directory, which it modifies.
+func (s *State) recordDepartures(previous *directory.Directory) {
+	next := s.Directory
+	if next == previous || len(next.Archives) == 0 {
+		return
+	}
+	next.Archives = slices.Clone(next.Archives)
+	for index := range next.Cells {
+		cell := &next.Cells[index]
+		if next.FindArchive(cell.Region) != nil {
+			continue
+		}
+		for _, source := range previous.ListOverlappingCells(cell.Range) {
+			if archive := next.FindArchive(source.Region); archive != nil {
+				departure := directory.Departure{Keys: source.Range.Intersect(cell.Range), Time: s.Time}
+				archive.Departures = append(slices.Clip(archive.Departures), departure)
+			}
+		}
+	}
+}
+
+// removeArchivedDepartures takes the positions that the archive at index of Directory.Archives has reported.
+func (s *State) removeArchivedDepartures(index int, reported cut.Positions) {
+	departures := s.Directory.Archives[index].Departures
+	pending := slices.DeleteFunc(slices.Clone(departures), func(departure directory.Departure) bool {
+		first, end := reported.FindOverlap(departure.Keys)
+		return slices.Min(reported.Values[first:end]) >= departure.Time
+	})
+	if len(pending) < len(departures) {
+		next := s.Directory.Clone()
+		next.Version++
+		next.Archives = slices.Clone(next.Archives)
+		next.Archives[index].Departures = pending
+		s.Directory = next
 	}
 }
 
@@ -149,15 +189,23 @@ func (s *State) raiseArchivedPositions(reported cut.Positions) {
 	s.RetentionIndex = s.Index
 }
 
-// buildHeldFloorPositions returns the floors, lowered to ArchivedPositions in the regions with an archive.
+// buildHeldFloorPositions returns the floors, lowered to ArchivedPositions in the regions with an archive, and for
+// the departures from them.
 func (s *State) buildHeldFloorPositions() cut.Positions {
 	floors := s.buildFloorPositions(keyspace.Range{})
 	if len(s.ArchivedPositions.Starts) == 0 {
 		return floors
 	}
+	var departed []keyspace.Range
+	for _, archive := range s.Directory.Archives {
+		for _, departure := range archive.Departures {
+			departed = append(departed, departure.Keys)
+		}
+	}
+	departedKeys := keyspace.NewSet(departed)
 	var limits cut.Positions
 	for index := range s.Directory.Cells {
-		if cell := &s.Directory.Cells[index]; s.Directory.FindArchive(cell.Region) != nil {
+		if cell := &s.Directory.Cells[index]; s.Directory.FindArchive(cell.Region) != nil || departedKeys.Overlaps(cell.Range) {
 			limits.Extend(s.ArchivedPositions, cell.Range)
 		} else {
 			limits.Extend(cut.NewUniformPositions(math.MaxInt64), cell.Range)

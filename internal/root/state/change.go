@@ -107,6 +107,7 @@ func (s *State) applyChange(change *Change) *Result {
 	case change.HasStoredResult():
 		return s.applyChangeOnce(change)
 	case change.Splits != nil:
+		defer s.recordDepartures(s.Directory)
 		return &Result{ID: change.ID, Error: s.applySplits(*change.Splits)}
 	case change.Retention != nil:
 		if err := s.checkScope(change); err != nil {
@@ -151,6 +152,7 @@ func (s *State) applyChange(change *Change) *Result {
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}
 	default:
+		defer s.recordDepartures(s.Directory)
 		return &Result{ID: change.ID, Error: s.updateMembership(change.UpdateMembership)}
 	}
 }

@@ -284,32 +284,6 @@ func TestWriteToUnmountedDirectoryReleasesNoHistory(t *testing.T) {
 	}
 }
 
-func TestMoveToRegionWithoutArchiveLeavesReportedGap(t *testing.T) {
-	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}, meanDelay: time.Second}, func(s *scenario) {
-		s.StartArchives(0)
-		s.WaitForArchives()
-		s.requireSuccess(s.SetArchive(&cutlinev1.SetArchiveRequest{Region: "r00"}))
-		store := s.GetStore(formatArchiveURL(1))
-		store.SetFaults(func(memorystore.Operation, string) memorystore.Fault {
-			return memorystore.Fault{Err: objectstore.ErrFull}
-		})
-		s.Scheduler.RunFor(3 * archiveInterval)
-		lostAt := s.GetTrueTime()
-		s.requireSuccess(Await(s.Cluster, func(done func(error)) {
-			Request(s.Nodes[0], attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
-				running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte("r01"), Region: new("r00")}, serverTimeout, respond)
-			}, func(_ *cutlinev1.Rule, err error) { done(err) })
-		}))
-		s.WaitUntil(RecoveryTimeout, "the cell has moved", func() bool { return s.GetDirectory().FindCellByID(s.cell.ID).Region == "r00" })
-		s.Scheduler.RunFor(3 * archiveInterval)
-		store.SetFaults(nil)
-		_, archives := s.WaitForArchives()
-		s.require(slices.ContainsFunc(archives[0].Gaps, func(gap *cutlinev1.ArchiveGap) bool {
-			return gap.After < lostAt && lostAt < gap.Before && string(gap.Start) == string(s.cell.Range.Start)
-		}), "the status at %d is %v", lostAt, archives[0])
-	})
-}
-
 // The keys of a cell also have different floors if it has merged and moved since the last upload of its old region.
 func TestFirstUploadStartsAtFloorOfEachKey(t *testing.T) {
 	runScenario(t, scenarioOptions{meanDelay: time.Second}, func(s *scenario) {

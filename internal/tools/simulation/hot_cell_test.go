@@ -39,5 +39,9 @@ func TestHotCellLimitEndsWithItsOverload(t *testing.T) {
 	afterWindow := c.RunWindow(time.Second)
 	others.Stop()
 	hot.Stop()
-	checkTailLatency(t, logWindow(t, "after the burst", hot, afterWindow), logWindow(t, "before the burst", hot, beforeWindow), 3)
+	after := logWindow(t, "after the burst", hot, afterWindow)
+	checkTailLatency(t, after, logWindow(t, "before the burst", hot, beforeWindow), 3)
+	if after.GetErrorFraction() > 0 {
+		t.Errorf("the cell has %v after the burst; expected no error", after)
+	}
 }

@@ -38,6 +38,8 @@ type Node struct {
 	// MayFail permits the node to stop with an I/O error. InjectDiskFault and
 	// SetDiskCapacity set it.
 	MayFail bool
+	// IsStoreDenied keeps the node from opening a store that it has not opened yet.
+	IsStoreDenied bool
 	// MayLoseData permits the node to abandon its data. Otherwise that fails the run.
 	MayLoseData bool
 	// AbandonCount is how often the node has found its data untrustworthy.
@@ -249,7 +251,12 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
 		JoinEndpoints: n.JoinEndpoints, ExchangeAddresses: n.requestAddresses,
 		AcceptedTime: n.AcceptedTime,
-		OpenStore:    func(_ context.Context, url string) (objectstore.Store, error) { return c.GetStore(url), nil },
+		OpenStore: func(_ context.Context, url string) (objectstore.Store, error) {
+			if n.IsStoreDenied {
+				return nil, objectstore.ErrAccessDenied
+			}
+			return c.GetStore(url), nil
+		},
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID

@@ -1,0 +1,35 @@
+# A move to a region without an archive
+
+## Problem
+
+A cell that left a region with an archive for one without never archived its writes since the last upload. That was one interval, or a whole outage of the store; see finding 5 of [the test of the archive](archive-faults.md).
+
+| Option | Verdict |
+| --- | --- |
+| The move waits for a last upload | An outage of the store would block an evacuation, and the writes would have to stop. |
+| The new replicas write to the old store | They may lack its mount or its credentials. |
+| The response of an upload carries the tables | A base, or one step of a backlog, can exceed the 64 MiB of a message. |
+| **The new replicas send each table to the coordinator of the old region** | Chosen. The rounds, chains, gaps and retries stay the same. |
+
+## Design
+
+The root records a departure in the entry that changes the region of the cell, and holds the history of those keys as it does in a region with an archive. A report of the old region that reaches the time of the move removes the departure.
+`internal/archive/writer/departures.go` has the steps.
+
+The last round ends at its own time, and not at the move. A limit at the move could never be reached if that time were in a lost interval, or had expired, and the root would hold the history forever.
+
+## A wrong first attempt
+
+The first version removed a departure once any cause had released its history, and reported a gap unless the chain had a flag for a covered move. In 3 of 12 random runs, that gave a needless gap of one second after the move.
+In two of them, the root recorded the move just before a round that did not know of it yet; the third was not traced. Now only a report removes a departure, so disk pressure takes the usual path to a gap, and the flag is gone.
+
+## Results
+
+`TestOldRegionArchivesCellThatMovedToRegionWithoutArchive` fails with the former code, with a gap of 44 s. A temporary variant of `TestArchivesUnderRandomFaults` disabled the archive of the first region, and read each departure at its time.
+Its 19 completed runs had 24 departures, no gap, no failed read and no departure left at the end.
+
+## Limits
+
+- The relay has run only in the simulation. An upload holds about 16 MiB and one more step in memory, or a whole base if the keys have no chain.
+- A recovery in a region without an archive records no departure, because a dead region would hold the history forever. The old region reports a gap if it returns.
+- If the new region has an archive, that one takes over the pending history. Disabling it before its first upload gives that history up, and the old region reports no gap.
