@@ -26,7 +26,8 @@ In two of them, the root recorded the move just before a round that did not know
 ## Results
 
 `TestOldRegionArchivesCellThatMovedToRegionWithoutArchive` fails with the former code, with a gap of 44 s. A temporary variant of `TestArchivesUnderRandomFaults` disabled the archive of the first region, and read each departure at its time.
-Its 19 completed runs had 24 departures, no gap, no failed read and no departure left at the end.
+Its 20 runs had 25 departures, no gap, no failed read and no departure left at the end.
+The test of disk pressure at first found no gap: its cell had too few writes to collect anything, and the archive had the put. It now writes, and first requires that the cluster has released the put.
 
 ## Limits
 

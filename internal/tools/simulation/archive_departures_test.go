@@ -78,9 +78,15 @@ func TestOldRegionArchivesCellThatMovedToRegionWithoutArchive(t *testing.T) {
 func TestDiskPressureAfterDepartureLeavesReportedGap(t *testing.T) {
 	config := Config{RegionCount: 2, Budgets: node.Budgets{DiskReserveBytes: 64 << 20, MayShrinkRetention: true}}
 	runScenario(t, scenarioOptions{Config: config, meanDelay: time.Second}, func(s *scenario) {
-		_, lostAt := s.departDuringOutage()
+		key, lostAt := s.departDuringOutage()
 		s.Nodes[1].SetDiskCapacity(config.Budgets.DiskReserveBytes * 3 / 2)
-		s.Scheduler.RunFor(2 * time.Minute)
+		// A replica collects history only once later writes have made it merge its files.
+		for range 400 {
+			s.requireAcknowledged(s.putKey(key, s.Nodes...))
+			s.Scheduler.RunFor(250 * time.Millisecond)
+		}
+		released := s.scanKeys(Target{AsOf: lostAt}, s.cell.Range)
+		s.require(released.Outcome == checker.OutcomeExpired, "a scan of the cluster ends as %s", released.Outcome)
 		s.GetStore(formatArchiveURL(1)).SetFaults(nil)
 		_, archives := s.WaitForArchives()
 		s.require(slices.ContainsFunc(archives[0].Gaps, func(gap *cutlinev1.ArchiveGap) bool {
