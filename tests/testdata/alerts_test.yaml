@@ -140,3 +140,24 @@ tests:
         eval_time: 8m
         exp_samples:
           - {labels: '{alertname="CutlinePacketLoss", instance="n1"}', value: 1}
+  # The archive of r1 is late and failing on all nodes, and has a gap of now. That of r2 is so on one node, and its gap is over a day old.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_archive_interval_seconds{job="cutline", instance="n1", archive_region="r1"}', values: "30+0x12"}
+      - {series: 'cutline_archive_lag_seconds{job="cutline", instance="n1", archive_region="r1"}', values: "30+60x12"}
+      - {series: 'cutline_archive_failing{job="cutline", instance="n1", archive_region="r1"}', values: "1+0x12"}
+      - {series: 'cutline_archive_last_gap_time_seconds{job="cutline", instance="n1", archive_region="r1"}', values: "1+0x12"}
+      - {series: 'cutline_archive_interval_seconds{job="cutline", instance="n1", archive_region="r2"}', values: "30+0x12"}
+      - {series: 'cutline_archive_lag_seconds{job="cutline", instance="n1", archive_region="r2"}', values: "30+60x12"}
+      - {series: 'cutline_archive_failing{job="cutline", instance="n1", archive_region="r2"}', values: "1+0x12"}
+      - {series: 'cutline_archive_interval_seconds{job="cutline", instance="n2", archive_region="r2"}', values: "30+0x12"}
+      - {series: 'cutline_archive_lag_seconds{job="cutline", instance="n2", archive_region="r2"}', values: "140+0x12"}
+      - {series: 'cutline_archive_failing{job="cutline", instance="n2", archive_region="r2"}', values: "0+0x12"}
+      - {series: 'cutline_archive_last_gap_time_seconds{job="cutline", instance="n2", archive_region="r2"}', values: "-90000+0x12"}
+    promql_expr_test:
+      - expr: count by (alertname, archive_region) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="CutlineArchiveLag", archive_region="r1"}', value: 1}
+          - {labels: '{alertname="CutlineArchiveFailing", archive_region="r1"}', value: 1}
+          - {labels: '{alertname="CutlineArchiveGap", archive_region="r1"}', value: 1}
