@@ -42,7 +42,7 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 	case carrier.queuedBytes >= frames.FullBatchBytes:
 		return true
 	}
-	interval := c.getRequestedInterval(carrier)
+	interval := max(c.getRequestedInterval(carrier), c.getPoolInterval(carrier))
 	if carrier.inFlight.count > 0 {
 		sendInterval := c.getSendInterval(carrier)
 		if sendInterval == 0 && !carrier.window.allowsRequest() {

@@ -26,6 +26,9 @@ const (
 	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
 	// be sequential. An interval would delay it without forming a batch.
 	minSequentialCount = 8
+	// With routes to pools, the requests of a connection are at least 1/poolIntervalDivisor of the median latency apart.
+	// Those connections can saturate the network of the Client's machine, which no node observes (journal/node-pools.md).
+	poolIntervalDivisor = 4
 )
 
 // window limits the messages that are in transit on one connection, in both directions. Operations and results
@@ -82,8 +85,21 @@ func (c *Client) getSendInterval(carrier *connection) time.Duration {
 
 // getRequestedInterval returns the interval that the node of carrier has asked for, or 0 if it does not apply.
 func (c *Client) getRequestedInterval(carrier *connection) time.Duration {
+	return c.limitInterval(carrier, carrier.window.requestInterval)
+}
+
+// getPoolInterval returns the least time between the requests of carrier while routes name pools, and otherwise 0.
+func (c *Client) getPoolInterval(carrier *connection) time.Duration {
+	if !c.directRoutes.isActive || !c.directRoutes.namesPools {
+		return 0
+	}
+	return c.limitInterval(carrier, min(c.baseline.GetMedianLatency()/poolIntervalDivisor, maxRequestInterval))
+}
+
+// limitInterval returns as much of interval as the callers of carrier can use for batches.
+func (c *Client) limitInterval(carrier *connection, interval time.Duration) time.Duration {
 	if c.config.SendInterval != 0 || carrier.window.sequentialCount >= minSequentialCount {
 		return 0
 	}
-	return min(carrier.window.requestInterval, max(carrier.window.intervalLimit, maxIntervalPerCall))
+	return min(interval, max(carrier.window.intervalLimit, maxIntervalPerCall))
 }
