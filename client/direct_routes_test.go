@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 func (f *fakeNode) ListRoutes(context.Context, *cutlinev1.ListRoutesRequest) (*cutlinev1.ListRoutesResponse, error) {
@@ -199,6 +200,19 @@ func TestRoutesOfPoolsNeedLowerRate(t *testing.T) {
 			if c.directRoutes.isActive != (step.isActive && namesPools) {
 				t.Errorf("isActive is %t after %+v, with namesPools %t", c.directRoutes.isActive, step, namesPools)
 			}
+		}
+	}
+}
+
+func TestRequestsToPoolsAreSpacedByLatency(t *testing.T) {
+	const latency, interval = 100 * time.Millisecond, 40 * time.Millisecond
+	for _, namesPools := range []bool{false, true} {
+		c := &Client{directRoutes: directRoutes{isActive: true, routeTable: routeTable{namesPools: namesPools}}}
+		c.baseline.RecordResponse(new(flow.PeerScore), latency, false, 0)
+		carrier := &connection{queue: []*call{{}}, window: window{intervalLimit: time.Second}}
+		carrier.intervalTimer.isSet = true
+		if isDue := c.checkSendDue(carrier, interval-1); isDue == namesPools || !c.checkSendDue(carrier, interval) {
+			t.Errorf("with namesPools %t, isDue is %t just before %v; expected a delay only for pools, until then", namesPools, isDue, interval)
 		}
 	}
 }

@@ -26,9 +26,9 @@ const (
 	// After minSequentialCount requests in a row whose operation was the only one in flight, the caller is taken to
 	// be sequential. An interval would delay it without forming a batch.
 	minSequentialCount = 8
-	// With routes to pools, the requests of a connection are at least 1/poolIntervalDivisor of the median latency apart.
+	// With routes to pools, the requests of a connection are at least poolIntervalShare of the median latency apart.
 	// Those connections can saturate the network of the Client's machine, which no node observes (journal/node-pools.md).
-	poolIntervalDivisor = 4
+	poolIntervalShare = 0.4
 )
 
 // window limits the messages that are in transit on one connection, in both directions. Operations and results
@@ -93,7 +93,8 @@ func (c *Client) getPoolInterval(carrier *connection) time.Duration {
 	if !c.directRoutes.isActive || !c.directRoutes.namesPools {
 		return 0
 	}
-	return c.limitInterval(carrier, min(c.baseline.GetMedianLatency()/poolIntervalDivisor, maxRequestInterval))
+	interval := time.Duration(poolIntervalShare * float64(c.baseline.GetMedianLatency()))
+	return c.limitInterval(carrier, min(interval, maxRequestInterval))
 }
 
 // limitInterval returns as much of interval as the callers of carrier can use for batches.
