@@ -29,14 +29,15 @@ Only the figures in the second column were measured, on single packages of a bus
 | `analyze` and `test-race-models` have their own lane. | The latter mostly waits for one package, whose tests are serial, and so left the other cores idle. | Up to 560 s of the CPU-bound lane |
 | The simulation may use a quarter of the memory, from 6 to 24 GiB, instead of 6 GiB. | Five of the heaviest tests have a live heap of over 6 GB together. They took 230 CPU-seconds and 13 collections instead of 355 and 65, in one run each, side by side. | At most the quarter of its 91 CPU-minutes that the collector took |
 | Upgrades, the scripts of known bugs, the power loss and the comparison run beside the promise check, from 24 cores. | They take 301 s together, and the promise check needs 12 cores. | 278 s of the real-time lane |
-| 12 clusters with the race detector run at once instead of 8, on 32 cores. | Such a test uses 1.1 cores on average (51 tests), over half of it in the kernel. One without the detector uses 0.31 (133 tests), and 32 of those run at once. | About 210 s |
 | The test of 2,000 namespaces is parallel. It asserts no time. | It ran alone for 37 s before all other tests, and for longer with the detector. | Over 70 s |
 | The binaries are built while the other programs are installed. | None | Up to a minute |
 
-Each lane should then take 19 to 20 minutes, and the whole run about 22. No whole run has confirmed that yet.
+The whole run should then take about 25 minutes. No whole run has confirmed that yet.
 
 ## Rejected
 
+- **12 clusters with the race detector at once, instead of 8.** Such a test uses 1.1 cores on average, so that should have saved 210 s. In one run beside other work, the stage still took 718 s,
+  and `TestAuditFindsChangeWithinFlood` failed because a node saved a revocation too late.
 - **16 or more clusters with the race detector.** With 1.5 cores for each, on a machine whose load average was over 100, 2 of 51 tests exceeded a timeout. In one of them, a node logged nothing for 32 s.
   Without the detector and with 0.4 cores for each, 1 of 133 had too few successful requests for a conclusive history.
 - **The mutations beside the simulation.** Each can use all cores, so that gains only their tails, and brings the processes of the mutations nearer to their timeout.
