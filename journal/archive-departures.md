@@ -29,8 +29,21 @@ In two of them, the root recorded the move just before a round that did not know
 Its 20 runs had 25 departures, no gap, no failed read and no departure left at the end.
 The test of disk pressure at first found no gap: its cell had too few writes to collect anything, and the archive had the put. It now writes, and first requires that the cluster has released the put.
 
+## An independent test
+
+One run used the six processes of `cutline dev --regions 2`, with an archive in a directory for `r00` only, and an interval of 15 s. It wrote 50 versions of 20 keys and deleted one key.
+It then ran `rule set moved/ --region r01` within 0.2 s of the last write, and wrote 12 more versions. The move took under 5 s.
+
+| Time | Result |
+| --- | --- |
+| Right after the move | The archive refused a scan from before the move as not yet archived, so the history was pending. |
+| 32 s later | `scan --archive --as-of` printed the same bytes as the cluster at 10 of 10 times: five before the `rule set`, four during the move, and one right after it. `archive status` had no gap and no error. |
+| As of 32 s after the move | The scan exited 2, and named the region `r01`. |
+
+The run had no faults and no other load, and all nodes could access the directory.
+
 ## Limits
 
-- The relay has run only in the simulation. An upload holds about 16 MiB and one more step in memory, or a whole base if the keys have no chain.
+- The relay has run under faults only in the simulation. An upload holds about 16 MiB and one more step in memory, or a whole base if the keys have no chain.
 - A recovery in a region without an archive records no departure, because a dead region would hold the history forever. The old region reports a gap if it returns.
 - If the new region has an archive, that one takes over the pending history. Disabling it before its first upload gives that history up, and the old region reports no gap.

@@ -358,7 +358,14 @@ All 82 applicable mutations are detected in the history with that count, as in a
 
 ## Redundant expiries in the search for an order
 
-The checker omits [the expiry of a creation that no response can show](bugs/unknown-creations-exceed-search-limit.md). That only removes candidate orders, and the step limit is unchanged. It has had no independent review.
+The checker omits [the expiry of a creation that no response can show](bugs/unknown-creations-exceed-search-limit.md). That only removes candidate orders, and the step limit is unchanged.
+
+An independent review of the code (cae24ae0) accepts it. That review did not compare the two searches on random histories.
+
+- **It accepts no invalid history.** It removes optional steps and adds constraints on the order, so each order that it finds is valid in the unchanged model.
+- **It rejects no valid history.** Only a read of the value, a failed condition or an increment can lie between the creation and its expiry, and each of them disables the omission, as does a repeated value.
+  Removing the pair raises neither `floor` nor `absentFrom`. A creation that a later write replaces or deletes is still a candidate, and without their expiries such creations are interchangeable.
+- One failed condition disables the omission for the whole key, so the search can still be inconclusive there.
 
 ## A review of five later changes
 
@@ -373,4 +380,10 @@ An independent review read these changes. It did not repeat their runs of seeds,
 | `TestHotCellLimitEndsWithItsOverload` (fb442b8d) | **Looser than the deleted test, accepted, and tightened.** The 13 s cover the first interval of 8 s and the drains, and the known issues state that delay. It compared only the p99, so it now also requires no error. It covers one load; the higher loads that stay limited have no test. |
 
 The fix of [moves to a region without an archive](archive-departures.md) replaces `TestMoveToRegionWithoutArchiveLeavesReportedGap`, which required the loss. One successor requires the history and no gap,
-and `TestDiskPressureAfterDepartureLeavesReportedGap` requires the former gap after disk pressure. That replacement and the added assertion above have had no independent review.
+and `TestDiskPressureAfterDepartureLeavesReportedGap` requires the former gap after disk pressure. An independent review of the code (2bda4aaf, 9e6093cd) gave these verdicts, without a run against the former code:
+
+| Check | Verdict |
+| --- | --- |
+| `TestOldRegionArchivesCellThatMovedToRegionWithoutArchive` | Stricter. It requires the overwritten put after four windows and a power loss, and then its release. Its last read of the archive accepts any error, and its latest successful one is 1 s before the observed move. |
+| `TestDiskPressureAfterDepartureLeavesReportedGap` | As strict. It has the former condition, and also requires a gap of keys instead of cuts. The 400 writes were added after a failure, but that test was wrong: without a collection, no gap is correct. It now requires the collection. Like the former test, it does not read in the gap. |
+| The added assertion of `TestHotCellLimitEndsWithItsOverload` | Stricter. The comparison of the p99 is unchanged. |
