@@ -387,3 +387,8 @@ and `TestDiskPressureAfterDepartureLeavesReportedGap` requires the former gap af
 | `TestOldRegionArchivesCellThatMovedToRegionWithoutArchive` | Stricter. It requires the overwritten put after four windows and a power loss, and then its release. Its last read of the archive accepts any error, and its latest successful one is 1 s before the observed move. |
 | `TestDiskPressureAfterDepartureLeavesReportedGap` | As strict. It has the former condition, and also requires a gap of keys instead of cuts. The 400 writes were added after a failure, but that test was wrong: without a collection, no gap is correct. It now requires the collection. Like the former test, it does not read in the gap. |
 | The added assertion of `TestHotCellLimitEndsWithItsOverload` | Stricter. The comparison of the p99 is unchanged. |
+
+## The deliberate fault that ages a proof by the wall clock
+
+Proofs now also age by cluster time. The patch of `age_proof_by_wall_clock` removed only the monotonic clock, so cluster time hid the fault. It now removes both, which gives the same faulty expression as on 0.5.
+Its scenario is unchanged. This has had no independent review.

@@ -133,7 +133,34 @@ The final version (67e00399) then alternated with 0.5, once for each row. No req
 | `zone-cpu=25`, 6 nodes | 502; 497 | 35; 62 | Those of a kill, which were 30; 37 above |
 | Packets for each request without a fault, on 6 and 12 nodes | 0.138, 0.245 | 0.141, 0.223 | At most 5% more |
 
+## With Reno and the scheduler
+
+The questions were whether saturated runs still have stuck requests, and why they were slower than on 0.5. Two further clusters of 12 servers alternated 65ad52e6 with 0.5, three times each.
+
+| Load | 65ad52e6 | Release 0.5 |
+| --- | --- | --- |
+| The peak, on older processors: read; write p50, ms | 39, 40, 47; 45, 47, 55 | 36, 38, 39; 50, 52, 54 |
+| The same: the median generator's read p99 | 73, 84, 101 | 97, 121, 100 |
+| The same: cores of a server's process | 3.3 | 3.0 |
+| 600,000 in flight there, million requests/s | 7.28, 6.39, 6.96 | 7.80, 8.11, 6.19 |
+| 6,667 connections there | 1.3% failed in one run, and two did not finish | None finished |
+| 1,100,000 in flight, on the other cluster | 7.68, 9.54, 9.26 | 8.61, 7.06, 10.00 |
+| The same: read p99, ms | 466, 291, 338 | 931, 1,158, 504 |
+
+No request failed at the peak, or in the six saturated runs of 65ad52e6. The loss at 600,000 in flight probably comes from the longer client interval, which a closed loop turns into a lower rate. With more in flight it is not visible.
+The profiles give the read rule about 3% of the CPU time. With 6,667 connections no client has routes, so a server sends 224 MB/s, where those machines saturate at 220-260.
+
+On emulated links, six nodes at 900,000 requests/s ran once for each version at 45a2a9ee:
+
+| Scenario | Errors; longest write outage, s | The same on 0.5 |
+| --- | --- | --- |
+| `disk-and-peers=35` | 0; 0.4 | 0; 2.5 |
+| `disk-and-link` | 0; 2.0 | 1,117,943; 6.6 |
+| `zone-cpu=5` | 0; 2.9 | 461,289; 3.7 |
+
 ## What remains
+
+The stuck requests and the errors of `disk-and-peers=35` in this list did not recur in the runs above.
 
 - **Writes still wait for a stalled leader.** Only a transfer helps them.
 - **A saturated region has requests that are stuck for seconds** in about a third of the runs. A demoted node's replicas are then far behind, and its queue of replies overflows. Release 0.5 had one such run in about 15. The cause is not established.

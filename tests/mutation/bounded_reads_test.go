@@ -39,8 +39,8 @@ func TestBoundedReadMutations(t *testing.T) {
 	runScriptedMutations(t, []mutation{
 		{
 			name: "age_proof_by_wall_clock", path: freshnessPath, scenario: "TestBoundedReadsAfterWallClockStepsBack",
-			original:    "max(now.Elapsed-i.Elapsed, ",
-			replacement: "max(0, ",
+			original:    "max(now.Elapsed-i.Elapsed, time.Duration(max(now.WallTime-i.WallTime, now.ClusterTime-i.ClusterTime))*time.Microsecond)",
+			replacement: "max(0, time.Duration(now.WallTime-i.WallTime)*time.Microsecond)",
 		},
 		{
 			name: "date_proof_by_its_result", path: "internal/frontend/gateway/freshness_probes.go",
