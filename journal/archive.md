@@ -57,3 +57,8 @@ After these fixes, seeds 200 to 259 passed at 832dc274. Seeds 260 to 271 passed 
 - Small tables are not merged, so a large cell with few writes gets a base for every 256 KiB of nominal cost: up to 1 GB a day.
 - One worker deletes expired objects one at a time, and reads two manifests for each old pin. That was not measured at full size.
 - A cell that moves uploads its whole window again.
+
+## The cost at saturation
+
+Three nodes of four cores ran the main job at 6c08cb57 for 62 s, with 1M keys and 40,000 requests in flight. Runs without an archive alternated with runs that archived to a directory on the nodes' disk.
+They served 2.59, 2.76 and 2.83M requests/s without it, and 2.57, 2.61 and 2.63M with it. The pairs differ by 1%, 5% and 7%, so the target of 5% is narrowly missed at the median, 5.4%.

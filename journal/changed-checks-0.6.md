@@ -392,3 +392,8 @@ and `TestDiskPressureAfterDepartureLeavesReportedGap` requires the former gap af
 
 Proofs now also age by cluster time. The patch of `age_proof_by_wall_clock` removed only the monotonic clock, so cluster time hid the fault. It now removes both, which gives the same faulty expression as on 0.5.
 Its scenario is unchanged. This has had no independent review.
+
+## The wait for a voter of the root
+
+`TestOperatorChoosesSourceAfterMissedRecoveryOfRoot` waits until its survivor votes in each group, but counted the learners of the root too. In one run it killed the other nodes while that learner had no copy,
+and `recover --root` correctly found no source. It now counts only voters.

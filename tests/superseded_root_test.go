@@ -218,7 +218,7 @@ func TestOperatorChoosesSourceAfterMissedRecoveryOfRoot(t *testing.T) {
 	c.abandonSupersededNode(survivor)
 	waitUntil(t, "the survivor votes in each group", func() error {
 		status, err := c.newClient(survivor).GetStatus(t.Context())
-		if err == nil && (len(status.Root.Replicas) < 3 || slices.ContainsFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return len(cell.Replicas) < 3 })) {
+		if err == nil && (len(status.Root.Voters) < 3 || slices.ContainsFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return len(cell.Replicas) < 3 })) {
 			return fmt.Errorf("the status is %v", status)
 		}
 		return err
